@@ -15,18 +15,24 @@ or below a pool that cannot be read, and nothing held the one against the other.
 
 ## The fix
 
-A journal names its **floor**, the tip at which it was last replaced or became complete. If the shelf cannot be read as far as the floor, or as the journal's snapshot, the journal counts as [lost](old-disks.md):
+A journal names its **floor**, the tip at which it was last replaced or became complete. If the shelf cannot be read as far as the floor, the journal counts as [lost](old-disks.md):
 the peer votes only once the log has moved without it, `status` names it, and its salvage vouches for no round.
-
-The floor is written as a certificate of no seats, so the journal's encoding and version are as they were. A journal from before this fix is judged by its snapshot until it is next replaced.
 
 The tests are `a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal` and `a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_log`.
 The simulation fails any peer that doubts a disk that was not tampered with.
 
+## What was tried against it
+
+- **A power cut or a kill, with no damage.** The shelf is synced before a journal is replaced, and a floor that is appended follows the copies of its headers. So neither leaves a floor without its header.
+- **A leap that is cut short** did put an honest peer in doubt. It leaves the far epoch's opening header with no roster, and a peer looked only 4,096 heights below that for a header to start from, and then went back to genesis.
+  Now it tries the floor before genesis. The test is `a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal`. A peer that has been out of the pool for so long that its floor is pruned still doubts its journal then, until the log moves.
+- **Headers that are lost above the floor** cost no vote, and the journal mostly has copies of them. But a salvage that ended in one epoch vouched for the next, in which its peer had voted, and a draft takes that one for unbegun.
+  Such a salvage now vouches for no round. The test is `a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for_the_end_of_the_log`.
+
 ## What it costs
 
-One short record in a journal. A stuck log that needs such a peer waits for `--trust-disk`, even if the peer could have fetched the headers again.
+One short record, which makes the journal's format version 3. One of version 2 names no floor, and is refused. A stuck log that needs such a peer waits for `--trust-disk`, even if the peer could have fetched the headers again.
 
 ## Turned down
 
-To start from the headers beyond the gap would not help where a roster is lost. A new kind of record would have been a new version of the journal, which every peer would have had to begin empty.
+To start from the headers beyond the gap would not help where a roster is lost. To write the floor as a certificate of no seats would have spared a version, but every reader of certificates would have had to know the disguise.

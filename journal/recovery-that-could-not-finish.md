@@ -20,8 +20,12 @@ The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_tw
 
 **The cause.** Each run drafted anew, under a new random name.
 
-**The fix.** A run that finds a signed draft of this federation's successor finishes that one. It cannot know that no peer has voted there, so it goes by [their marks](never-voted.md).
+**The fix.** A run that finds a signed draft which some peer has begun to accept finishes that one. It cannot know that no peer has voted there, so it goes by [their marks](never-voted.md).
 The test is `a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run`.
+
+**Tried against it.** At first any signed draft was finished, whatever the flags. A peer that only the second run dropped lost its folder but kept its seats, and the run said that all was well.
+Now a draft that no peer has begun to accept is made anew, and a run that has to keep such a peer fails, and says how to drop it.
+The test is `a_second_recovery_of_a_test_federation_never_passes_over_a_peer_that_it_is_told_to_drop`.
 
 ## What is left
 

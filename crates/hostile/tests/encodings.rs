@@ -19,6 +19,7 @@ fn what_is_sent_signed_or_stored_keeps_its_encoding() {
     let records = [
         Record::Complete,
         Record::Doubted(protocol::resume::Doubt::Lost),
+        Record::Floor(proofs::Height(7)),
         Record::Vote(votes.statement),
         Record::Certificate(votes),
         Record::Snapshot(Box::new(block.state.snapshot())),

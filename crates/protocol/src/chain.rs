@@ -57,11 +57,18 @@ impl Stored {
     }
 
     /// What cannot be read back is fetched again, like anything else that is missing.
-    pub fn tip(&self) -> CertifiedHeader {
+    ///
+    /// A leap that was cut short leaves a header that nothing can start from, far above the rest. The one at the
+    /// `journal_floor` is then the next to be tried.
+    pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
         let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
         let readable = |height| self.header(height).filter(is_fit);
-        let mut shelved = self.genesis.height.next().through(self.shelf.tip()).rev().take(DAMAGED_MAX);
-        shelved.find_map(readable).unwrap_or_else(|| self.genesis.clone())
+        let last = self.shelf.tip();
+        let shelved = self.genesis.height.next().through(last).rev().take(DAMAGED_MAX);
+        shelved
+            .chain(Some(journal_floor).filter(|floor| *floor < last))
+            .find_map(readable)
+            .unwrap_or_else(|| self.genesis.clone())
     }
 
     pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
@@ -107,8 +114,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn start(now: Tick, me: PeerKey, stored: Stored, out: &mut Effects) -> Self {
-        let tip = stored.tip();
+    pub fn start(now: Tick, me: PeerKey, stored: Stored, journal_floor: Height, out: &mut Effects) -> Self {
+        let tip = stored.tip(journal_floor);
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
             me,

@@ -5,8 +5,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bls::BlsSignature;
-use proofs::certificate::{Aggregate, BlockId, Evidence, Motion, Statement};
+use proofs::certificate::{Aggregate, BlockId, Evidence, Statement};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
@@ -27,25 +26,16 @@ pub enum Record {
     Evidence(Box<Evidence>),
     /// Takes back an earlier `Complete`.
     Doubted(Doubt),
+    /// The journal may lack votes from before this block, whose header on the shelf shows that they no longer matter.
+    /// A peer that started from below it would come again to those rounds.
+    Floor(Height),
 }
 
 impl Record {
-    /// Says that the journal may lack votes from before `tip`, whose header on the shelf shows that they no longer
-    /// matter. It is a certificate of no seats, which no true one is.
-    pub fn floor(tip: &CertifiedHeader) -> Self {
-        let statement = Statement { epoch: tip.epoch, round: tip.round, motion: Motion::Certify(tip.id()) };
-        Self::Certificate(Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE })
-    }
-
-    /// The height of a header that was on the shelf when this was written, and that the journal relies on.
-    pub fn rests_on(&self) -> Option<Height> {
-        match self {
-            Self::Certificate(votes) if votes.seats.count() == 0 => {
-                Some(votes.statement.motion.block()?.height)
-            }
-            Self::Snapshot(snapshot) => Some(snapshot.height()),
-            _ => None,
-        }
+    /// The height up to which a journal of these `records` relies on the shelf's headers.
+    pub fn floor_of(records: &[Self]) -> Height {
+        let floor = |record: &Self| if let Self::Floor(height) = record { *height } else { Height(0) };
+        records.iter().map(floor).fold(Height(0), Ord::max)
     }
 }
 

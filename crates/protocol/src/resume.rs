@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::Statement;
-use proofs::{Epoch, Height, Round};
+use proofs::{Epoch, Round};
 
 use crate::record::Record;
 
@@ -26,12 +26,6 @@ pub enum Doubt {
 /// Whether a journal in this `doubt` may resume a stuck log. The model check runs this too.
 pub fn may_resume(doubt: Option<Doubt>) -> bool {
     doubt.is_none()
-}
-
-/// Whether a shelf that can be read only up to `tip` has lost headers that a journal of these `records` relies on.
-/// The peer would then come again to rounds whose votes it has dropped.
-pub fn has_lost_headers(records: &[Record], tip: Height) -> bool {
-    records.iter().filter_map(Record::rests_on).any(|height| height > tip)
 }
 
 impl Doubt {

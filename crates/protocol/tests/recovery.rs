@@ -461,11 +461,22 @@ fn a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_l
         let journal = [Record::Complete, replaced].into_iter().chain(steps.clone()).collect();
         Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
     };
-    let snapshot = |height| Record::Snapshot(Box::new(old.log.block(height).state.snapshot()));
-    assert_eq!([6, 7, 9].map(snapshot).map(has_every_vote), [true, false, false]);
-    // A peer that has left the pool has no snapshot.
-    let floor = |height| Record::floor(&proofs::CertifiedHeader::trust(old.log.sealed(height)));
+    let floor = |height| Record::Floor(Height(height));
     assert_eq!([6, 7, 9].map(floor).map(has_every_vote), [true, false, false]);
+}
+
+/// Its journal is whole, but a draft that ends in the first epoch can check none of the second's certificates.
+#[test]
+fn a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for_the_end_of_the_log() {
+    let old = Stopped::new();
+    let has_every_vote = |(shelved, voted): (u64, u64)| {
+        let (genesis, headers) = (&old.log.genesis, (1..=shelved).map(|at| old.log.sealed(at)).collect());
+        let stored =
+            Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
+        let journal = vec![Record::Complete, Record::Vote(old.notarization(voted).statement)];
+        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+    };
+    assert_eq!([(6, 8), (8, 9), (7, 9), (6, 12)].map(has_every_vote), [true, true, false, false]);
 }
 
 /// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.

@@ -26,7 +26,7 @@ const DAMAGED: &str = "journal.damaged";
 
 const MAGIC: [u8; 18] = *b"harborline journal";
 /// Covers the shelf too.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 const LABEL_BYTES: usize = MAGIC.len() + 2 + 32 + CHECKSUM_BYTES;
 const MARK_BYTES: usize = 8 + CHECKSUM_BYTES;
 const ENTRIES_AT: usize = LABEL_BYTES + 2 * MARK_BYTES;
@@ -247,9 +247,9 @@ mod tests {
         relabel(VERSION, 1u8).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::OtherFederation)));
         relabel(VERSION + 1, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(3))));
+        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(4))));
         relabel(VERSION - 1, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooOld(1))));
+        assert!(matches!(open(&disk), Err(CannotOpen::TooOld(2))));
         relabel(VERSION, 0).unwrap();
         assert_eq!(open(&disk).unwrap().1.len(), 3);
     }
@@ -257,6 +257,6 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let digest = blake3::hash(&written().read(NAME, 0, u64::MAX).unwrap());
-        assert_eq!(&digest.to_hex()[..16], "293ab5a4af3ec4c4");
+        assert_eq!(&digest.to_hex()[..16], "04c1bb8590b8a234");
     }
 }

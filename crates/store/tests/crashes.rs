@@ -579,3 +579,19 @@ impl Files for SetBack {
         self.0.sync_names()
     }
 }
+
+/// The peer dies once it has shelved the header that opens a far epoch, and before that epoch's roster.
+#[test]
+fn a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal() {
+    let (disk, log) = (Simulated::default(), fixtures::Log::busy(3));
+    let open = || Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap();
+    let shelve = |height| Disk::Shelve(Shelved::Header(Box::new(log.sealed(height))));
+    let anchor = Disk::Shelve(Shelved::UncheckedHeader(Box::new(header(9000))));
+    let replace = Disk::Replace(vec![Record::Complete, Record::Floor(Height(3))]);
+    let (mut store, _) = open();
+    (1..=3).map(shelve).chain([replace, anchor]).for_each(|write| store.apply(write).unwrap());
+    drop(store);
+    let (store, journal) = open();
+    let tip = protocol::Stored::new(&log.genesis, store.shelf()).tip(Record::floor_of(&journal));
+    assert_eq!(tip.height, Height(3));
+}

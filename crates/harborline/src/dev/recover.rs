@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use proofs::Genesis;
+use proofs::registry::Peer;
 
 use super::{homes, list, process};
 use crate::home::{self, Home};
@@ -34,8 +35,11 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     }
     let (old, path) = (home::read_genesis(&dir)?, dir.join("recovered.genesis"));
     // Peers may have accepted the signed draft of a run that was cut short, and can then take no other.
-    let is_next = |new: &Genesis| new.predecessor().is_some_and(|it| it.id == old.id());
-    let begun = home::read_draft(&path).ok().filter(|new| is_next(new) && new.check_signed().is_ok());
+    let is_begun = |new: &Genesis| {
+        let mut set_aside = left.iter().flat_map(|home| home.retired_before(new)).filter_map(|it| it.genesis);
+        set_aside.any(|it| it.id() == old.id())
+    };
+    let begun = home::read_draft(&path).ok().filter(|new| new.check_signed().is_ok() && is_begun(new));
     // To give a salvage is to retire for good.
     let files = Vec::from_iter(begun.iter().chain([&old]).flat_map(|it| [it.to_file(), it.to_front()]));
     left.iter().try_for_each(|home| home.check_genesis(&files))?;
@@ -61,6 +65,17 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     }
     list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
     fs::rename(&path, dir.join("genesis"))?;
+    let is_named = |peer: &Peer| {
+        drops.peers.iter().any(|name| **name == *peer.name)
+            || drops.brokers.contains(&format!("b{}", peer.broker.0))
+    };
+    let kept = genesis.registry().peers().filter(|(_, peer)| is_named(peer));
+    let kept = Vec::from_iter(kept.map(|(_, peer)| peer.name.to_string())).join(",");
+    ensure!(
+        age == Age::JustMade || kept.is_empty(),
+        "this finished an earlier recovery, which some peers had accepted, and which keeps {kept}. To drop those, \
+         recover once more"
+    );
     say!("{} peers are now in federation {}. `harborline dev` resumes it.", left.len(), genesis.id());
     Ok(())
 }

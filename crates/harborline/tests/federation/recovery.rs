@@ -463,3 +463,26 @@ fn a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_ru
     federation.run("dev recover --drop-peer p3,p4").says(0, "resumes it");
     find_the_booking(federation.list(), &booked);
 }
+
+#[test]
+fn a_second_recovery_of_a_test_federation_never_passes_over_a_peer_that_it_is_told_to_drop() {
+    let (mut federation, booked) = crashed_after_a_booking();
+    let cut_short = |flags: &str, obstacle: &str| {
+        fs::create_dir_all(federation.path(obstacle)).unwrap();
+        federation.run(&format!("dev recover {flags}")).says(1, "cannot write");
+        fs::remove_dir(federation.path(obstacle)).unwrap();
+    };
+    let genesis = || proofs::Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    // No peer has accepted the first draft, so that binds no one. p0 has accepted the second.
+    salvage(&federation, &federation.peers[0]);
+    cut_short(
+        "--drop-peer p2",
+        &format!("p0/retired-{}/genesis.draft", hex::encode(&genesis().id().0.0[..4])),
+    );
+    cut_short("--drop-peer p4", "p1/genesis.draft");
+    federation.run("dev recover --drop-peer p3,p4").says(1, "which keeps p3.");
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    let names = Vec::from_iter(genesis().registry().peers().map(|(_, peer)| peer.name.to_string()));
+    assert_eq!(Vec::from_iter(names.iter().filter(|name| name.starts_with('p'))), ["p0", "p1", "p2"]);
+    find_the_booking(federation.list(), &booked);
+}

@@ -307,7 +307,7 @@ impl Inventory {
                 inventory.add_volume(disk, volume);
                 inventory.add_gleanings(disk, volume);
             }
-            let (settings, tip) = (disk.federation.settings, disk.tip().height);
+            let (settings, tip) = (disk.federation.settings, disk.tip(Height(0)).height);
             let oldest = tip.minus(SHELVED_MIN.max(4 * settings.epoch_blocks)).max(settings.origin);
             let first =
                 disk.header(settings.origin).map(|genesis| (genesis.leaf().clone(), Share::default()));

@@ -352,7 +352,7 @@ mod tests {
         assert_eq!(genesis.pool().members().len(), members);
         let (secret, out) = (secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
-        let chain = &mut Chain::start(Tick::default(), key, stored, out);
+        let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
         let (voting, serving, favours, options) = Default::default();
         let me = &mut Me {
             key,

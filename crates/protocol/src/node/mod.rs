@@ -40,7 +40,7 @@ use crate::keeper;
 use crate::mempool::Client;
 use crate::message::{Advance, Answer, AskId, Cannot, Message};
 use crate::record::{Record, Shelf, Shelved};
-use crate::resume::{Doubt, has_lost_headers};
+use crate::resume::Doubt;
 use crate::seat::{self, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
 
@@ -172,10 +172,11 @@ impl Node {
     ) -> Self {
         let Config { genesis, secret, voting, entropy, trust_disk, options } = config;
         let key = secret.peer_key();
-        let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), out);
+        let journal_floor = Record::floor_of(&journal);
+        let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), journal_floor, out);
         chain.floor = options.pin.as_ref().map_or(Height(0), |pin| pin.height);
         chain.contacts = options.contacts.iter().map(|contact| contact.key).collect();
-        if has_lost_headers(&journal, chain.tip().height) {
+        if chain.tip().height < journal_floor {
             tracing::warn!("this peer's stored headers are damaged, so it may have forgotten a vote");
             journal.push(Record::Doubted(Doubt::Lost));
             out.disk(Disk::Append(Record::Doubted(Doubt::Lost)));

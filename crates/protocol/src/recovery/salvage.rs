@@ -16,7 +16,7 @@ use proofs::{
 use crate::archive::Inventory;
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
-use crate::resume::{Doubt, has_lost_headers};
+use crate::resume::Doubt;
 use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.
@@ -52,8 +52,13 @@ impl Salvage {
         journal: Vec<Record>,
         rows: &dyn keeper::Disk,
     ) -> Self {
-        let (tip, settings) = (stored.tip(), stored.federation.settings);
-        let has_every_vote = Doubt::of(&journal).is_none() && !has_lost_headers(&journal, tip.height);
+        let floor = Record::floor_of(&journal);
+        let (tip, settings) = (stored.tip(floor), stored.federation.settings);
+        // A draft can check no certificate of an epoch that its headers do not reach, and would take that one for unbegun.
+        let epoch = settings.epoch_of(tip.height.next());
+        let is_beyond = |record: &Record| matches!(record, Record::Vote(vote) if vote.epoch > epoch);
+        let has_every_vote =
+            Doubt::of(&journal).is_none() && tip.height >= floor && !journal.iter().any(is_beyond);
         let held = |shard| Some((shard, rows.marked(shard).ok()??.0.whole_through()?));
         let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
         for record in journal {
@@ -64,7 +69,7 @@ impl Salvage {
                     state = found.unwrap_or(state);
                 }
                 Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
-                Record::Certificate(votes) if record.rests_on().is_none() => certificates.push(votes),
+                Record::Certificate(votes) => certificates.push(votes),
                 _ => {}
             }
         }

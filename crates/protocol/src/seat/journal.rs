@@ -34,12 +34,16 @@ impl Journal {
     /// Takes in what was read back at start, with the shelf's `tip`.
     pub fn recover(records: Vec<Record>, tip: &CertifiedHeader) -> Self {
         let mut journal = Self { doubt: Doubt::of(&records), ..Self::default() };
-        for record in records.into_iter().filter(|record| record.rests_on().is_none()) {
+        for record in records {
             match record {
                 Record::Vote(statement) => _ = journal.votes.insert(statement),
                 Record::Certificate(aggregate) => journal.recovered.push(aggregate),
                 Record::Evidence(evidence) => journal.evidence.push(*evidence),
-                Record::Complete | Record::Doubted(_) | Record::Snapshot(_) | Record::Step(_) => {}
+                Record::Complete
+                | Record::Doubted(_)
+                | Record::Floor(_)
+                | Record::Snapshot(_)
+                | Record::Step(_) => {}
             }
         }
         let Statement { epoch, round, .. } = tip.certified_by().statement;
@@ -79,7 +83,7 @@ impl Journal {
 
     pub fn complete(&mut self, tip: &CertifiedHeader, out: &mut Effects) {
         if self.doubt.take().is_some() {
-            out.disk(Disk::Append(Record::floor(tip)));
+            out.disk(Disk::Append(Record::Floor(tip.height)));
             out.disk(Disk::Append(Record::Complete));
         }
     }
@@ -150,7 +154,7 @@ impl Journal {
             .chain(self.votes.iter().copied().map(Record::Vote))
             .chain(certificates.map(Record::Certificate))
             .chain(self.evidence.iter().map(|evidence| Record::Evidence(Box::new(*evidence))))
-            .chain([Record::floor(tip)])
+            .chain([Record::Floor(tip.height)])
             .chain(state);
         out.disk(Disk::Replace(records.collect()));
     }
