@@ -39,7 +39,11 @@ impl Journal {
                 Record::Vote(statement) => _ = journal.votes.insert(statement),
                 Record::Certificate(aggregate) => journal.recovered.push(aggregate),
                 Record::Evidence(evidence) => journal.evidence.push(*evidence),
-                Record::Complete | Record::Doubted(_) | Record::Snapshot(_) | Record::Step(_) => {}
+                Record::Complete
+                | Record::Doubted(_)
+                | Record::Floor(_)
+                | Record::Snapshot(_)
+                | Record::Step(_) => {}
             }
         }
         let Statement { epoch, round, .. } = tip.certified_by().statement;
@@ -77,8 +81,9 @@ impl Journal {
         }
     }
 
-    pub fn complete(&mut self, out: &mut Effects) {
+    pub fn complete(&mut self, tip: &CertifiedHeader, out: &mut Effects) {
         if self.doubt.take().is_some() {
+            out.disk(Disk::Append(Record::Floor(tip.height)));
             out.disk(Disk::Append(Record::Complete));
         }
     }
@@ -140,8 +145,8 @@ impl Journal {
         self.unsynced.retain(|(_, statement)| matters(statement));
     }
 
-    /// Swaps the journal for a short one: what still matters here, and `state`.
-    pub fn replace(&self, state: Vec<Record>, out: &mut Effects) {
+    /// Swaps the journal for a short one: what still matters here as of `tip`, and `state`.
+    pub fn replace(&self, tip: &CertifiedHeader, state: Vec<Record>, out: &mut Effects) {
         let certificates =
             self.certificates.values().map(|each| **each).chain(self.recovered.iter().copied());
         let records = ((self.doubt != Some(Doubt::Lost)).then_some(Record::Complete).into_iter())
@@ -149,6 +154,7 @@ impl Journal {
             .chain(self.votes.iter().copied().map(Record::Vote))
             .chain(certificates.map(Record::Certificate))
             .chain(self.evidence.iter().map(|evidence| Record::Evidence(Box::new(*evidence))))
+            .chain([Record::Floor(tip.height)])
             .chain(state);
         out.disk(Disk::Replace(records.collect()));
     }

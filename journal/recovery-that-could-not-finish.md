@@ -1,0 +1,37 @@
+# A recovery could not be finished
+
+Each of these struck after the peer had retired for good.
+
+## `data` on a disk of its own
+
+**How it showed.** If `data` was a mount point, `accept` said only "Device or resource busy", each time. If it was a relative link, `accept` succeeded, but the peer began with no rows and no old blocks, and had left its disk.
+A `data` that was lost after the salvage failed too.
+
+**The cause.** `accept` renamed `data` into the `retired-` folder. A mount point cannot be renamed, and a relative link leads nowhere from there. By reading, a link to another file system failed later, when the rows were renamed back.
+
+**The fix.** Such a `data` stays where it is. Its files move to a `retired-` folder within it, and then the outer `retired-` folder gets a link to that. A missing `data` is taken for an empty one.
+The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveries_with_all_that_it_has`. A tmpfs and a bind mount were tried by hand, since a test may not mount.
+
+**The cost.** To remove such a `data` removes the peer's pieces of the old blocks too, as the loss of that disk would.
+
+## `dev recover`, cut short
+
+**How it showed.** Once one peer had accepted, both `dev` and a second `dev recover` refused it as a peer of another federation.
+
+**The cause.** Each run drafted anew, under a new random name.
+
+**The fix.** A run that finds a signed draft which some peer has begun to accept finishes that one. It cannot know that no peer has voted there, so it goes by [their marks](never-voted.md).
+The test is `a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run`.
+
+**Tried against it.** At first any signed draft was finished, whatever the flags. A peer that only the second run dropped lost its folder but kept its seats, and the run said that all was well.
+Now a draft that no peer has begun to accept is made anew, and a run that has to keep such a peer fails, and says how to drop it.
+The test is `a_second_recovery_of_a_test_federation_never_passes_over_a_peer_that_it_is_told_to_drop`.
+
+## What is left
+
+The same salvages can make two drafts, whose signatures do not add up. A draft lists, as holders of the old blocks, the members of each pool whose epoch the archive lacks, and it knows only the pools
+that its own peer can prove. A peer that leapt over such an epoch proves one fewer, and one that is an epoch behind may prove one more. That matters only where a pool is a sample of the voters. `accept` refuses the mixed copies, so nothing is lost.
+The expected failure is `a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis`.
+
+Two fixes were turned down on paper. To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
+A salvage would have to prove its older rosters from the tip, which is a new version of its format.
