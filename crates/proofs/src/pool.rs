@@ -70,19 +70,20 @@ pub struct Pool {
 }
 
 impl Member {
-    fn of(registry: &Registry, peer: &Peer, may_lead: bool, is_present: bool) -> Self {
-        Self {
+    /// There is none for a peer that cannot vote, or cannot be reached. A broker may enrol either.
+    fn of(registry: &Registry, peer: &Peer, may_lead: bool, is_present: bool) -> Option<Self> {
+        Some(Self {
             peer: registry.find(&peer.key).map(|(id, _)| id),
             name: peer.name.clone(),
-            contact: peer.contact().expect("voters can be reached"),
+            contact: peer.contact()?,
             broker: peer.broker,
-            voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
+            voting: peer.voter.as_ref()?.key.clone(),
             may_lead,
             is_present,
-        }
+        })
     }
 
-    /// Holds the seats of a broker that has no voter left. Its key is a hash, so no one has the secret.
+    /// Holds the seats of a broker that has no voter left to reach. Its key is a hash, so no one has the secret.
     fn empty(broker: BrokerId) -> Self {
         Self {
             peer: None,
@@ -158,13 +159,15 @@ impl Pool {
 
         let (mut members, mut ids, mut crews) = (Vec::new(), HashMap::new(), vec![MemberId(0); drawn.len()]);
         for (place, peer, stake @ Stake { broker, .. }) in drawn {
-            crews[place] = *ids.entry((broker, peer.map(|peer| peer.key))).or_insert_with(|| {
-                members.push(match peer {
-                    Some(peer) => Member::of(registry, peer, !benched.contains(broker), stake.is_present()),
-                    None => Member::empty(*broker),
-                });
+            let of = |peer: &&Peer| Member::of(registry, peer, !benched.contains(broker), stake.is_present());
+            let member = peer.and_then(of).unwrap_or_else(|| Member::empty(*broker));
+            crews[place] = *ids.entry((broker, member.contact.key)).or_insert_with(|| {
+                members.push(member);
                 MemberId(members.len() as u16 - 1)
             });
+        }
+        if members.iter().all(Member::is_empty) {
+            return None;
         }
         let (members, crews) = (List::first_of(members), List::first_of(crews));
         Some(Self::new(federation, Roster { epoch, seed, members, crews, attendance }))

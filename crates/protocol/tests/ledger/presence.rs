@@ -266,6 +266,34 @@ fn a_broker_that_gives_up_its_last_voter_keeps_seats_that_only_a_successor_can_f
     }
 }
 
+/// Every seat draws the next pool, and does so again after a restart, so a panic there would end the log.
+#[test]
+fn a_successor_that_has_no_address_leaves_its_brokers_seats_empty() {
+    let mut log = Log::default();
+    let (whose, voter) = ((log.genesis.id(), BrokerId(0)), card(&log.genesis, 0, "b0.new").voter);
+    let card = Card::sign(whose, &secret("b0.new"), "b0.new".parse().unwrap(), None, voter);
+    for order in [Order::Enrol { card, may_write: true }, Order::Revoke(PeerId(0))] {
+        assert_eq!(log.submit(log.order(0, order)), COMMITTED);
+    }
+    live(&mut log, 24, |name| name != "b0.new");
+    let pool = log.opening().0;
+    let own = pool.members().filter(|(_, member)| member.broker == BrokerId(0));
+    assert_eq!(Vec::from_iter(own.map(|(_, member)| member.is_empty())), [true]);
+    assert_eq!(seats(&log, 4), [50; 4]);
+}
+
+#[test]
+fn a_pool_is_drawn_again_when_no_voter_that_is_left_has_an_address() {
+    let mut log = Log::new(found(&[(1, 1)], settings()));
+    let (whose, voter) = ((log.genesis.id(), BrokerId(0)), card(&log.genesis, 0, "b0.new").voter);
+    let card = Card::sign(whose, &secret("b0.new"), "b0.new".parse().unwrap(), None, voter);
+    for order in [Order::Enrol { card, may_write: true }, Order::Revoke(PeerId(0))] {
+        assert_eq!(log.submit(log.order(0, order)), COMMITTED);
+    }
+    live(&mut log, 24, |_| false);
+    assert_eq!(drawn(&log).0, names("b0.0"));
+}
+
 #[test]
 fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
     let mut log = Log::new(found(&[(1, 1), (1, 1), (1, 1), (1, 1), (1, 1), (1, 0)], settings()));
