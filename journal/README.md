@@ -55,6 +55,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Old disks forked a stuck log](old-disks.md)
 - [A damaged vote passed for a torn tail](vote-in-a-torn-tail.md)
 - [A revocation gave the other brokers the seats to forge a fold](empty-seats.md)
+- [One broker's voter with no address crashed every seat, for good](voter-without-an-address.md)
 - [Stale heartbeats kept dead peers in the draw](stale-heartbeats.md)
 - [A member that lacked over 16 MiB of deltas could not fetch them](more-deltas-than-a-link-holds.md)
 - [After 255 skipped rounds the log could stop for good](many-skipped-rounds.md)
@@ -210,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **Floods and bounds**
 
 - [Messages took gigabytes once they were decoded](decoded-size.md)
+- [What a liar sent was bounded by count, and took gigabytes](kept-by-count.md)
 - [Callers at a relay took its peer's files and memory](relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](token-connections.md)
 - [One broker's addresses used up every member's files, or filled its log](false-addresses.md)

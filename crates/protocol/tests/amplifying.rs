@@ -2,10 +2,11 @@
 
 use fixtures::Log;
 use harborline_protocol::keeper::Feed;
-use proofs::codec::encoded_len;
-use proofs::read::{ReadProof, View};
-use proofs::transaction::BadTransaction;
-use proofs::{BadProof, Key};
+use proofs::codec::{List, encoded_len};
+use proofs::read::{HolderProof, ReadProof, View};
+use proofs::registry::Decree;
+use proofs::transaction::{BadTransaction, Batch};
+use proofs::{BadProof, BrokerId, Key};
 
 #[test]
 fn a_shard_that_is_asked_for_many_times_is_fed_once() {
@@ -39,4 +40,47 @@ fn a_read_proof_is_rejected_before_any_key_is_sought_in_false_or_folded_runs() {
         proofs::codec::decode(&[&true_entry, &proof[false_entry.len()..]].concat()).unwrap()
     });
     assert_eq!(check(long), BadProof("the runs reach back past the tree"));
+}
+
+#[cfg(target_os = "linux")]
+fn peak_megabytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+}
+
+/// An absent row is one byte of a proof, and 72 once it is decoded. The batch is within a block's weight.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_small_batch_of_proofs_of_nothing_does_not_take_hundreds_of_megabytes() {
+    let log = Log::default();
+    let Some(HolderProof::Folded { entry, tree, .. }) = log.prove("held/a").without_runs([0]) else {
+        panic!("the shard has no runs")
+    };
+    let proof = HolderProof::Folded { entry, tree, rows: List::first_of(std::iter::repeat(None)) };
+    let sign = |_| {
+        let mut draft = log.draft(0, "dock/a=1");
+        draft.offer.holders = List::first_of(std::iter::repeat((List::default(), proof.clone())));
+        draft.sign()
+    };
+    let before = peak_megabytes();
+    let all = Vec::from_iter((0..24).map(sign));
+    let bytes = Batch::encode(log.genesis.id(), all.iter().map(|each| &**each));
+    drop(all);
+    assert_eq!(Batch::decode(bytes.clone()).unwrap().admit(log.genesis.id()).unwrap().len(), 24);
+    let taken = peak_megabytes() - before;
+    assert!(taken < 200, "{} bytes took {taken} MB", bytes.len());
+}
+
+/// A decree can be five bytes of a batch, and some 200 once it is decoded.
+#[test]
+fn a_batch_is_given_up_once_its_actions_outweigh_a_block() {
+    let log = Log::default();
+    let resolution = log.resolve(&[], &vec![Decree::Remove(BrokerId(0)); 255]);
+    let decodes = |count| {
+        let again = |_| log.act("b0", resolution.action().unwrap().as_ref().clone());
+        let all = Vec::from_iter((0..count).map(again));
+        Batch::decode(Batch::encode(log.genesis.id(), all.iter().map(|each| &**each))).is_some()
+    };
+    assert_eq!([682, 683].map(decodes), [true, false]);
 }

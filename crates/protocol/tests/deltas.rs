@@ -1,18 +1,23 @@
-//! One lying member cannot keep a batcher from a block's delta, or from its outcomes.
+//! One lying member cannot keep a batcher from a block's delta, or from its outcomes, nor fill a peer's memory.
 
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::effect::Effect;
-use harborline_protocol::keeper::Feed;
+use harborline_protocol::keeper::{self, Feed};
 use harborline_protocol::ledger::Step;
 use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage};
 use harborline_protocol::node::{Config, Input};
 use harborline_protocol::time::{Now, Tick, ms};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
+use proofs::codec::{List, decode, encode};
 use proofs::genesis::Settings;
-use proofs::{Height, PeerKey};
+use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
+use proofs::registry::{Action, Decree, Deed, Resolution};
+use proofs::row::Row;
+use proofs::run::Run;
+use proofs::{BrokerId, Height, PeerKey, Shard, Value};
 use store::{Simulated, Store};
 
 /// A member of a pool of four, which has decided neither of the log's two blocks.
@@ -103,4 +108,74 @@ fn false_deltas_do_not_put_off_asking_for_the_true_one() {
         batcher.at_ms += 10;
     }
     assert!(batcher.asked.is_some());
+}
+
+/// The deltas are of a block that is not certified, as those of a far height never will be, so nothing lets them go.
+#[test]
+fn a_liars_deltas_do_not_fill_a_members_memory_nor_crowd_out_a_true_one() {
+    let mut batcher = Batcher::start();
+    let resolution =
+        Resolution { sequence: 0, decrees: List::first_of(vec![Decree::Remove(BrokerId(0)); 255]) };
+    let (action, count) = (Arc::new(Action::Resolve(resolution, List::default())), 200);
+    let deed = Deed { signer: secret("b2").peer_key(), read_height: Height(0), action };
+    let (bytes, deeds) =
+        (encode(&batcher.delta(2)), List::<_, BLOCK_TRANSACTIONS_MAX>::first_of(vec![deed; count]));
+    let heavy: Step = decode(&[&bytes[..bytes.len() - 2], &encode(&deeds)].concat()).unwrap();
+
+    batcher.offer(secret("b0.0").peer_key(), batcher.delta(1));
+    let offer = |nth| {
+        let mut delta = heavy.clone();
+        delta.leaf.header.load = nth;
+        let delta = Arc::new(delta);
+        batcher.take(Input::Heard(secret("b2.0").peer_key(), SeatMessage::Step(delta.clone()).into()));
+        Arc::downgrade(&delta)
+    };
+    let offered = Vec::from_iter((0..200).map(offer));
+    let held = offered.iter().filter(|delta| delta.strong_count() > 0).count();
+    let megabytes = (held * count * 255 * size_of::<Decree>()) >> 20;
+    assert!(megabytes <= 128, "it holds {megabytes} MB of them");
+
+    batcher.certify(1);
+    batcher.at_ms = 1000;
+    batcher.take(Input::Woke);
+    assert_eq!(batcher.asked, None);
+}
+
+#[test]
+fn a_liars_feeds_do_not_fill_the_memory_of_a_peer_that_leaves_them_unopened() {
+    let brokers = [(1, 1), (1, 1), (1, 1), (1, 1), (0, 1)];
+    let mut log = Log::new(found(&brokers, Settings { epoch_blocks: 100, ..settings() }));
+    log.idle(12);
+    let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+    let (genesis, secret, liar) = (log.genesis.clone(), secret("b4.0"), secret("b2.0").peer_key());
+    let options = Default::default();
+    let config = Config { genesis, secret, voting: None, entropy: [0; 32], trust_disk: false, options };
+    let (now, mut effects) = (Now { tick: Tick::default(), wall: log.tip.header().time }, Effects::default());
+    let mut node = Node::start(now, config, journal, store.shelf(), &mut effects);
+
+    let value = Value::new(vec![0; Value::BYTES_MAX]).ok();
+    let row = |nth| {
+        let (key, writer, position) =
+            (format!("a/{nth}").parse().unwrap(), Default::default(), Default::default());
+        Row { key, value: value.clone(), writer, position }
+    };
+    let run = Run::new(Shard(0), Height(2), (0..1024).map(row).collect());
+    let mut unopened = |run: Option<&Run>, heights: std::ops::RangeInclusive<u64>| {
+        let runs = Runs::from_iter(run.map(|run| (Shard(0), run.clone())));
+        for height in heights.clone() {
+            let (header, feed) =
+                (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &runs, &[Shard(0)]));
+            node.handle(
+                now,
+                Input::Heard(liar, Message::Feed { header, feed, changed: Height(0) }),
+                &mut effects,
+            );
+        }
+        let passed =
+            effects.drain().filter(|effect| matches!(effect, Effect::Keeper(keeper::Input::Fed { .. })));
+        heights.count().saturating_sub(passed.count())
+    };
+    assert_eq!([unopened(None, 1..=1), unopened(None, 3..=5)], [0, 2], "small feeds wait");
+    let megabytes = (unopened(Some(&run), 6..=12) * run.bytes()) >> 20;
+    assert!(megabytes <= 32, "it holds {megabytes} MB of them");
 }

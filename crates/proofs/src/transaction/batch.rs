@@ -228,6 +228,8 @@ impl Batch {
         let mut transactions = Vec::with_capacity(offers.size_hint().0);
         let mut reader = Reader { shape, offers, found: Vec::new() };
         let (mut signatures, mut buffer, mut buffered) = (Vec::new(), Vec::new(), Vec::new());
+        // An action can take 40 times its bytes once it is decoded, so no more are than a block's weight allows.
+        let mut checks_left = BLOCK_TRANSACTIONS_MAX;
         while !reader.shape.is_empty() {
             let (number, signature) = <(u16, Signature)>::deserialize(&mut reader.shape).ok()?;
             let signer = signers.get(usize::from(number))?;
@@ -251,9 +253,11 @@ impl Batch {
                 buffer.clear();
                 for (id, offer_len, range) in buffered.drain(..) {
                     // The id was taken of the offer, so the transaction's own offer must end just there.
-                    let transaction = Transaction::within(shared.clone(), range);
-                    transactions
-                        .push((id, transaction.filter(|each| each.offer_bytes().len() == offer_len)?));
+                    let transaction = Transaction::within(shared.clone(), range)
+                        .filter(|each| each.offer_bytes().len() == offer_len)?;
+                    checks_left =
+                        checks_left.checked_sub(transaction.action().map_or(0, |it| it.checks()))?;
+                    transactions.push((id, transaction));
                 }
             }
         }

@@ -16,6 +16,7 @@ use super::{
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
 use crate::lanes::Digests;
+use crate::read::HolderProof;
 use crate::registry::{Action, Deed};
 use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
 
@@ -41,7 +42,36 @@ pub struct Transaction {
 }
 
 /// The end of an offer, which few offers use.
-type Rare = (Holders, Option<Arc<Action>>);
+#[derive(Debug)]
+struct Rare {
+    holders: Vec<LentHolders>,
+    action: Option<Arc<Action>>,
+}
+
+/// What is kept decoded of one of an offer's holder proofs. The proof can take 70 times its bytes, so it stays as those.
+#[derive(Clone, Debug)]
+pub struct LentHolders {
+    pub key_count: usize,
+    pub is_whole: bool,
+    pub as_of: Height,
+    /// Where the keys and the proof lie in the transaction.
+    range: Range<usize>,
+}
+
+impl Rare {
+    /// `rest` must end at `end` in its transaction.
+    fn take(rest: &mut &[u8], end: usize) -> Option<Self> {
+        let count = *rest.split_off_first()?;
+        let take = |_| {
+            let start = end - rest.len();
+            let (keys, proof) = Holders::deserialize(rest).ok()?;
+            let (is_whole, range) = (matches!(proof, HolderProof::Whole(_)), start..end - rest.len());
+            Some(LentHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), range })
+        };
+        let holders = (0..count).map(take).collect::<Option<_>>()?;
+        Some(Self { holders, action: BorshDeserialize::deserialize(rest).ok()? })
+    }
+}
 
 /// One of a transaction's parts.
 #[derive(Clone, Copy)]
@@ -222,7 +252,7 @@ impl Transaction {
                 *rest = after;
                 None
             }
-            None => Some(BorshDeserialize::deserialize(rest).ok()?),
+            None => Some(Arc::new(Rare::take(rest, end)?)),
         };
         let path_at = (end - rest.len()) as u32;
         let (levels, path) = rest.split_first()?;
@@ -308,12 +338,17 @@ impl Transaction {
         self.writes_max as usize
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = (&[Key], &crate::read::HolderProof)> {
-        self.rare.iter().flat_map(|rare| &rare.0).map(|(keys, proof)| (&keys[..], proof))
+    pub fn holders(&self) -> impl Iterator<Item = &LentHolders> {
+        self.rare.iter().flat_map(|rare| &rare.holders)
+    }
+
+    /// Decodes each of [`Self::holders`] in turn.
+    pub fn holder_proofs(&self) -> impl Iterator<Item = Holders> {
+        self.holders().map(|each| decode(&self.bytes()[each.range.clone()]).expect("it was decoded"))
     }
 
     pub fn action(&self) -> Option<&Arc<Action>> {
-        self.rare.as_ref()?.1.as_ref()
+        self.rare.as_ref()?.action.as_ref()
     }
 
     pub fn deed(&self) -> Option<Deed> {

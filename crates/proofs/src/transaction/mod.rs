@@ -14,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
-pub use self::encoded::{LentPart, LentWrite, Transaction};
+pub use self::encoded::{LentHolders, LentPart, LentWrite, Transaction};
 pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::codec::List;
@@ -85,12 +85,13 @@ pub struct Offer {
     pub common: Part,
     pub choices: List<Part, CHOICES_MAX>,
     /// Who holds each key that this writes in a held namespace: one proof for each shard.
-    pub holders: Holders,
+    pub holders: List<Holders, 255>,
     /// What it asks of the registry. An offer that has one names no keys.
     pub action: Option<Arc<Action>>,
 }
 
-type Holders = List<(List<Key, NAMES_MAX>, HolderProof), 255>;
+/// Some keys of one shard, and the proof of who holds them.
+pub type Holders = (List<Key, NAMES_MAX>, HolderProof);
 
 impl Read {
     pub fn as_str(&self) -> &str {

@@ -39,7 +39,7 @@ pub type Rejected = (TransactionId, BadTransaction);
 impl Admissible {
     pub(super) fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
         // Every seat checks the holders while a round waits, and only names are weighed for that.
-        let shown: usize = transaction.holders().map(|(keys, _)| keys.len()).sum();
+        let shown: usize = transaction.holders().map(|each| each.key_count).sum();
         if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
             Ok(Self { id, transaction })
         } else {

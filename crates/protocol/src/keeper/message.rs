@@ -104,4 +104,13 @@ impl Feed {
             shards.into_iter().filter_map(|shard| Some((table.prove(*shard)?, runs.get(shard).cloned()))),
         ))
     }
+
+    /// About how much memory it takes, with its runs' tries.
+    pub(crate) fn bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 1 << 10;
+        const INDEXED_ROW_BYTES: usize = 256;
+        let runs = self.0.iter().flat_map(|(_, run)| run);
+        self.0.len() * ENTRY_BYTES
+            + runs.map(|run| run.bytes() + run.count() * INDEXED_ROW_BYTES).sum::<usize>()
+    }
 }

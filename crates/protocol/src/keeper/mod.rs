@@ -60,6 +60,8 @@ const FEED_PATIENCE: Duration = ms(200);
 pub(crate) const FEED_BLOCKS: u64 = 16;
 /// How many feeds may wait for their headers. A sender gets one place at each height.
 const EARLY_FEEDS_MAX: usize = 32;
+/// Past this much memory the largest is dropped. If it was true, it is asked for again.
+const EARLY_FEEDS_BYTES_MAX: usize = 64 << 20;
 const PUT_OFF_MAX: usize = 256;
 
 #[derive(Clone)]
@@ -345,6 +347,10 @@ impl Keeper {
             if self.early_feeds.len() > EARLY_FEEDS_MAX {
                 self.early_feeds.pop_last();
             }
+            while self.early_feeds.values().map(Feed::bytes).sum::<usize>() > EARLY_FEEDS_BYTES_MAX {
+                let largest = self.early_feeds.iter().max_by_key(|(_, feed)| feed.bytes());
+                largest.map(|(place, _)| *place).and_then(|place| self.early_feeds.remove(&place));
+            }
         } else if let Some((header, holdings)) = self.context.recent.get(height).zip(self.holdings.as_mut()) {
             for (proof, run) in feed.0 {
                 if let Some(holding) = holdings.get_mut(&proof.shard)
@@ -437,5 +443,37 @@ impl Keeper {
         if !holdings.is_empty() {
             context.wake_by(self.flush_at);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::Value;
+    use proofs::row::Row;
+    use proofs::run::Run;
+
+    use super::*;
+
+    #[test]
+    fn a_liars_early_feeds_do_not_fill_a_keepers_memory_nor_crowd_out_a_true_one() {
+        let log = fixtures::Log::busy(1);
+        let (honest, liar, shard) = (PeerKey([1; 32]), PeerKey([2; 32]), log.shard("dock/1"));
+        let mut keeper = Keeper::new(&log.genesis, honest, Lane::ONLY, Arc::new(MemoryDisk::default()));
+        let value = Value::new(vec![0; Value::BYTES_MAX]).ok();
+        let row = |nth| Row {
+            key: format!("a/{nth}").parse().unwrap(),
+            value: value.clone(),
+            writer: Default::default(),
+            position: Default::default(),
+        };
+        let run = Run::new(shard, Height(1), (0..1024).map(row).collect());
+        let feed = |runs: &Runs| Feed::new(&log.tip.table, runs, &[shard]);
+        keeper.fed(honest, Height(20), feed(log.block(1).runs.as_ref().unwrap()), true);
+        for height in (1..32).map(Height) {
+            keeper.fed(liar, height, feed(&[(shard, run.clone())].into()), true);
+        }
+        assert!(keeper.early_feeds.contains_key(&(Height(20), honest)));
+        let megabytes = ((keeper.early_feeds.len() - 1) * run.bytes()) >> 20;
+        assert!(megabytes <= 64, "it holds {megabytes} MB of them");
     }
 }

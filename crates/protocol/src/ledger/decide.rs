@@ -17,7 +17,6 @@ use proofs::codec::List;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
-use proofs::read::HolderProof;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::table::Table;
@@ -43,9 +42,8 @@ const JUDGED_TOGETHER: usize = 128;
 pub fn weight(transaction: &Transaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
     let marks = 1 + transaction.writes_max() + transaction.name_count();
-    let key_weight =
-        |proof: &_| if matches!(proof, HolderProof::Whole(_)) { HOLDER_WEIGHT } else { MARK_WEIGHT };
-    let holders: usize = transaction.holders().map(|(keys, proof)| keys.len() * key_weight(proof)).sum();
+    let key_weight = |is_whole| if is_whole { HOLDER_WEIGHT } else { MARK_WEIGHT };
+    let holders: usize = transaction.holders().map(|each| each.key_count * key_weight(each.is_whole)).sum();
     transaction.encoded_len().max(marks * MARK_WEIGHT + holders).max(checking_weight(transaction))
 }
 
@@ -309,7 +307,7 @@ impl State {
         looked_up: &[Option<Height>],
     ) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
-        let proved_at = transaction.holders().map(|(_, proof)| proof.as_of());
+        let proved_at = transaction.holders().map(|each| each.as_of);
         if !self.is_in_window(proved_at.fold(transaction.read_height(), Height::min)) {
             return Verdict::TooOld;
         }
@@ -402,7 +400,9 @@ impl Judge<'_> {
                 Some(Denial::Key { name })
             }
             Right::Shared(Sharing::Held { steward }) if steward != Some(self.broker) => {
-                let holder = holders.get_or_insert_with(|| self.holders()).get(write.key);
+                let key = str::from_utf8(write.key).ok().and_then(|key| Key::new(key).ok());
+                let holder =
+                    key.and_then(|key| holders.get_or_insert_with(|| self.holders()).get(&key).copied());
                 let may_write =
                     holder.is_some_and(|holder| holder.is_none_or(|holder| holder == self.broker));
                 (!may_write).then_some(Denial::Held { name })
@@ -413,22 +413,26 @@ impl Judge<'_> {
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
     /// offer conflicts anyway, because a held key that is written counts as read.
-    fn holders(&self) -> HashMap<&[u8], Option<BrokerId>> {
+    fn holders(&self) -> HashMap<Key, Option<BrokerId>> {
         let table = match self.transaction.read_height() {
             height if height == self.parent.id.height => Some(self.parent.header().table),
             height => self.parent.window.table_at(height),
         };
         let mut holders = HashMap::new();
-        for (keys, proof) in self.transaction.holders() {
-            let shown = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
+        for (keys, proof) in self.transaction.holder_proofs() {
+            let shown = table.and_then(|table| proof.check(table, &keys).ok()).unwrap_or_default();
             // A proof from before the read height says nothing of a key that was written between the two.
-            let still_holds = |(key, _): &(&[u8], _)| {
+            let still_holds = |(key, _): &(Key, _)| {
                 self.parent
                     .window
-                    .touched_by(Mark::of(key), proof.as_of(), self.transaction.read_height())
+                    .touched_by(
+                        Mark::of(key.as_str().as_bytes()),
+                        proof.as_of(),
+                        self.transaction.read_height(),
+                    )
                     .is_none()
             };
-            holders.extend(keys.iter().map(|key| key.as_str().as_bytes()).zip(shown).filter(still_holds));
+            holders.extend(keys.into_iter().zip(shown).filter(still_holds));
         }
         holders
     }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
 use proofs::certificate::BlockId;
-use proofs::codec::List;
+use proofs::codec::{List, encoded_len};
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{MemberId, Pool};
-use proofs::registry::{Deed, Registry};
+use proofs::registry::{Action, Decree, Deed, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::{BadProof, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards};
@@ -63,6 +63,18 @@ impl Step {
     /// Whether it has the block's outcomes.
     pub fn has_outcomes(&self) -> bool {
         self.leaf.header.transactions == 0 || !self.changes.outcomes.all().is_empty()
+    }
+
+    /// About how much memory it takes, which for a liar's actions is many times their encoding.
+    pub fn bytes(&self) -> usize {
+        let Changes { marks, outcomes, runs, folds, deeds } = &self.changes;
+        let action = |Deed { action, .. }: &Deed| {
+            let decrees =
+                if let Action::Resolve(resolution, _) = &**action { &resolution.decrees[..] } else { &[] };
+            size_of::<Action>() + encoded_len(action) + size_of_val::<[Decree]>(decrees)
+        };
+        let lists = size_of_val(outcomes.all()) + size_of_val(&**runs) + size_of_val(&**folds);
+        marks.bytes() + lists + size_of_val(&**deeds) + deeds.iter().map(action).sum::<usize>()
     }
 
     /// The same step for a member that sends no receipts. That saves two fifths of the bytes.

@@ -20,6 +20,8 @@ use crate::time::ms;
 /// Feeds wait until the tip has stood still for between three quarters of this and all of it, so that peers which
 /// share a machine do not check together. Much longer, and the peer's status would call the log stuck.
 const WAIT_MAX: Duration = ms(3200);
+/// Feeds are opened before they take more memory than this.
+const BYTES_MAX: usize = 32 << 20;
 
 /// What a seat sent for one block.
 pub struct Fed {
@@ -49,7 +51,9 @@ impl Unopened {
         if ahead == 0 || cx.chain.has_forged(&fed.from) {
             return fed.pass_on(cx, place);
         }
+        let bytes: usize = self.fed.values().chain([&fed]).flat_map(|each| &each.feed).map(Feed::bytes).sum();
         let is_routine = ahead <= FEED_BLOCKS
+            && bytes <= BYTES_MAX
             && !self.fed.contains_key(&height)
             && height < cx.federation().settings.closing(tip.epoch)
             && header.next_pool == tip.next_pool

@@ -36,6 +36,8 @@ const STEPS_KEPT: usize = 48;
 /// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
+/// The memory that those may take. The member that was last asked has room for half of it.
+const OFFERED_BYTES_MAX: usize = 128 << 20;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
 const ANSWER_STEPS_MAX: usize = OFFERED_MAX / 2;
 /// An answer ends once it has this many bytes, which is half of what a link holds.
@@ -89,9 +91,9 @@ pub struct Blocks {
     gained: usize,
 }
 
-/// What members have offered for each block, with the order in which it came.
+/// What members have offered for each block, with the order in which it came and the memory that it takes.
 struct Offered<T> {
-    all: BTreeMap<(BlockId, PeerKey), (u64, T)>,
+    all: BTreeMap<(BlockId, PeerKey), (u64, usize, T)>,
     count: u64,
 }
 
@@ -100,26 +102,32 @@ impl<T> Offered<T> {
         Self { all: BTreeMap::new(), count: 0 }
     }
 
-    /// Makes room by dropping the earliest offer of whoever has made most. The member that was last `asked` has room
-    /// for a whole answer, whatever it or any other has offered before.
-    fn insert(&mut self, id: BlockId, from: PeerKey, offer: T, asked: Option<&PeerKey>) {
+    fn insert(&mut self, id: BlockId, from: PeerKey, (offer, bytes): (T, usize), asked: Option<&PeerKey>) {
         self.count += 1;
-        self.all.insert((id, from), (self.count, offer));
-        if self.all.len() > OFFERED_MAX {
-            let mut counts = BTreeMap::<PeerKey, usize>::new();
-            self.all.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
-            let excess = |sender| {
-                counts[sender].saturating_sub(if asked == Some(sender) { ANSWER_STEPS_MAX } else { 0 })
-            };
+        self.all.insert((id, from), (self.count, bytes, offer));
+        self.make_room(OFFERED_MAX, |_| 1, asked);
+        self.make_room(OFFERED_BYTES_MAX, |bytes| bytes, asked);
+    }
+
+    /// Drops the earliest offers of whoever's take most, until all fit in `room`. The member that was last `asked` has
+    /// half of that, which is room for a whole answer, whatever it or any other has offered before.
+    fn make_room(&mut self, room: usize, size: impl Fn(usize) -> usize, asked: Option<&PeerKey>) {
+        while self.all.values().map(|(_, bytes, _)| size(*bytes)).sum::<usize>() > room {
+            let mut taken = BTreeMap::<PeerKey, usize>::new();
+            for ((_, sender), (_, bytes, _)) in &self.all {
+                *taken.entry(*sender).or_default() += size(*bytes);
+            }
+            let excess =
+                |sender| taken[sender].saturating_sub(if asked == Some(sender) { room / 2 } else { 0 });
             let crowding =
-                self.all.iter().max_by_key(|((_, sender), (nth, _))| (excess(sender), Reverse(*nth)));
+                self.all.iter().max_by_key(|((_, sender), (nth, ..))| (excess(sender), Reverse(*nth)));
             crowding.map(|(key, _)| *key).and_then(|key| self.all.remove(&key));
         }
     }
 
     fn of(&self, id: BlockId) -> impl Iterator<Item = (PeerKey, &T)> {
         let offers = self.all.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
-        offers.map(|((_, from), (_, offer))| (*from, offer))
+        offers.map(|((_, from), (.., offer))| (*from, offer))
     }
 }
 
@@ -279,7 +287,8 @@ impl Blocks {
         }
         let id = step.leaf.id();
         if !self.open.contains_key(&id) {
-            self.offered.insert(id, from, step, self.asked.back().map(|(asked, ..)| asked));
+            let bytes = step.bytes();
+            self.offered.insert(id, from, (step, bytes), self.asked.back().map(|(asked, ..)| asked));
         }
     }
 
@@ -471,7 +480,7 @@ mod tests {
         let mut offered = Offered::new();
         for member in (0..8).map(|number| PeerKey([number; 32])) {
             for height in 1..=ANSWER_STEPS_MAX as u64 {
-                offered.insert(block(height, 0), member, (), Some(&member));
+                offered.insert(block(height, 0), member, ((), 0), Some(&member));
                 assert!(offered.all.len() <= OFFERED_MAX);
             }
             assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_STEPS_MAX);
@@ -486,7 +495,7 @@ mod tests {
         let mut blocks = Blocks::new(Arc::new(State::genesis(&log.genesis)));
         for height in 2..=6 {
             let step: Step = proofs::codec::decode(&proofs::codec::encode(&log.block(height).step)).unwrap();
-            blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), step.into(), None);
+            blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), (step.into(), 0), None);
         }
         let gains = [(); 3].map(|()| {
             let traced = blocks.trace(Height(5 + OFFERED_MAX as u64), log.tip.id);
@@ -499,9 +508,9 @@ mod tests {
     #[test]
     fn a_crewmates_steps_for_skipped_rounds_do_not_keep_out_its_answer() {
         let (mut offered, member) = (Offered::new(), PeerKey([1; 32]));
-        (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, (), None));
+        (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, ((), 0), None));
         let answer = (2..2 + ANSWER_STEPS_MAX as u64).rev().map(|height| block(height, 0));
-        answer.clone().for_each(|id| offered.insert(id, member, (), Some(&member)));
+        answer.clone().for_each(|id| offered.insert(id, member, ((), 0), Some(&member)));
         assert_eq!(answer.flat_map(|id| offered.of(id)).count(), ANSWER_STEPS_MAX);
     }
 }

@@ -1,0 +1,22 @@
+# What a liar sent was bounded by count, and took gigabytes
+
+[Decoding a message](decoded-size.md) is bounded, and so is its wait in an inbox. What a role then kept of it was not.
+
+| what was kept | how it showed | now |
+| --- | --- | --- |
+| 128 deltas of any size, until the log reached their height, which a liar names | One member's took 1,334 MB of another's memory in the test. Each could have been as large as a message | They share 128 MB, by what they take once decoded. Whoever has most gives way, and the member that was asked has half |
+| A transaction's holder proofs, decoded. An absent row is one byte, and then 72 | A batch of 34 KB took 459 MB, in every seat and in whoever reads that block. A batcher's queues charged strangers only the bytes | Proofs stay as bytes, and are decoded one at a time when they are checked |
+| A batch's actions, all decoded before any was weighed | By arithmetic, 300 MB for a payload that was then refused | Decoding stops once they outweigh a block |
+| 16 unopened feeds, and 32 at a keeper, of any size | Feeds of 16 MB were all kept | Feeds are opened at 32 MB, and past 64 MB a keeper drops the largest |
+
+**Tests.** `a_liars_deltas_do_not_fill_a_members_memory_nor_crowd_out_a_true_one`, `a_small_batch_of_proofs_of_nothing_does_not_take_hundreds_of_megabytes`,
+`a_batch_is_given_up_once_its_actions_outweigh_a_block`, `a_liars_feeds_do_not_fill_the_memory_of_a_peer_that_leaves_them_unopened` and
+`a_liars_early_feeds_do_not_fill_a_keepers_memory_nor_crowd_out_a_true_one`. Each failed before. None runs real peers.
+
+**The cost.** A holder proof is decoded twice, which was not measured. A member that is behind holds fewer than 128 deltas if they take over a megabyte each, and asks for the rest.
+No encoding and no verdict changes: a batch that no longer decodes was too heavy for any seat to vote for.
+
+**Turned down.** To refuse a proof that has more rows than keys would change which payloads are valid.
+
+**Tried against it.** By reading, the rest of what a seat keeps of others' messages is bounded in bytes, or is one message at a time. A resolution still takes up to five times its weight, and
+40 times its bytes, so the eight short messages that a member may send for the next epoch can take 10 MB.
