@@ -68,7 +68,7 @@ fn a_small_batch_of_proofs_of_nothing_does_not_take_hundreds_of_megabytes() {
     let bytes = Batch::encode(log.genesis.id(), all.iter().map(|each| &**each));
     drop(all);
     assert_eq!(Batch::decode(bytes.clone()).unwrap().admit(log.genesis.id()).unwrap().len(), 24);
-    let taken = peak_megabytes() - before;
+    let taken = peak_megabytes().saturating_sub(before);
     assert!(taken < 200, "{} bytes took {taken} MB", bytes.len());
 }
 

@@ -3,6 +3,7 @@
 mod conflicts;
 mod following;
 mod landmarks;
+mod oddities;
 mod offers;
 mod presence;
 mod registry;

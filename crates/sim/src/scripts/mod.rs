@@ -5,6 +5,7 @@ mod deeds;
 mod false_folds;
 mod hogs;
 mod markers;
+mod oddities;
 mod outages;
 mod pruning;
 mod reads;
