@@ -1,7 +1,9 @@
 //! Races end in one block, and fairly.
 
 use fixtures::{Log, chi_squared, found, settings};
+use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
+use proofs::transaction::{Offer, Transaction};
 
 use crate::{COMMITTED, conflict, winners};
 
@@ -116,4 +118,21 @@ fn an_offer_is_not_doomed_while_its_fallback_may_yet_commit() {
     assert!(!log.tip.dooms(&offer));
     log.submit(log.sign(1, "dock/2:=b"));
     assert!(log.tip.dooms(&offer));
+}
+
+#[test]
+fn holder_proofs_that_stay_as_bytes_are_decoded_exactly_as_an_offers_are() {
+    let log = Log::busy(1);
+    let folded = log.prove("held/b").without_runs([0]).unwrap();
+    let draft = log.draft(0, "held/a=1 held/b=2").showing("held/a", log.prove("held/a"));
+    let signed = draft.proving("held/b", folded).sign();
+    let (bytes, offer_len) = (encode(signed.transaction()), encode(&signed.offer()).len());
+    let end = bytes.len() - signed.seal().len();
+    for (at, bits) in (end - offer_len..end).flat_map(|at| [0x01, 0x02, 0x80, 0xff].map(|bits| (at, bits))) {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= bits;
+        let kept = decode::<Transaction>(&bytes).ok().map(|it| Vec::from_iter(it.holder_proofs()));
+        let whole = decode::<Offer>(&bytes[end - offer_len..end]).ok().map(|it| it.holders.into_vec());
+        assert_eq!(kept, whole, "byte {at}");
+    }
 }
