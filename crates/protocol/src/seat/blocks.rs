@@ -35,6 +35,8 @@ const OPEN_WHOLE_BLOCKS: usize = 8;
 const STEPS_KEPT: usize = 48;
 /// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
+/// After this many questions in vain, a block's voters may all have lost their disks, so any member is asked.
+const VOTERS_ASKS_MAX: u32 = 8;
 const OFFERED_MAX: usize = 128;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
 const ANSWER_STEPS_MAX: usize = OFFERED_MAX / 2;
@@ -368,6 +370,10 @@ impl Blocks {
         let offered = self.offered.all.keys().map(|(id, _)| id).filter(|_| self.tries <= 1);
         let heights = self.open.keys().chain(offered).map(|id| id.height);
         heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
+    }
+
+    pub fn has_asked_voters_in_vain(&self) -> bool {
+        self.asks_in_vain >= VOTERS_ASKS_MAX
     }
 
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members

@@ -417,6 +417,28 @@ fn a_federation_whose_folders_were_all_moved_waits_and_says_why_until_operators_
 }
 
 #[test]
+fn peers_that_signed_the_last_block_and_lost_their_data_get_its_state_from_one_that_did_not_sign() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 3);
+        reach(sim, 8).await;
+        assert!(book(sim, 0).await);
+        // Two peers are too few for a block, so the fourth catches up and signs nothing.
+        sim.with(|world| world.outside.oracle.has_lost_a_block = true);
+        put_back(sim, [1, 2].map(|place| (place, Disks::default())), Restore::Data);
+        start(sim, 3);
+        seconds(20).await;
+        put_back(sim, [(0, Disks::default())], Restore::Data);
+        for place in 0..3 {
+            sim.with(|world| world.hosts[place].trusts_disk = true);
+            start(sim, place);
+        }
+        assert!(moves_within(sim, 60).await, "the log has not gone on");
+        assert!(!book(sim, 1).await, "two brokers have booked one slot");
+    });
+}
+
+#[test]
 fn a_folder_that_is_moved_while_the_log_moves_votes_again_unaided() {
     play(calm(4), async |sim| {
         reach(sim, 5).await;
