@@ -54,6 +54,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One leader could put an unsigned fold into a block](unsigned-fold.md)
 - [Old disks forked a stuck log](old-disks.md)
 - [A damaged vote passed for a torn tail](vote-in-a-torn-tail.md)
+- [Only a block's voters were asked for its state](only-voters-were-asked.md)
 - [A revocation gave the other brokers the seats to forge a fold](empty-seats.md)
 - [Stale heartbeats kept dead peers in the draw](stale-heartbeats.md)
 - [A member that lacked over 16 MiB of deltas could not fetch them](more-deltas-than-a-link-holds.md)
