@@ -6,10 +6,19 @@ Every round was skipped from then on, through restarts too, and `status` said th
 **The cause.** A member that lacks a block's state asked only the members whose votes are in that block's certificate. A certificate has little more than 134 seats,
 so here it had just the three. They asked each other for good. With the fourth among the voters, the same run went on at once.
 
-**The fix.** After eight questions in vain, a member asks any member of that block's pool. Answers are checked as before, so no one is trusted more.
+**The fix.** Each question still goes to a voter. After eight that no voter has answered, it also goes to whoever sent the last of the snapshot, and to any member of the tip's pool or the next.
+A member that was the only voter asks any member at once. Answers are checked as before, so no one is trusted more.
 
 **Tests.** `sim`: `peers_that_signed_the_last_block_and_lost_their_data_get_its_state_from_one_that_did_not_sign`, and on real peers `outside/keys/cases/survivor_is_not_asked.py`. Both fail without the fix.
 
-**Tried against it.** Fifteen times, all four peers were killed under load, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
+**A first fix was wrong.** After eight questions, answered or not, it asked any member of the block's pool in place of a voter. It fails each of these tests:
 
-**The cost.** A member that needs over eight questions, as for a large snapshot, may then ask one that is behind too, and wait for it in vain. That was not measured. No format has changed.
+- `voters_that_answer_are_not_passed_over_for_members_that_do_not`: with a third of 40 members silent, a snapshot of 20 parts took 20 s and not 1.
+- `the_one_member_that_has_the_state_is_asked_for_all_of_its_parts`: each part was asked of a member by lot, and the snapshot had not come in an hour.
+- `a_peer_that_alone_signed_the_last_block_and_lost_its_data_gets_its_state_from_the_others`: with no other voter to ask, no question was ever counted.
+- `a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next`: the next pool was never asked.
+
+**Tried against it.** With the first fix, all four peers were killed under load fifteen times, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
+
+**The cost.** While no voter answers, up to two more members are asked each time, and may send the same part. Each part then waits for the voter first, up to 30 s,
+so 20 parts from the one holder among 40 take about eight minutes. No format has changed.

@@ -35,7 +35,7 @@ const OPEN_WHOLE_BLOCKS: usize = 8;
 const STEPS_KEPT: usize = 48;
 /// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
-/// After this many questions in vain, a block's voters may all have lost their disks, so any member is asked.
+/// After this many questions in vain, a block's voters may all have lost their disks, so others are asked too.
 const VOTERS_ASKS_MAX: u32 = 8;
 const OFFERED_MAX: usize = 128;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
@@ -87,6 +87,10 @@ pub struct Blocks {
     tries: u32,
     /// How often steps have been asked for since one was last applied.
     asks_in_vain: u32,
+    /// How many questions have gone by since a voter last sent a part of a snapshot, or a block was gained.
+    voters_misses: u32,
+    /// The others that were asked along with the last voter, and up to which height.
+    also_asked: Vec<(PeerKey, Height)>,
     /// How many blocks have been traced or applied since `tries` last started afresh.
     gained: usize,
 }
@@ -134,6 +138,15 @@ pub fn send_step(cx: &mut Context, to: Vec<PeerKey>, step: Arc<Step>) {
     cx.out.send_all(batchers, SeatMessage::Step(step));
 }
 
+/// Any other member of the tip's pool or the next, since those follow the state.
+fn any_follower(cx: &mut Context) -> Option<PeerKey> {
+    let epoch = cx.chain.tip().epoch;
+    let pools = [epoch, epoch.next()].into_iter().filter_map(|epoch| cx.chain.pool(epoch));
+    let members = pools.flat_map(|pool| pool.members()).filter(|(_, member)| !member.is_empty());
+    let keys = Vec::from_iter(members.map(|(_, member)| member.contact.key).filter(|key| *key != cx.me.key));
+    cx.pick(&keys).copied()
+}
+
 impl Blocks {
     pub fn new(tip: Arc<State>) -> Self {
         Self {
@@ -152,6 +165,8 @@ impl Blocks {
             asked: VecDeque::new(),
             tries: 0,
             asks_in_vain: 0,
+            voters_misses: 0,
+            also_asked: Vec::new(),
             gained: 0,
         }
     }
@@ -204,6 +219,7 @@ impl Blocks {
             cx.out.disk(Disk::Append(Record::Step(block.step.clone())));
         }
         self.open.insert(id, Arc::new(block));
+        self.voters_misses = 0;
         let mut whole = Vec::from_iter(self.open.values_mut().filter(|block| block.runs.is_some()));
         whole.sort_by_key(|block| Reverse((block.state.header().epoch, block.state.header().round)));
         for block in whole.into_iter().skip(OPEN_WHOLE_BLOCKS) {
@@ -252,7 +268,7 @@ impl Blocks {
     /// A late part is kept, but does not put off giving up. Or liars could hold us to an old snapshot a row at a time.
     pub fn hear_rows(&mut self, now: Tick, from: PeerKey, part: &Patch) {
         if self.transfer.hear_part(now, from, part) && self.has_asked(from) {
-            self.tries = u32::from(self.transfer.request().is_none());
+            (self.tries, self.voters_misses) = (u32::from(self.transfer.request().is_none()), 0);
         }
     }
 
@@ -274,7 +290,9 @@ impl Blocks {
     pub fn hear_step(&mut self, cx: &Context, from: PeerKey, step: Arc<Step>) {
         // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
         let height = step.leaf.header.height;
-        let was_asked_for = self.asked.iter().any(|(asked, _, to)| *asked == from && height <= *to);
+        let mut asked =
+            self.asked.iter().map(|(asked, _, to)| (*asked, *to)).chain(self.also_asked.iter().copied());
+        let was_asked_for = asked.any(|(asked, to)| asked == from && height <= to);
         let will_do = step.has_outcomes() || !cx.chain.is_batcher(&cx.me.key) || was_asked_for;
         if !will_do || !step.leaf.is_well_formed() || height <= self.tip.id.height {
             return;
@@ -372,8 +390,13 @@ impl Blocks {
         heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
     }
 
-    pub fn has_asked_voters_in_vain(&self) -> bool {
-        self.asks_in_vain >= VOTERS_ASKS_MAX
+    /// Who is asked along with a voter once the voters have failed: whoever sent the last of a snapshot, and anyone.
+    /// Never in the voter's place, since most members may be dead or lying, with under a third of the seats.
+    fn others(&self, cx: &mut Context) -> BTreeSet<PeerKey> {
+        match self.voters_misses {
+            ..VOTERS_ASKS_MAX => BTreeSet::new(),
+            _ => self.transfer.source().into_iter().chain(any_follower(cx)).collect(),
+        }
     }
 
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members
@@ -420,7 +443,13 @@ impl Blocks {
             // Whoever has just been asked would not answer again so soon.
             let last = self.asked.back().map(|(asked, ..)| *asked).filter(|_| is_quick);
             holders.retain(|holder| *holder != cx.me.key && Some(*holder) != last);
-            let Some(holder) = cx.pick(&holders).copied().or(last) else { return };
+            // We may have been the only voter.
+            let Some(holder) = cx.pick(&holders).copied().or(last).or_else(|| any_follower(cx)) else {
+                return;
+            };
+            let others = self.others(cx).into_iter().filter(|other| *other != holder);
+            self.also_asked = others.map(|other| (other, to.height)).collect();
+            self.voters_misses += 1;
             if self.tries >= PART_TRIES_MAX {
                 self.transfer.give_up();
             }
@@ -430,8 +459,12 @@ impl Blocks {
             self.asked.drain(..self.asked.len().saturating_sub(3));
             // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
             let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };
-            let wanted = self.transfer.ask(cx.now.tick, holder, SeatMessage::WantSteps { after, to });
-            cx.out.send(holder, wanted);
+            for member in std::iter::once(holder).chain(self.also_asked.iter().map(|(other, _)| *other)) {
+                cx.out.send(
+                    member,
+                    self.transfer.ask(cx.now.tick, member, SeatMessage::WantSteps { after, to }),
+                );
+            }
             cx.wake_by(cx.now.tick + patience);
         }
     }

@@ -512,7 +512,7 @@ impl Seat {
             true => Haste::awaited(&self.held.pacemaker),
             false => Haste::NONE,
         };
-        let (journal, asks_anyone) = (&self.held.journal, self.held.blocks.has_asked_voters_in_vain());
+        let journal = &self.held.journal;
         self.held.blocks.seek(cx, &targets, haste, |cx, blocks| {
             // Those who voted for a block, or else for one that extends it, are the ones most likely to hold it.
             let certificate = |block| {
@@ -522,10 +522,6 @@ impl Seat {
             let votes =
                 blocks.into_iter().find_map(certificate).map_or(cx.chain.tip().sealed().votes, |each| **each);
             let Some(pool) = cx.chain.pool(votes.statement.epoch) else { return Vec::new() };
-            if asks_anyone {
-                let members = pool.members().filter(|(_, member)| !member.is_empty());
-                return members.map(|(id, _)| pool.key(id)).collect();
-            }
             pool.committee(votes.statement.round)
                 .holders_of(votes.seats.iter())
                 .into_iter()

@@ -17,13 +17,15 @@ const PATIENCE_MAX: Duration = ms(30_000);
 
 #[derive(Default)]
 pub struct Transfer {
-    /// A snapshot that waits for the chain to have its header, and how long it took to come.
-    unchecked: Option<(Box<Snapshot>, Duration)>,
+    /// A snapshot that waits for the chain to have its header, who sent it, and how long it took to come.
+    unchecked: Option<(Box<Snapshot>, Option<PeerKey>, Duration)>,
     checked: Option<Checked>,
     /// Members that have not answered, and when each was last asked. A question is good for one answer.
     awaited: BTreeMap<(PeerKey, Answer), Tick>,
     /// How long the last part took to come.
     pace: Duration,
+    /// The member that sent the last true snapshot or part.
+    source: Option<PeerKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +46,7 @@ struct Checked {
 impl Transfer {
     /// Takes a snapshot from our own journal.
     pub fn recover(&mut self, snapshot: Box<Snapshot>) {
-        self.unchecked = Some((snapshot, Duration::ZERO));
+        self.unchecked = Some((snapshot, None, Duration::ZERO));
     }
 
     pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
@@ -52,7 +54,7 @@ impl Transfer {
         if snapshot.height() > cx.chain.tip().height {
             cx.catch_up(from);
         }
-        self.unchecked = Some((snapshot, cx.now.tick.since(asked_at)));
+        self.unchecked = Some((snapshot, Some(from), cx.now.tick.since(asked_at)));
     }
 
     /// Returns whether `part` filled some of the gap.
@@ -63,9 +65,14 @@ impl Transfer {
         let has_grown = std::mem::replace(&mut checked.gap, checked.snapshot.gap()) != checked.gap;
         if has_grown {
             self.awaited.remove(&(from, Answer::Part));
+            self.source = Some(from);
             self.pace = now.since(std::mem::replace(&mut checked.grew_at, now));
         }
         has_grown
+    }
+
+    pub fn source(&self) -> Option<PeerKey> {
+        self.source
     }
 
     /// The request for the next part, while a snapshot lacks any.
@@ -89,7 +96,7 @@ impl Transfer {
     /// Nothing is missing, so no answer is of any use.
     pub fn stop_waiting(&mut self) {
         self.awaited.clear();
-        self.pace = Duration::ZERO;
+        (self.pace, self.source) = (Duration::ZERO, None);
     }
 
     /// Forgets the snapshot being fetched, unless it is of a block after `height`.
@@ -106,8 +113,8 @@ impl Transfer {
 
     /// Checks a snapshot whose header has come. Returns whether its other parts should now be fetched.
     pub fn check(&mut self, cx: &Context, tip: &State) -> bool {
-        let Some((mut snapshot, took)) =
-            self.unchecked.take_if(|(each, _)| each.height() <= cx.chain.tip().height)
+        let Some((mut snapshot, source, took)) =
+            self.unchecked.take_if(|(each, ..)| each.height() <= cx.chain.tip().height)
         else {
             return false;
         };
@@ -125,7 +132,7 @@ impl Transfer {
             }
         }
         let gap = snapshot.gap();
-        self.pace = self.pace.max(took);
+        (self.pace, self.source) = (self.pace.max(took), source);
         let grew_at = self.checked.as_ref().map_or(cx.now.tick, |earlier| earlier.grew_at);
         self.checked = Some(Checked { snapshot, gap, grew_at, is_stale: false });
         gap.is_some()

@@ -1,17 +1,19 @@
 //! Peers that restart in a stuck log, on their own disks or on old ones.
 
 use std::cell::{Cell, OnceCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking};
+use proofs::bundle::Bundle;
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
 use proofs::registry::Order;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round};
 use protocol::effect::Disk;
-use protocol::message::{Answer, AskId, Message};
+use protocol::message::{Answer, AskId, Message, SeatMessage};
 use protocol::record::Record;
 use protocol::resume::Doubt;
 use store::Store;
@@ -22,6 +24,7 @@ use crate::host::{Disks, Restore};
 use crate::network::Place;
 use crate::plan::text;
 use crate::world::{Sim, World};
+use crate::{Character, churn};
 
 /// Says whether the slot went to this office.
 async fn book(sim: &Sim, office: usize) -> bool {
@@ -436,6 +439,76 @@ fn peers_that_signed_the_last_block_and_lost_their_data_get_its_state_from_one_t
         assert!(moves_within(sim, 60).await, "the log has not gone on");
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
     });
+}
+
+#[test]
+fn a_peer_that_alone_signed_the_last_block_and_lost_its_data_gets_its_state_from_the_others() {
+    let mut plan = calm(4);
+    plan.stakes[0] = 9000;
+    play(plan, async |sim| {
+        let tap = |from, _: &[PeerKey], message: &Message| {
+            (from != 0 && matches!(message, Message::Seat(SeatMessage::Vote { .. }))).then(Vec::new)
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        reach(sim, 5).await;
+        assert!(book(sim, 0).await);
+        let saved = sim.oracle().saved;
+        reach(sim, saved.0 + 2).await;
+        come_back_empty(sim, 0..1).await;
+    });
+}
+
+#[test]
+fn a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next() {
+    let mut plan = calm(4);
+    plan.settings.epoch_blocks = 20;
+    plan.peers.push(Character { replaces: Some(0), ..Character::default() });
+    play(plan, async |sim| {
+        let client = sim.connect(0, Duration::from_secs(60));
+        let (code, invitation, card) = churn::invite(sim, &client, 4);
+        client.broker(code).join(invitation, card).await.unwrap();
+        let newcomer = sim.with(|world| {
+            world.hosts[4].options.contacts = world.contacts();
+            world.hosts[4].key
+        });
+        // No vote gets through in the newcomer's first epoch.
+        let first = Rc::new(OnceCell::new());
+        let stuck = first.clone();
+        let tap = move |_, to: &[PeerKey], message: &Message| match message {
+            Message::Seat(SeatMessage::Proposal(proposal)) if to.contains(&newcomer) => {
+                stuck.get_or_init(|| proposal.epoch);
+                Some(Vec::new())
+            }
+            Message::Seat(SeatMessage::Vote { vote, .. }) => {
+                (stuck.get() == Some(&vote.statement.epoch)).then(Vec::new)
+            }
+            _ => None,
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        start(sim, 4);
+        assert!(book(sim, 0).await);
+        assert!(within(sim, 600, |_| first.get().is_some()).await);
+        seconds(10).await;
+        assert_eq!(sim.oracle().saved, sim.plan.settings.closing(first.get().unwrap().previous()));
+        // The four are all of the first epoch's archivists too.
+        sim.with(|world| world.outside.oracle.write_off(Bundle::Epoch(Epoch(1))));
+        come_back_empty(sim, 0..4).await;
+    });
+}
+
+/// These peers lose their data, which stops the log, and must get the state that the next peer has.
+async fn come_back_empty(sim: &Sim, places: Range<Place>) {
+    sim.with(|world| (world.outside.oracle.has_lost_a_block, world.outside.tap) = (true, None));
+    places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, false)));
+    put_back(sim, places.clone().map(|place| (place, Disks::default())), Restore::Data);
+    seconds(5).await;
+    places.clone().for_each(|place| start(sim, place));
+    let window =
+        |world: &World, place: Place| world.hosts[place].status().map(|(it, _)| it.seat.window_bytes);
+    let has_come =
+        |world: &mut World| places.clone().all(|place| window(world, place) == window(world, places.end));
+    assert!(!sim.with(has_come));
+    assert!(within(sim, 120, has_come).await, "the state has not come");
 }
 
 #[test]

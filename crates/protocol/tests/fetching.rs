@@ -1,0 +1,104 @@
+//! A member gets a state of many parts from whoever has it, however many others do not answer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use fixtures::{Log, found, secret, settings, voting};
+use harborline_protocol::effect::{Disk, Effect};
+use harborline_protocol::keeper::Feed;
+use harborline_protocol::ledger::{Patch, Sources};
+use harborline_protocol::message::{Message, SeatMessage};
+use harborline_protocol::node::{Config, Input};
+use harborline_protocol::record::Record;
+use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::{Effects, Node};
+use proofs::body::Runs;
+use proofs::codec::List;
+use proofs::genesis::Settings;
+use proofs::{Height, PeerKey};
+use store::{Simulated, Store};
+
+const BLOCKS: u64 = 20;
+
+/// Its snapshot has a part for each block. Returns it with the last block's voters, and the other members.
+fn log() -> (Log, Vec<PeerKey>, Vec<PeerKey>) {
+    let mut log = Log::new(found(&[(1, 1); 40], Settings { epoch_blocks: 100, ..settings() }));
+    (0..BLOCKS).for_each(|block| _ = log.submit(log.sign(0, &format!("dock/{block}=a"))));
+    let (pool, votes) = (log.genesis.pool().clone(), log.sealed(BLOCKS).votes);
+    let voters = pool.committee(votes.statement.round).holders_of(votes.seats.iter());
+    let others = pool.members().map(|(id, _)| id).filter(|id| !voters.contains(id));
+    let keys = |ids: Vec<_>| ids.into_iter().map(|id| pool.key(id)).filter(|key| *key != me()).collect();
+    let (others, voters) = (keys(others.collect()), keys(voters));
+    (log, voters, others)
+}
+
+fn me() -> PeerKey {
+    secret("b1.0").peer_key()
+}
+
+/// After how many seconds, up to an hour's, a member with an empty disk has the state that only `holders` give.
+fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
+    let mut sources = Sources::default();
+    sources.push(&log.tip);
+    let answer = |question: &SeatMessage| match *question {
+        SeatMessage::WantSteps { .. } => {
+            Some(SeatMessage::Snapshot(Box::new(sources.first_part(&log.tip, log.tip.id.height.previous()))))
+        }
+        SeatMessage::WantRows(height, gap) => Some(SeatMessage::Rows(match sources.part(height, gap)?() {
+            Patch::Marks(marks) => Patch::Marks(List::first_of(marks.into_iter().take(1))),
+            rows => rows,
+        })),
+        _ => None,
+    };
+    let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+    let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
+    let config =
+        Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options: Default::default() };
+    let at = |seconds| Now { tick: Tick(ms(1000 * seconds)), wall: log.tip.header().time };
+    let mut node = Node::start(at(0), config, journal, store.shelf(), &mut Effects::default());
+    let mut inputs = VecDeque::from_iter((1..=BLOCKS).map(|height| {
+        let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
+        Input::Heard(holders[0], Message::Feed { header, feed, changed: Height(0) })
+    }));
+    (0..3600).find(|second| {
+        inputs.push_back(Input::Woke);
+        while let Some(input) = inputs.pop_front() {
+            let mut effects = Effects::default();
+            node.handle(at(*second), input, &mut effects);
+            for effect in effects.drain() {
+                match effect {
+                    Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    Effect::Send(to, Message::Seat(question)) => {
+                        let asked = to.iter().filter(|member| holders.contains(member));
+                        inputs.extend(
+                            asked.filter_map(|from| Some(Input::Heard(*from, answer(&question)?.into()))),
+                        );
+                    }
+                    Effect::Disk(Disk::Replace(records))
+                        if records.iter().any(|record| matches!(record, Record::Snapshot(_))) =>
+                    {
+                        return true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        false
+    })
+}
+
+#[test]
+fn voters_that_answer_are_not_passed_over_for_members_that_do_not() {
+    let (log, voters, _) = log();
+    assert_eq!(seconds_to_fetch(&log, &voters), Some(1));
+}
+
+#[test]
+fn the_one_member_that_has_the_state_is_asked_for_all_of_its_parts() {
+    let (log, _, others) = log();
+    for holder in &others[..4] {
+        let took = seconds_to_fetch(&log, &[*holder]);
+        println!("{took:?}");
+        assert!(took.is_some(), "the state has not come in an hour");
+    }
+}
