@@ -95,9 +95,8 @@ impl Transport for Network {
         if !self.links.is_up(&to.key) {
             self.links.learn(to.clone());
         }
-        if matches!(&message, Message::Ask { question, .. } if question.needs_enrolment()) {
-            self.reader.show(&self.links, self.federation, to.key);
-        }
+        // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
+        self.reader.show(&self.links, self.federation, to.key);
         let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
         self.links.send(&to.key, lane, codec::encode(&message).into());
     }

@@ -29,6 +29,8 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 const STALL_MAX: Duration = Duration::from_secs(20);
 const DELIVERY_BYTES_MAX: usize = 256 << 10;
 const SHORT_WRITE_BYTES: usize = 16 << 10;
+/// Enough to be greeted, and to ask a question or two and show who is calling.
+const NEWCOMER_TURNS: usize = 8;
 
 /// Whatever has proved who is at its other end. Closing it must read there as an end, and losing it as an error.
 pub type Stream = Box<dyn Duplex>;
@@ -51,7 +53,7 @@ impl Connection {
     }
 
     pub async fn run(self, mut stream: Stream) {
-        let carry = async {
+        let carry = Box::pin(async {
             // The dialler attaches on hearing this, so this end has always attached first.
             if !self.line.dialled {
                 self.shared.greeting.say(&mut stream).await?;
@@ -70,11 +72,17 @@ impl Connection {
                     write.await
                 }
             }
+        });
+        let mut turns = 0usize;
+        let party = || {
+            turns = turns.saturating_add(1);
+            self.shared.table.lock().party_of(&self.key, turns <= NEWCOMER_TURNS)
         };
+        // A link that is cut gives back its memory and its socket without waiting for a turn.
         let ended = tokio::select! {
             biased;
             () = self.line.cut.cancelled() => Ok(()),
-            ended = carry => ended,
+            ended = self.shared.turns.take(party, carry) => ended,
             never = self.retire_when_idle() => never,
         };
         self.release(ended.err().unwrap_or(Fault::Idle));

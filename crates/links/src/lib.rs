@@ -24,6 +24,7 @@ mod relay;
 mod table;
 mod tcp;
 mod tls;
+mod turns;
 
 use bytes::Bytes;
 use proofs::PeerKey;

@@ -27,6 +27,7 @@ use crate::nat::{Nat, relays_of};
 use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
+use crate::turns::{Party, Turns};
 use crate::{
     Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, files, tcp,
 };
@@ -83,6 +84,7 @@ pub struct Links {
 
 pub struct Shared {
     pub table: Mutex<Table>,
+    pub turns: Turns,
     pub greeting: Greeting,
     pub introduced_bytes_max: usize,
     pub rest: Duration,
@@ -108,6 +110,7 @@ impl Links {
         let local = Line::new(false, false);
         let shared = Arc::new_cyclic(|shared| Shared {
             table: Mutex::new(Table::new(own, local.clone(), config.strangers_max, news)),
+            turns: Turns::default(),
             greeting: Greeting::new(&config.federation),
             introduced_bytes_max: config.introduced_bytes_max.min(MESSAGE_BYTES_MAX),
             rest: config.rest,
@@ -130,7 +133,8 @@ impl Links {
         let port_held = port_free.clone().drop_guard();
         if let Some(listener) = config.listener {
             let relay = shared.relay.as_ref().map(|relay| relay.run(listener.address(), closed.clone()));
-            let accept = shared.clone().accept(listener.into_async());
+            // Were calls taken faster than their handshakes go on, a flood of them would push out every other.
+            let accept = shared.clone().with_newcomers(shared.clone().accept(listener.into_async()));
             let accept = closed.child_token().run_until_cancelled_owned(Box::pin(accept));
             shared.runtime.spawn(async move {
                 tokio::join!(accept, OptionFuture::from(relay));
@@ -138,7 +142,7 @@ impl Links {
             });
         }
         for relay in &shared.nat.homes {
-            shared.spawn(shared.clone().wait_at(relay.clone()));
+            shared.spawn(shared.clone().with_newcomers(shared.clone().wait_at(relay.clone())));
         }
         Self { shared, port_free, _open: Arc::new(closed.drop_guard()) }
     }
@@ -160,6 +164,11 @@ impl Links {
     /// Says whose `key` is. A broker's keys then have one share of what calls and [replies](Self::reply) draw on.
     pub fn attribute(&self, key: PeerKey, broker: BrokerId) {
         self.shared.table.lock().attribute(key, broker);
+    }
+
+    /// Has the link to `key` served in `broker`'s turns, or in the strangers' again. It is forgotten with the link.
+    pub fn vouch(&self, key: &PeerKey, broker: Option<BrokerId>) {
+        self.shared.table.lock().vouch(key, broker);
     }
 
     /// Lets a peer be dialled at an address that is only hearsay. It stays a stranger, and only the last few are kept.
@@ -216,6 +225,10 @@ impl Shared {
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         // Each task has a token of its own, so that tasks do not contend for one lock whenever they wake.
         self.runtime.spawn(self.closed.child_token().run_until_cancelled_owned(Box::pin(task))).abort_handle()
+    }
+
+    async fn with_newcomers<F: Future>(self: Arc<Self>, work: F) -> F::Output {
+        self.turns.take(|| Some(Party::Newcomers), Box::pin(work)).await
     }
 
     async fn deliver_news(self: Arc<Self>, mut news: mpsc::Receiver<Event>) {
@@ -332,7 +345,7 @@ impl Shared {
     }
 
     fn admit(
-        &self,
+        self: &Arc<Self>,
         handshakes: &mut VecDeque<AbortHandle>,
         caller: impl Debug + Send + 'static,
         handshake: impl Future<Output = Result<(), Fault>> + Send + 'static,
@@ -342,6 +355,7 @@ impl Shared {
         while handshakes.len() >= files::share(HANDSHAKES_MAX, 8) {
             handshakes.pop_front().inspect(AbortHandle::abort);
         }
+        let handshake = self.clone().with_newcomers(handshake);
         handshakes.push_back(self.spawn(async move {
             if let Err(fault) = in_time(handshake).await {
                 tracing::debug!(?caller, %fault, "turned a caller away");

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::owner::Owner;
 use crate::queue::{Budget, Queue};
+use crate::turns::Party;
 use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
@@ -72,6 +73,8 @@ struct Link {
     dialling: bool,
     /// When it last carried a message, if its key was a stranger's when it connected.
     stranger_used: Option<Instant>,
+    /// The broker in whose turns it is served, unless its key is in the address book.
+    vouched_for: Option<BrokerId>,
 }
 
 impl Link {
@@ -159,6 +162,21 @@ impl Table {
 
     pub fn attribute(&mut self, key: PeerKey, broker: BrokerId) {
         self.brokers.insert(key, broker);
+    }
+
+    pub fn vouch(&mut self, key: &PeerKey, broker: Option<BrokerId>) {
+        if let Some(link) = self.links.get_mut(key) {
+            link.vouched_for = broker;
+        }
+    }
+
+    /// In whose turns the link to `key` is served, unless it needs none.
+    pub fn party_of(&self, key: &PeerKey, is_new: bool) -> Option<Party> {
+        (!self.knows(key)).then(|| match self.links.get(key).and_then(|link| link.vouched_for) {
+            Some(broker) => Party::Broker(broker),
+            None if is_new => Party::Newcomers,
+            None => Party::Strangers,
+        })
     }
 
     pub fn owner_of(&mut self, key: &PeerKey) -> Arc<Owner> {

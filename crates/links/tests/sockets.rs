@@ -597,7 +597,6 @@ async fn one_stranger_too_many_displaces_the_oldest_from_a_relay_but_never_a_pee
 
 /// One thread runs every end, and the member sends last.
 #[tokio::test]
-#[should_panic(expected = "strangers went before the member")]
 async fn a_peer_in_the_address_book_does_not_wait_for_every_stranger() {
     let config = listening(1);
     let address = config.listener.as_ref().unwrap().address().to_string().parse().unwrap();
@@ -626,4 +625,58 @@ async fn a_peer_in_the_address_book_does_not_wait_for_every_stranger() {
     }
     let ahead = order.iter().position(|from| *from == member.key).unwrap();
     assert!(ahead < ends.len() * 3 / 4, "{ahead} strangers went before the member");
+}
+
+/// One thread runs every end, and the client sends last. In the first rounds the others are still newcomers.
+#[tokio::test]
+async fn a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a_rivals() {
+    let mut peer = End::start(listening(1));
+    let ends = Vec::from_iter((2..202).map(|seed| End::start(config(seed)).knowing(&peer)));
+    for end in &ends {
+        end.reach(&peer).await;
+        assert!(matches!(peer.event().await, Event::Up(_)));
+    }
+    let (client, others) = ends.split_last().unwrap();
+    peer.links.vouch(&client.key, Some(BrokerId(0)));
+    for others_broker in [None; 12].into_iter().chain([Some(BrokerId(1))]) {
+        others.iter().for_each(|other| peer.links.vouch(&other.key, others_broker));
+        ends.iter().for_each(|end| end.send(&peer, "hello"));
+        let mut order = Vec::new();
+        while order.len() < ends.len() {
+            let Event::Heard { from, .. } = peer.event().await else { panic!("a link changed") };
+            order.push(from);
+        }
+        let ahead = order.iter().position(|from| *from == client.key).unwrap();
+        assert!(ahead < ends.len() * 3 / 4, "{ahead} links went before the broker's");
+    }
+}
+
+#[tokio::test]
+async fn callers_that_stall_hold_no_turn_from_a_newcomer() {
+    let config = listening(1);
+    let address = config.listener.as_ref().unwrap().address().to_string();
+    let (tell, mut heard) = mpsc::unbounded_channel();
+    let peer = Links::start(config, move |event| {
+        let stalls = matches!(&event, Event::Heard { messages, .. } if messages[0] == "stall");
+        if let Event::Heard { from, .. } = event {
+            _ = tell.send(from);
+        }
+        async move {
+            if stalls {
+                std::future::pending().await
+            }
+        }
+    });
+    let (contact, mut stalled) = (Contact { key: peer.key(), address: address.parse().unwrap() }, Vec::new());
+    for seed in 2..34 {
+        let mut half_a_handshake = TcpStream::connect(&address).await.unwrap();
+        half_a_handshake.write_all(&[0x16, 3, 1]).await.unwrap();
+        let stranger = End::start(self::config(seed));
+        stranger.links.learn(contact.clone());
+        for message in ["hello"; 12].into_iter().chain(["stall"]) {
+            stranger.links.send(&contact.key, Lane::Urgent, message.into());
+            assert_eq!(timeout(PATIENCE, heard.recv()).await.unwrap(), Some(stranger.key));
+        }
+        stalled.push((half_a_handshake, stranger));
+    }
 }

@@ -1,14 +1,14 @@
 //! What waits for a thread: bounded, most pressing first, and fair among senders.
 //!
 //! Each rank has its own room, so no flood of one kind can push out another. A sender may hold only as much of
-//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it. One that
-//! has been costly can be made to let the others go first.
+//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it. A
+//! broker's clients share one turn. A sender that has been costly can be made to let the others go first.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use proofs::PeerKey;
+use proofs::{BrokerId, PeerKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
@@ -17,11 +17,13 @@ pub enum Rank {
     Votes,
     Bulk,
     Clients,
+    /// Links that are not known to be any broker's, of which anyone can make thousands.
+    Strangers,
 }
 
-const RANKS: usize = 4;
+const RANKS: usize = 5;
 /// Clients get about half a second of a busy peer's work. Beyond that, refusing them is kinder than queueing.
-const BYTES_MAX: [usize; RANKS] = [usize::MAX, 16 << 20, 128 << 20, 16 << 20];
+const BYTES_MAX: [usize; RANKS] = [usize::MAX, 16 << 20, 128 << 20, 16 << 20, 16 << 20];
 /// A sender may hold this much however full its rank is, for as many senders as a peer takes.
 const BYTES_ASSURED: usize = 8 << 10;
 const SENDERS_MAX: usize = 4096;
@@ -52,9 +54,45 @@ struct State<T> {
     is_closed: bool,
 }
 
+/// A broker, or a sender that has a turn to itself.
+type Party = Result<BrokerId, PeerKey>;
+
+/// Senders that wait: parties in turn, and each party's senders in turn.
+#[derive(Default)]
+struct Turns {
+    parties: VecDeque<Party>,
+    senders: HashMap<Party, VecDeque<PeerKey>>,
+}
+
+impl Turns {
+    fn push(&mut self, party: Party, sender: PeerKey) {
+        let senders = self.senders.entry(party).or_default();
+        self.parties.extend(senders.is_empty().then_some(party));
+        senders.push_back(sender);
+    }
+
+    fn pop(&mut self) -> Option<PeerKey> {
+        let party = self.parties.pop_front()?;
+        let senders = self.senders.get_mut(&party)?;
+        let sender = senders.pop_front();
+        if senders.is_empty() {
+            self.senders.remove(&party);
+        } else {
+            self.parties.push_back(party);
+        }
+        sender
+    }
+}
+
+struct Sender<T> {
+    party: Party,
+    items: VecDeque<(T, usize)>,
+    bytes: usize,
+}
+
 struct Line<T> {
-    senders: HashMap<PeerKey, (VecDeque<(T, usize)>, usize)>,
-    turns: VecDeque<PeerKey>,
+    senders: HashMap<PeerKey, Sender<T>>,
+    turns: Turns,
     /// Until when each sender must give way, and those whose turn has come while it had to.
     giving_way: HashMap<PeerKey, Instant>,
     last_turns: VecDeque<PeerKey>,
@@ -66,20 +104,20 @@ struct Line<T> {
 }
 
 impl<T> Line<T> {
-    fn push(&mut self, from: PeerKey, item: T, bytes: usize) {
-        let (items, held) = self.senders.entry(from).or_insert_with(|| {
-            self.turns.push_back(from);
-            Default::default()
+    fn push(&mut self, party: Party, from: PeerKey, item: T, bytes: usize) {
+        let sender = self.senders.entry(from).or_insert_with(|| {
+            self.turns.push(party, from);
+            Sender { party, items: VecDeque::new(), bytes: 0 }
         });
-        items.push_back((item, bytes));
-        *held += bytes;
+        sender.items.push_back((item, bytes));
+        sender.bytes += bytes;
         self.bytes += bytes;
         self.len += 1;
     }
 
     fn next_sender(&mut self) -> Option<PeerKey> {
         while self.overtakings < OVERTAKINGS_MAX
-            && let Some(from) = self.turns.pop_front()
+            && let Some(from) = self.turns.pop()
         {
             if self.giving_way.get(&from).is_some_and(|until| Instant::now() < *until) {
                 self.last_turns.push_back(from);
@@ -94,13 +132,13 @@ impl<T> Line<T> {
 
     fn pop(&mut self) -> Option<T> {
         let from = self.next_sender()?;
-        let (items, held) = self.senders.get_mut(&from)?;
-        let (item, bytes) = items.pop_front()?;
-        *held -= bytes;
-        if items.is_empty() {
+        let sender = self.senders.get_mut(&from)?;
+        let (item, bytes) = sender.items.pop_front()?;
+        sender.bytes -= bytes;
+        if sender.items.is_empty() {
             self.senders.remove(&from);
         } else {
-            self.turns.push_back(from);
+            self.turns.push(sender.party, from);
         }
         (self.bytes, self.len, self.passes) = (self.bytes - bytes, self.len - 1, 0);
         Some(item)
@@ -124,10 +162,22 @@ impl<T> Default for Inbox<T> {
 impl<T> Inbox<T> {
     /// Queues a message that takes `bytes` of memory, or hands it back if there is no room.
     pub fn offer(&self, rank: Rank, from: PeerKey, item: T, bytes: usize) -> Result<(), T> {
+        self.offer_for(None, rank, from, item, bytes)
+    }
+
+    /// Likewise, but all senders of one `broker` share a turn.
+    pub fn offer_for(
+        &self,
+        broker: Option<BrokerId>,
+        rank: Rank,
+        from: PeerKey,
+        item: T,
+        bytes: usize,
+    ) -> Result<(), T> {
         let mut state = self.state.lock();
         let State { ranks, is_closed } = &mut *state;
         let line = &mut ranks[rank as usize];
-        let held = line.senders.get(&from).map_or(0, |(_, held)| *held);
+        let held = line.senders.get(&from).map_or(0, |sender| sender.bytes);
         let (bytes, bytes_max) = (bytes + OVERHEAD_BYTES, BYTES_MAX[rank as usize]);
         // A few long messages can take all that is free, and then a modest sender would be refused for others' flood.
         let half_a_share = bytes_max / (line.senders.len() + 1) / 2;
@@ -136,19 +186,20 @@ impl<T> Inbox<T> {
         if *is_closed || !is_assured && held + line.bytes >= bytes_max {
             return Err(item);
         }
-        line.push(from, item, bytes);
+        line.push(broker.ok_or(from), from, item, bytes);
         self.wake(state, rank);
         Ok(())
     }
 
     /// Has a client give way to the others for this long.
     pub fn hold_back(&self, client: PeerKey, time: Duration) {
-        let (giving_way, now) =
-            (&mut self.state.lock().ranks[Rank::Clients as usize].giving_way, Instant::now());
-        if giving_way.len() == giving_way.capacity() {
-            giving_way.retain(|_, until| now < *until);
+        let now = Instant::now();
+        for Line { giving_way, .. } in &mut self.state.lock().ranks[Rank::Clients as usize..] {
+            if giving_way.len() == giving_way.capacity() {
+                giving_way.retain(|_, until| now < *until);
+            }
+            giving_way.insert(client, now + time);
         }
-        giving_way.insert(client, now + time);
     }
 
     pub fn held_back_until(&self, client: &PeerKey) -> Option<Instant> {
@@ -170,7 +221,7 @@ impl<T> Inbox<T> {
         self.drained
             .wait_while(&mut state, |state| !state.is_closed && state.ranks[rank as usize].len >= len_max);
         if !state.is_closed {
-            state.ranks[rank as usize].push(NO_SENDER, item, 0);
+            state.ranks[rank as usize].push(Err(NO_SENDER), NO_SENDER, item, 0);
         }
         self.wake(state, rank);
     }
@@ -249,6 +300,25 @@ mod tests {
         inbox.offer(Rank::Clients, OTHER, "read", 0).unwrap();
         let served = Vec::from_iter(inbox.waiting(Rank::Clients));
         assert_eq!((served[1], served[PASSES_MAX]), ("vote", "read"));
+    }
+
+    #[test]
+    fn one_brokers_many_clients_share_a_turn() {
+        let inbox = Inbox::default();
+        let offer =
+            |broker, key| inbox.offer_for(Some(BrokerId(broker)), Rank::Clients, PeerKey([key; 32]), key, 0);
+        [(0, 1), (0, 1), (0, 2), (0, 3), (1, 4), (1, 4)]
+            .into_iter()
+            .for_each(|(broker, key)| offer(broker, key).unwrap());
+        assert_eq!(Vec::from_iter(inbox.waiting(Rank::Clients)), [1, 4, 2, 4, 3, 1]);
+    }
+
+    #[test]
+    fn strangers_take_no_room_from_clients_and_go_after_them_but_do_not_starve() {
+        let inbox = Inbox::default();
+        (3..99).for_each(|key| _ = inbox.offer(Rank::Strangers, PeerKey([key; 32]), "stranger", 1 << 20));
+        (0..2 * PASSES_MAX).for_each(|_| inbox.offer(Rank::Clients, OTHER, "client", 32 << 10).unwrap());
+        assert_eq!(inbox.waiting(Rank::Strangers).position(|served| served == "stranger"), Some(PASSES_MAX));
     }
 
     #[test]

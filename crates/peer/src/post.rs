@@ -10,7 +10,7 @@ use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
 use parking_lot::Mutex;
 use proofs::codec::{self, List};
-use proofs::{Federation, FederationId, PeerKey};
+use proofs::{BrokerId, Federation, FederationId, PeerKey};
 use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
 use tokio::sync::Semaphore;
@@ -36,7 +36,7 @@ pub struct Post {
     pub node: Inbox<node::Input>,
     pub keepers: Vec<Inbox<keeper::Input>>,
     pub metrics: Arc<Metrics>,
-    /// None if this peer answers anyone.
+    /// Without it anyone is answered, and no link is known to be a broker's.
     pub readers: Option<Arc<Readers>>,
     /// Until this peer has read its own entry at the tip, the proofs that it fetches are the cost of joining.
     pub is_joining: AtomicBool,
@@ -99,6 +99,8 @@ impl Post {
                     tokio::task::spawn_blocking(hear).await.unwrap_or_default()
                 };
                 post.admit(from, reads).await;
+                // Said anew each time, so that a key that is revoked loses its broker's turns.
+                post.links.vouch(&from, post.broker_of(&from));
             }
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
@@ -181,7 +183,18 @@ impl Post {
         }
     }
 
+    fn broker_of(&self, link: &PeerKey) -> Option<BrokerId> {
+        self.readers.as_ref()?.broker_of(link)
+    }
+
     fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
+        let (rank, broker) = match rank {
+            Rank::Clients if from != self.links.key() => match self.broker_of(&from) {
+                None if !self.links.knows(&from) => (Rank::Strangers, None),
+                broker => (rank, broker),
+            },
+            _ => (rank, None),
+        };
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
@@ -189,12 +202,18 @@ impl Post {
                 {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
-                match self.keepers[lane].offer(rank, from, keeper::Input::Heard(from, message), bytes) {
+                match self.keepers[lane].offer_for(
+                    broker,
+                    rank,
+                    from,
+                    keeper::Input::Heard(from, message),
+                    bytes,
+                ) {
                     Err(keeper::Input::Heard(_, message)) => message,
                     _ => return,
                 }
             }
-            None => match self.node.offer(rank, from, node::Input::Heard(from, message), bytes) {
+            None => match self.node.offer_for(broker, rank, from, node::Input::Heard(from, message), bytes) {
                 Err(node::Input::Heard(_, message)) => message,
                 _ => return,
             },
@@ -305,6 +324,6 @@ mod tests {
         let Message::Answer { id, answer: Answer::Cannot(Cannot::Busy), .. } = answer else {
             panic!("{answer:?}")
         };
-        assert_eq!(id, AskId(peer.node.len(Rank::Clients) as u64));
+        assert_eq!(id, AskId(peer.node.len(Rank::Strangers) as u64));
     }
 }

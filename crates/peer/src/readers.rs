@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use proofs::pass::Pass;
 use proofs::pool::Pool;
 use proofs::registry::{Registry, Topic};
-use proofs::{Height, PeerKey};
+use proofs::{BrokerId, Height, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use protocol::{Stored, node};
 use tokio::sync::{oneshot, watch};
@@ -48,6 +48,7 @@ type Reply = (Option<Box<Advance>>, Answer);
 /// Who may read from this peer.
 pub struct Readers {
     stored: Stored,
+    answers_strangers: bool,
     state: Mutex<State>,
 }
 
@@ -104,8 +105,15 @@ struct State {
 
 /// What the last look-up of a key found.
 struct Lease {
-    proved_at: Result<Height, Cannot>,
+    proved: Result<Enrolment, Cannot>,
     looked_up: Instant,
+}
+
+/// A key was `broker`'s at this height.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Enrolment {
+    height: Height,
+    broker: BrokerId,
 }
 
 impl Lookup {
@@ -118,19 +126,19 @@ impl Lookup {
 impl Lease {
     /// Whether it is due to be renewed, unless it has run out.
     fn is_old(&self, tip: Height) -> Result<bool, Cannot> {
-        let age = tip.since(self.proved_at?);
+        let age = tip.since(self.proved?.height);
         if age < LEASE_BLOCKS { Ok(age >= RENEWAL_BLOCKS) } else { Err(Cannot::Busy) }
     }
 }
 
 impl Readers {
-    pub fn new(stored: Stored, status: &node::Status) -> Self {
+    pub fn new(stored: Stored, status: &node::Status, answers_strangers: bool) -> Self {
         let (passes, leases, refusals, lookups, awaited) = Default::default();
         let (tip, pool, registry) = (status.tip.height, status.pool.clone(), status.registry.clone());
         let informant = rand::random::<u16>().into();
         let state =
             State { tip, pool, registry, passes, leases, refusals, lookups, awaited, asked: 0, informant };
-        Self { stored, state: Mutex::new(state) }
+        Self { stored, answers_strangers, state: Mutex::new(state) }
     }
 
     /// Takes in how far the node has got.
@@ -166,11 +174,22 @@ impl Readers {
         passes.insert(link, reader);
     }
 
+    /// The broker whose key `link` reads as, if that key is known to be enrolled now.
+    pub fn broker_of(&self, link: &PeerKey) -> Option<BrokerId> {
+        let state = self.state.lock();
+        let reader = state.passes.get(link).unwrap_or(link);
+        if let Some(registry) = &state.registry {
+            return registry.find(reader).map(|(_, peer)| peer.broker);
+        }
+        let lease = state.leases.get(reader).filter(|lease| lease.is_old(state.tip).is_ok())?;
+        Some(lease.proved.ok()?.broker)
+    }
+
     /// Whether `link` may read now. This starts a look-up if one is due.
     pub fn access(self: &Arc<Self>, post: &Arc<Post>, link: PeerKey) -> Access {
         let state = &mut *self.state.lock();
         // A member sees every block anyway, and its link may be the one that brings a look-up's answer.
-        if state.pool.find(&link).is_some() {
+        if self.answers_strangers || state.pool.find(&link).is_some() {
             return Access::Granted;
         }
         let reader = state.passes.get(&link).copied().unwrap_or(link);
@@ -180,7 +199,7 @@ impl Readers {
         let lease = state.leases.get(&reader).or(state.refusals.get(&reader));
         let is_old = lease.map_or(Err(Cannot::Busy), |lease| lease.is_old(state.tip));
         let is_due = is_old != Ok(false) && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
-        let need = match lease.map(|lease| lease.proved_at) {
+        let need = match lease.map(|lease| lease.proved) {
             Some(Ok(_)) => Need::Renewal,
             Some(Err(Cannot::NotEnrolled)) => Need::Appeal,
             _ if reader == link => Need::Peer,
@@ -204,25 +223,25 @@ impl Readers {
         }
     }
 
-    fn settle(&self, reader: PeerKey, found: Result<Height, Cannot>) {
+    fn settle(&self, reader: PeerKey, found: Result<Enrolment, Cannot>) {
         let State { tip, leases, refusals, lookups, .. } = &mut *self.state.lock();
         lookups.remove(&reader);
         refusals.remove(&reader);
         // A lease outlives a renewal that no one answered.
-        let old = leases.remove(&reader).map(|lease| lease.proved_at).filter(|_| found == Err(Cannot::Busy));
-        let proved_at = old.unwrap_or(found);
-        let table = if proved_at.is_ok() { leases } else { refusals };
+        let old = leases.remove(&reader).map(|lease| lease.proved).filter(|_| found == Err(Cannot::Busy));
+        let proved = old.unwrap_or(found);
+        let table = if proved.is_ok() { leases } else { refusals };
         if table.len() >= ENTRIES_MAX {
             table.retain(|_, lease| lease.is_old(*tip) == Ok(false));
         }
         if table.len() >= ENTRIES_MAX {
             table.clear();
         }
-        table.insert(reader, Lease { proved_at, looked_up: Instant::now() });
+        table.insert(reader, Lease { proved, looked_up: Instant::now() });
     }
 
     /// A height at which `reader` is proved to be enrolled.
-    async fn look_up(self: &Arc<Self>, post: &Arc<Post>, reader: PeerKey) -> Result<Height, Cannot> {
+    async fn look_up(self: &Arc<Self>, post: &Arc<Post>, reader: PeerKey) -> Result<Enrolment, Cannot> {
         let (pool, first) = {
             let state = self.state.lock();
             (state.pool.clone(), state.informant)
@@ -238,11 +257,11 @@ impl Readers {
                 asks.spawn(async move { (place, readers.ask(&post, &pool, member, reader).await) });
             }
             match timeout(HEDGE_AFTER, asks.join_next()).await {
-                Ok(Some(Ok((place, Some(Some(height)))))) => {
+                Ok(Some(Ok((place, Some(Some(enrolment)))))) => {
                     // Each of the others takes itself off the list of what is awaited.
                     asks.detach_all();
                     self.state.lock().informant = place;
-                    return Ok(height);
+                    return Ok(enrolment);
                 }
                 Ok(Some(Ok((_, Some(None))))) => verdict = Cannot::NotEnrolled,
                 Ok(Some(Ok((place, None)))) => silent = silent.max(Some(place)),
@@ -262,7 +281,7 @@ impl Readers {
         pool: &Arc<Pool>,
         member: PeerKey,
         reader: PeerKey,
-    ) -> Option<Option<Height>> {
+    ) -> Option<Option<Enrolment>> {
         let ((waiter, reply), topic) = (oneshot::channel(), Topic::Peer(reader));
         let (id, tip) = {
             let state = &mut *self.state.lock();
@@ -280,16 +299,15 @@ impl Readers {
             let claimed = &advance.header.leaf.header;
             (tip.since(claimed.height) < PROOF_BLOCKS_MAX).then_some(())?;
             // A denial proves nothing, so its certificate is not worth a pairing.
-            if excerpt.check(claimed, topic).ok()?.find(&reader).is_none() {
-                return Some(None);
-            }
+            let found = excerpt.check(claimed, topic).ok()?.find(&reader).map(|(_, peer)| peer.broker);
+            let Some(broker) = found else { return Some(None) };
             if stored.header(claimed.height).is_some_and(|own| *own.leaf() == advance.header.leaf) {
-                return Some(Some(claimed.height));
+                return Some(Some(Enrolment { height: claimed.height, broker }));
             }
             let pool = Some(pool)
                 .filter(|pool| pool.epoch() == claimed.epoch)
                 .or_else(|| stored.pool(claimed.epoch))?;
-            Some(Some(advance.header.verify(&pool).ok()?.height))
+            Some(Some(Enrolment { height: advance.header.verify(&pool).ok()?.height, broker }))
         };
         tokio::task::spawn_blocking(check).await.ok()?
     }

@@ -114,7 +114,7 @@ impl Roles {
             ..links::Config::new(config.secret.clone(), genesis.id())
         };
         let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());
-        let readers = (!config.answers_strangers).then(|| Readers::new(stored.clone(), &status).into());
+        let readers = Some(Readers::new(stored.clone(), &status, config.answers_strangers).into());
         let roles = Self {
             post: Post::new(links, genesis.federation(), count, readers, metrics),
             stored,
@@ -240,7 +240,7 @@ impl Roles {
             + self.node_jobs.len(Rank::Votes)
             + self.background_jobs.len(Rank::Bulk)
         {
-            ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
+            ..JOBS_MAX_FOR_CLIENTS => Rank::Strangers,
             JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
             _ => Rank::Votes,
         }
@@ -324,7 +324,7 @@ impl Roles {
     fn keep(&self, lane: usize, mut keeper: Keeper) {
         let (inbox, mut effects) = (&self.post.keepers[lane], Vec::new());
         let mut held_since = None;
-        while let Some(input) = self.next(inbox, Rank::Clients, keeper.wake_at(), keeper::Input::Woke) {
+        while let Some(input) = self.next(inbox, Rank::Strangers, keeper.wake_at(), keeper::Input::Woke) {
             self.post.metrics.keeper_time.time(|| {
                 let now = now(self.started);
                 let mut has_news = !matches!(input, keeper::Input::Heard(_, Message::Ask { .. }));
@@ -335,7 +335,10 @@ impl Roles {
                     has_news = true;
                 }
                 let held = self.since(*held_since.get_or_insert(now.tick));
-                if !has_news && held < ANSWERS_HELD_MAX && inbox.len(Rank::Clients) > 0 {
+                if !has_news
+                    && held < ANSWERS_HELD_MAX
+                    && inbox.len(Rank::Clients) + inbox.len(Rank::Strangers) > 0
+                {
                     return;
                 }
                 held_since = None;

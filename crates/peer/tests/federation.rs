@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use harborline_peer::{CannotStart, Config, Peer, found};
-use links::{Lane, Links, Listener};
+use links::{Event, Lane, Links, Listener};
 use proofs::bls::VotingSecret;
 use proofs::genesis::{Founding, Settings};
+use proofs::pass::Pass;
 use proofs::registry::{self, Broker, Registry, Voter};
-use proofs::{BrokerId, Genesis, Height, SecretKey, Shards, Time};
+use proofs::{BrokerId, Genesis, Height, SecretKey, Shards, Time, codec};
+use protocol::message::{AskId, Message, Question};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -216,4 +218,40 @@ async fn a_malformed_message_is_counted_and_ignored() {
     until(|| peers[0].metrics().contains("\nharborline_malformed_messages_total 1\n")).await;
     advance(&peers, 1).await;
     stop(&peers).await;
+}
+
+/// One thread runs every link, and the client asks last. The strangers have passes too, of keys that are not enrolled.
+#[tokio::test]
+async fn an_enrolled_clients_link_does_not_wait_for_every_stranger() {
+    let federation = Federation::found();
+    let (peer, id) = (Peer::start(federation.config(0)).unwrap(), federation.genesis.id());
+    let contact = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
+    let send =
+        |links: &Links, message| links.send(&contact.key, Lane::Urgent, codec::encode(&message).into());
+    let ask = || Message::Ask { id: AskId(0), known: Height(0), question: Question::Tip };
+    let ((tell, mut answered), mut callers) = (tokio::sync::mpsc::unbounded_channel(), Vec::new());
+    let client = 209;
+    for number in 10..=client {
+        let tell = tell.clone();
+        let links = Links::start(links::Config::new(secrets(number).0, id), move |event| {
+            if let Event::Heard { .. } = event {
+                _ = tell.send(number);
+            }
+            async {}
+        });
+        links.learn(contact.clone());
+        let reader = secrets(if number == client { 1 } else { 9 }).0;
+        send(&links, Message::Pass(Pass::sign(id, &reader, links.key())));
+        send(&links, ask());
+        assert_eq!(timeout(PATIENCE, answered.recv()).await.unwrap(), Some(number));
+        callers.push(links);
+    }
+
+    callers.iter().for_each(|links| send(links, ask()));
+    let mut ahead = 0;
+    while timeout(PATIENCE, answered.recv()).await.unwrap() != Some(client) {
+        ahead += 1;
+    }
+    assert!(ahead < callers.len() * 3 / 4, "{ahead} strangers went before the client");
+    stop(&[peer]).await;
 }
