@@ -33,6 +33,8 @@ const OVERHEAD_BYTES: usize = 512;
 const PASSES_MAX: usize = 64;
 /// Likewise for a sender that is giving way. One dear answer takes about as long as this many cheap ones.
 const OVERTAKINGS_MAX: usize = 1024;
+/// Clients pass strangers only this often, since every newcomer is a stranger at first.
+const STRANGERS_PASSES_MAX: usize = 4;
 /// Stands for this peer's own threads.
 const NO_SENDER: PeerKey = PeerKey([0; 32]);
 
@@ -145,6 +147,15 @@ impl<T> Line<T> {
     }
 }
 
+/// The rank from which to look for the next item.
+fn first_due<T>(lines: &[Line<T>]) -> usize {
+    let strangers = Rank::Strangers as usize;
+    let is_strangers_turn = lines.get(strangers).is_some_and(|line| line.passes > STRANGERS_PASSES_MAX)
+        && lines[..Rank::Clients as usize].iter().all(|line| line.len == 0);
+    let overdue = lines.iter().position(|line| line.passes > PASSES_MAX);
+    overdue.unwrap_or(if is_strangers_turn { strangers } else { 0 })
+}
+
 impl<T> Default for Line<T> {
     fn default() -> Self {
         let (senders, turns, giving_way, last_turns) = Default::default();
@@ -237,8 +248,8 @@ impl<T> Inbox<T> {
         loop {
             let lines = &mut state.ranks[..=last as usize];
             lines.iter_mut().for_each(|line| line.passes += usize::from(line.len > 0));
-            let overdue = lines.iter().position(|line| line.passes > PASSES_MAX).unwrap_or(0);
-            if let Some(item) = lines[overdue..].iter_mut().find_map(Line::pop) {
+            let first = first_due(lines);
+            if let Some(item) = lines[first..].iter_mut().find_map(Line::pop) {
                 self.drained.notify_all();
                 return Taken::Item(item);
             }
@@ -314,11 +325,14 @@ mod tests {
     }
 
     #[test]
-    fn strangers_take_no_room_from_clients_and_go_after_them_but_do_not_starve() {
+    fn strangers_take_no_room_from_clients_and_get_a_share_of_the_turns() {
         let inbox = Inbox::default();
         (3..99).for_each(|key| _ = inbox.offer(Rank::Strangers, PeerKey([key; 32]), "stranger", 1 << 20));
         (0..2 * PASSES_MAX).for_each(|_| inbox.offer(Rank::Clients, OTHER, "client", 32 << 10).unwrap());
-        assert_eq!(inbox.waiting(Rank::Strangers).position(|served| served == "stranger"), Some(PASSES_MAX));
+        assert_eq!(
+            inbox.waiting(Rank::Strangers).position(|served| served == "stranger"),
+            Some(STRANGERS_PASSES_MAX)
+        );
     }
 
     #[test]

@@ -137,7 +137,11 @@ impl Post {
             if self.is_joining.load(Ordering::Relaxed) && is_proof_of_the_log(&message) {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
-            let rank = if is_known { rank(&message) } else { Rank::Clients };
+            let rank = match is_known {
+                true => rank(&message),
+                false if self.broker_of(&from).is_some() => Rank::Clients,
+                false => Rank::Strangers,
+            };
             let message = match &self.readers {
                 Some(readers) => readers.hear(&self.links, from, message),
                 None => Some(message),
@@ -188,13 +192,7 @@ impl Post {
     }
 
     fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
-        let (rank, broker) = match rank {
-            Rank::Clients if from != self.links.key() => match self.broker_of(&from) {
-                None if !self.links.knows(&from) => (Rank::Strangers, None),
-                broker => (rank, broker),
-            },
-            _ => (rank, None),
-        };
+        let broker = (rank == Rank::Clients).then(|| self.broker_of(&from)).flatten();
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =

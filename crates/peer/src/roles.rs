@@ -335,10 +335,7 @@ impl Roles {
                     has_news = true;
                 }
                 let held = self.since(*held_since.get_or_insert(now.tick));
-                if !has_news
-                    && held < ANSWERS_HELD_MAX
-                    && inbox.len(Rank::Clients) + inbox.len(Rank::Strangers) > 0
-                {
+                if !has_news && held < ANSWERS_HELD_MAX && inbox.len(Rank::Clients) > 0 {
                     return;
                 }
                 held_since = None;
