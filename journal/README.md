@@ -24,7 +24,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md), [torture-gateways](torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](schemes.md), [simulated-load](simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
-| [many-clients](many-clients.md) | Overload from many modest clients, and a log that 66 silent seats kept from being certified |
+| [many-clients](many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
 | [limiter](limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |

@@ -57,10 +57,10 @@ With 5,000, no block was saved for ten seconds, and the members' cores were neve
 **The queue is in front of the inboxes, in the links that wait to be read.** In the tests' run, the members that we looked at had hundreds of messages waiting to be read, and for the first ten seconds next to none in any inbox.
 Ranks, bounds and refusals all come after a message has been read, so two things follow:
 
-- A member's link waits its turn behind every client's that is ready, so each step of a round takes seconds. `a_peer_in_the_address_book_does_not_wait_for_every_stranger` shows that order on real sockets, and is expected to fail.
+- A member's link waits its turn behind every client's that is ready, so each step of a round takes seconds. Real peers did the same, and [now do not](#turns-by-who-a-link-is).
 - No batcher sees that queue, so none says busy, which alone shuts a client's window for writes.
 
-**Our wrong guess** was that a real peer's bounded inboxes would spare it. They do not fill.
+**Our wrong guess** was that a real peer's bounded inboxes would spare it. They did not fill.
 
 The simulation does exaggerate. It reads every connection's urgent lane before any connection's bulk, so a hundred parts and shreds waited at one member for twenty seconds. A real peer takes connections in turn,
 each with all that it has waiting. A model that did so too still saved no block for a whole spell, and failed both tests' limits. It was not kept, since it changes the story of every load and neither verdict.
@@ -94,7 +94,40 @@ Thousands of real clients would not fit on that machine. Each figure is of one r
 **Neither was kept.** Turns keep the log moving, but more bookings fail, we take it because the rounds then use the core that the clients' links had. They did help when only two of the four peers were flooded,
 where a booking's median fell from 659 ms to 213. Saying busy when late ends an honest overload, but lets strangers who only lengthen the queue have every broker's bookings refused.
 
-A fix must tell whose links make the queue. We would next give turns by broker, to links that a batcher has vouched for, with all strangers as one, and say busy only to a broker whose own turns are late.
+A fix must tell whose links make the queue.
+
+### Turns by who a link is
+
+Real peers now do. The simulation has no such turns, and its two tests are still expected to fail. Saying busy only to a broker whose own turns are late has not been tried.
+
+- **On the links.** A link to a peer in the address book waits for no turn. Any other waits for one of its party's four places, and then for one of sixteen. A party is a broker, or all strangers,
+  or all newcomers, which are the handshakes and each link's first eight turns. A turn is one poll of the link's task, reading and writing, so half a message or a caller that does not read holds none.
+- **In the inboxes.** A broker's clients share a turn. Strangers have room of their own, and one turn in five while clients wait.
+- **Who a link is.** Its pass says so, which a client now shows before any message, and not only before a read. The key is looked up again whenever the link is heard, so a revoked key is a stranger's.
+
+The experiment above was made again, on another machine: four peers on one core, 3,000 links that each ask every peer for its tip four times a second, and about 360 operations in 12 s, with a patience of 10 s.
+Each figure is of one run:
+
+| | blocks a second | operations that failed or were left unknown | a booking's median, in ms |
+| --- | --- | --- | --- |
+| no strangers, before and after | 5, 5 | 0, 0 | 152, 155 |
+| before | 0.5, 0.7, 0.6 | 277, 249, 232 | |
+| turns on the links alone | 3.6, 3.1 | 244, 270 | |
+| **turns on the links and in the inboxes** | 2.9, 3.2, 3.7 | 0, 0, 0 | 926, 836, 881 |
+| before, if the links all have one rival's pass | 0.5 | 245 | |
+| after, likewise | 3.6 | 0 | 864 |
+
+**Our wrong guess** was that turns had failed more bookings because the rounds took the clients' core. Once the links are read in turns, the node's inbox fills: it refused half of all messages,
+and gave a broker's client one turn in 3,000.
+
+The tests are `a_peer_in_the_address_book_does_not_wait_for_every_stranger`, `a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a_rivals`,
+`an_enrolled_clients_link_does_not_wait_for_every_stranger`, `callers_that_stall_hold_no_turn_from_a_newcomer` and the inbox's own.
+
+**The price.** Each step of a client's link goes through the runtime's queue once more. At 2,000 bookings a second on that core, with no strangers, goodput was the same. The median was 205 to 238 ms
+in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where it had been 313 and 346. An inbox can hold as much again for strangers as for clients, and a batcher checks one more signature for each link.
+
+**What is left.** The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
+What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked. Thousands of real brokers were not tried.
 
 ## Notarized and never certified
 

@@ -73,7 +73,8 @@ and have not recovered 12 s after the load has dropped to 4,000. That size has n
 - **Refusals come late.** Limits that count requests, as the client's do, see one for every `--scale`, and a simulated inbox is never full. So each simulated
   client stands for `--scale` real ones that ask that much less, which is [the harder case](many-clients.md). A link that a peer would stop reading is still read.
 - **A backlog on the links is [harsher than a real one](many-clients.md#the-cause).** A simulated peer reads and writes every connection's urgent lane before any
-  connection's bulk, one message at a turn. A real one takes connections in turn, with all that each has waiting.
+  connection's bulk, one message at a turn. A real one takes connections in turn, with all that each has waiting,
+  and [puts members first](many-clients.md#turns-by-who-a-link-is).
 - Of a liar's flood of questions, only reads are multiplied. Nor is the window in a snapshot, so a change of epoch is too cheap.
 - A sync takes up to 4 ms however much was written, and a machine's memory has no limit.
 - A message crosses an uplink and then a downlink, so a large one takes up to twice as long as it would.
