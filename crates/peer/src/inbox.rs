@@ -33,7 +33,7 @@ const OVERHEAD_BYTES: usize = 512;
 const PASSES_MAX: usize = 64;
 /// Likewise for a sender that is giving way. One dear answer takes about as long as this many cheap ones.
 const OVERTAKINGS_MAX: usize = 1024;
-/// Clients pass strangers only this often, since every newcomer is a stranger at first.
+/// Clients pass a stranger that need not give way only this often, since every newcomer is a stranger at first.
 const STRANGERS_PASSES_MAX: usize = 4;
 /// Stands for this peer's own threads.
 const NO_SENDER: PeerKey = PeerKey([0; 32]);
@@ -71,6 +71,10 @@ impl Turns {
         let senders = self.senders.entry(party).or_default();
         self.parties.extend(senders.is_empty().then_some(party));
         senders.push_back(sender);
+    }
+
+    fn first(&self) -> Option<&PeerKey> {
+        self.senders.get(self.parties.front()?)?.front()
     }
 
     fn pop(&mut self) -> Option<PeerKey> {
@@ -117,16 +121,21 @@ impl<T> Line<T> {
         self.len += 1;
     }
 
-    fn next_sender(&mut self) -> Option<PeerKey> {
-        while self.overtakings < OVERTAKINGS_MAX
-            && let Some(from) = self.turns.pop()
-        {
-            if self.giving_way.get(&from).is_some_and(|until| Instant::now() < *until) {
-                self.last_turns.push_back(from);
-            } else {
-                self.overtakings += usize::from(!self.last_turns.is_empty());
-                return Some(from);
+    /// Sets aside those whose turn has come while they must give way. Says whether anyone else waits.
+    fn find_one_in_turn(&mut self) -> bool {
+        while let Some(from) = self.turns.first() {
+            if self.giving_way.get(from).is_none_or(|until| *until <= Instant::now()) {
+                return true;
             }
+            self.last_turns.extend(self.turns.pop());
+        }
+        false
+    }
+
+    fn next_sender(&mut self) -> Option<PeerKey> {
+        if self.overtakings < OVERTAKINGS_MAX && self.find_one_in_turn() {
+            self.overtakings += usize::from(!self.last_turns.is_empty());
+            return self.turns.pop();
         }
         self.overtakings = 0;
         self.last_turns.pop_front()
@@ -148,10 +157,11 @@ impl<T> Line<T> {
 }
 
 /// The rank from which to look for the next item.
-fn first_due<T>(lines: &[Line<T>]) -> usize {
+fn first_due<T>(lines: &mut [Line<T>]) -> usize {
     let strangers = Rank::Strangers as usize;
     let is_strangers_turn = lines.get(strangers).is_some_and(|line| line.passes > STRANGERS_PASSES_MAX)
-        && lines[..Rank::Clients as usize].iter().all(|line| line.len == 0);
+        && lines[..Rank::Clients as usize].iter().all(|line| line.len == 0)
+        && lines[strangers].find_one_in_turn();
     let overdue = lines.iter().position(|line| line.passes > PASSES_MAX);
     overdue.unwrap_or(if is_strangers_turn { strangers } else { 0 })
 }
@@ -333,6 +343,15 @@ mod tests {
             inbox.waiting(Rank::Strangers).position(|served| served == "stranger"),
             Some(STRANGERS_PASSES_MAX)
         );
+    }
+
+    #[test]
+    fn a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve() {
+        let inbox = Inbox::default();
+        inbox.hold_back(FLOODER, Duration::from_secs(3600));
+        inbox.offer(Rank::Strangers, FLOODER, FLOODER, 0).unwrap();
+        (0..2 * PASSES_MAX).for_each(|_| inbox.offer(Rank::Clients, OTHER, OTHER, 0).unwrap());
+        assert_eq!(inbox.waiting(Rank::Strangers).position(|served| served == FLOODER), Some(PASSES_MAX));
     }
 
     #[test]

@@ -137,11 +137,6 @@ impl Post {
             if self.is_joining.load(Ordering::Relaxed) && is_proof_of_the_log(&message) {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
-            let rank = match is_known {
-                true => rank(&message),
-                false if self.broker_of(&from).is_some() => Rank::Clients,
-                false => Rank::Strangers,
-            };
             let message = match &self.readers {
                 Some(readers) => readers.hear(&self.links, from, message),
                 None => Some(message),
@@ -150,7 +145,7 @@ impl Post {
                 Some(Message::Ask { ref question, .. }) if question.needs_enrolment() => {
                     reads.extend(message.map(|read| (read, cost, bytes.clone())))
                 }
-                Some(message) => self.deliver(rank, from, message, cost),
+                Some(message) => self.deliver(from, is_known, message, cost),
                 None => {}
             }
         }
@@ -182,7 +177,7 @@ impl Post {
                 self.metrics.refused_reads.add(1);
                 self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
             } else {
-                self.deliver(rank(&read), from, read, cost);
+                self.deliver(from, self.links.knows(&from), read, cost);
             }
         }
     }
@@ -191,8 +186,11 @@ impl Post {
         self.readers.as_ref()?.broker_of(link)
     }
 
-    fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
+    /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
+    fn deliver(&self, from: PeerKey, is_known: bool, message: Message, bytes: usize) {
+        let rank = if is_known { rank(&message) } else { Rank::Clients };
         let broker = (rank == Rank::Clients).then(|| self.broker_of(&from)).flatten();
+        let rank = if is_known || broker.is_some() { rank } else { Rank::Strangers };
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
@@ -249,7 +247,7 @@ impl Post {
         }
         if to.contains(&own) {
             let bytes = codec::encoded_len(&message);
-            self.deliver(rank(&message), own, message, bytes);
+            self.deliver(own, true, message, bytes);
         }
     }
 }
@@ -323,5 +321,22 @@ mod tests {
             panic!("{answer:?}")
         };
         assert_eq!(id, AskId(peer.node.len(Rank::Strangers) as u64));
+    }
+
+    #[tokio::test]
+    async fn a_strangers_read_waits_among_the_strangers_where_anyone_is_answered() {
+        let federation = Federation { id: FederationId(Hash::ZERO), settings: Settings::default() };
+        let config = Config::new(SecretKey::from_seed([1; 32]), federation.id);
+        let peer = Post::new(config, federation, 1, None, Arc::default());
+        let question = Question::Feed { height: Height(0), shards: List::first_of([]) };
+        assert!(question.needs_enrolment());
+        let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
+        Post::handle(
+            Some(peer.clone()),
+            Event::Heard { from: PeerKey([2; 32]), messages: vec![read.into()] },
+        )
+        .await;
+        let waiting = |rank| peer.node.len(rank) + peer.keepers[0].len(rank);
+        assert_eq!([Rank::Clients, Rank::Strangers].map(waiting), [0, 1]);
     }
 }

@@ -335,7 +335,8 @@ impl Roles {
                     has_news = true;
                 }
                 let held = self.since(*held_since.get_or_insert(now.tick));
-                if !has_news && held < ANSWERS_HELD_MAX && inbox.len(Rank::Clients) > 0 {
+                let is_asked = || inbox.len(Rank::Clients) > 0 || inbox.len(Rank::Strangers) > 0;
+                if !has_news && held < ANSWERS_HELD_MAX && is_asked() {
                     return;
                 }
                 held_since = None;
