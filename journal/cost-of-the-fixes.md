@@ -9,6 +9,8 @@ The fixes before that one left a booking's wait, the rate and the CPU within noi
 
 [The last fixes](#the-last-fixes) showed no cost in three runs, which cannot rule out a few percent at the high rates.
 
+[Turns for links](#turns-for-links) left the rates within noise on a quiet host, for a few percent more CPU. A greater loss on a busy host is not ruled out.
+
 ## How it was measured
 
 Old and new ran in turn on a 32-core AMD EPYC VM with ext4, which ran nothing else. To repeat it, run this in a checkout of each commit in turn. Older commits lack the script, so call it from a newer checkout.
@@ -18,10 +20,10 @@ cargo build --release --bin harborline && scripts/booking-path
 ```
 
 Three federations run side by side on one disk. 4 peers with their load have 12 cores, and so do 16: each is offered 100 bookings a second for 10 s, and then a high rate for 10 s.
-On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, only the last three had repeats, and only the last two had four kinds of appointment.
+On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, only the last four had repeats, and only the last three had four kinds of appointment.
 
 Each cell is a median, with the range of the runs. Waits are in ms, and rates are a second. "CPU" is a peer's µs for each commit, and "journal" is its µs for each commit spent writing the journal and shelf, syncs included.
-Every history passed `check`, and no operation ended as unknown. None failed, except where [the later fixes](#the-later-fixes) say so.
+Every history passed `check`, and no operation ended as unknown. None failed, except where a section says so.
 
 ## The fixes before fresh reads
 
@@ -210,6 +212,37 @@ No median here is worse than the worst old run. The waits at 100 a second and at
 Against the other two old runs, every new run committed 1 to 4% less with 16 peers, and took up to 4% more CPU with 4 peers and up to 6% more with 16. But the cores also waited longer in every new run than in those two.
 
 The script provokes no flood, slow vote, unreadable head or recovery, so this is only what the fixes cost when nothing goes wrong. It times no edit, day's view or receipt.
+
+## Turns for links
+
+Between these commits are only [the turns](many-clients.md#turns-by-who-a-link-is). There was no warm-up and no flood. The first comparison had three runs each, which are given in order:
+
+| | 36090c2 | ed33686 |
+| --- | --- | --- |
+| 4 peers at 38,000: **committed** | 34,770 / 34,976 / 35,553 | 35,567 / 30,996 / 31,435 |
+| **failed** | 0 / 0 / 0 | 0 / 28,820 / 0 |
+| 16 peers at 20,000: committed | 17,401 / 18,661 / 18,701 | 18,359 / 17,416 / 17,153 |
+| the cores' wait for their host, s | 0.2 / 2.5 / 0.8 | 2.2 / 33.6 / 30.2 |
+
+The two slow runs are those in which the cores waited half a minute for their host, which no old run did. So the comparison was made again on another VM, with four runs each:
+
+| | 36090c2 | ed33686 |
+| --- | --- | --- |
+| 4 peers at 100: p50 | 131 (128 to 132) | 128 (126 to 129) |
+| **CPU** | 826 (772 to 881) | 886 (843 to 915) |
+| 4 peers at 38,000: committed | 35,066 (34,227 to 35,605) | 34,941 (34,253 to 35,410) |
+| p50 | 400 (360 to 451) | 444 (377 to 516) |
+| p99 | 989 (700 to 1,343) | 1,118 (762 to 1,483) |
+| CPU | 41.3 (40.1 to 42.9) | 42.6 (41.7 to 43.8) |
+| 16 peers at 20,000: committed | 18,270 (17,515 to 18,722) | 18,496 (18,052 to 18,731) |
+| **p50** | 364 (346 to 403) | 414 (371 to 487) |
+| p99 | 1,034 (778 to 2,277) | 1,020 (840 to 1,311) |
+| CPU | 27.8 (26.9 to 29.5) | 27.9 (27.4 to 28.6) |
+| gateway: a keyed appointment at one door, p50 | 502 (501 to 505) | 505 (504 to 507) |
+| the cores' wait for their host, s | 0.6 (0.5 to 5.5) | 2.5 (0.4 to 6.2) |
+
+Nothing failed in these. The rates are within noise. With 4 peers CPU is 3 to 7% higher, and at the high rates a booking's median is 40 to 50 ms longer, though the new runs also waited longer for their host.
+Whether the old commit would have lost as much to a wait of half a minute is not known.
 
 ## Not measured
 

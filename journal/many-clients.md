@@ -100,7 +100,7 @@ A fix must tell whose links make the queue.
 
 Real peers now do. The simulation has no such turns, and its two tests are still expected to fail. Saying busy only to a broker whose own turns are late has not been tried.
 
-- **On the links.** A link to a peer in the address book waits for no turn. Any other waits for one of its party's four places, and then for one of sixteen. A party is a broker, or all strangers,
+- **On the links.** A link to a peer in the address book waits for no turn, unless its last step took over a millisecond. Any other waits for one of its party's four places, and then for one of sixteen. A party is a broker, or all strangers,
   or all newcomers, which are the handshakes and each link's first eight turns. A turn is one poll of the link's task, reading and writing, so half a message or a caller that does not read holds none.
 - **In the inboxes.** A broker's clients share a turn. Strangers have room of their own, and one turn in five while clients wait.
 - **Who a link is.** Its pass says so, which a client now shows before any message, and not only before a read. The key is looked up again whenever the link is heard, so a revoked key is a stranger's.
@@ -125,9 +125,23 @@ The tests are `a_peer_in_the_address_book_does_not_wait_for_every_stranger`, `a_
 
 **The price.** Each step of a client's link goes through the runtime's queue once more. At 2,000 bookings a second on that core, with no strangers, goodput was the same. The median was 205 to 238 ms
 in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where it had been 313 and 346. An inbox can hold as much again for strangers as for clients, and a batcher checks one more signature for each link.
+[At the high rates](cost-of-the-fixes.md#turns-for-links) goodput was within noise on a quiet host.
+
+**What was tried against the turns.** Three things were worse than with no turns. Each has a test, which failed before its fix:
+
+- **A member that floods its link.** Only sixteen turns fit between two of its steps, where every client's link had been read. Three such members would hold all of a peer's threads for links.
+  After a long step such a link now waits for one of the sixteen places: `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers`.
+- **A stranger that is held back** still had the strangers' one turn in five, for its dear messages. It now has one in 65, where before the turns it had one in 1,025:
+  `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
+- **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
+
+By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more parties than brokers.
+The tests of order passed 73 times in 73 on one core, beside two busy loops.
 
 **What is left.** The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
 What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked. Thousands of real brokers were not tried.
+The rest is by reading. A link whose pass is not of an enrolled key, such as a root key's, waits among the strangers. A member that calls is a newcomer until its handshake ends, so a flood of calls slows
+that handshake more than it did when many brokers are busy too. The calls that a peer makes take no turns. A broker's hundreds of links need more of a flooding member's steps than they did.
 
 ## Notarized and never certified
 
