@@ -57,10 +57,10 @@ With 5,000, no block was saved for ten seconds, and the members' cores were neve
 **The queue is in front of the inboxes, in the links that wait to be read.** In the tests' run, the members that we looked at had hundreds of messages waiting to be read, and for the first ten seconds next to none in any inbox.
 Ranks, bounds and refusals all come after a message has been read, so two things follow:
 
-- A member's link waits its turn behind every client's that is ready, so each step of a round takes seconds. `a_peer_in_the_address_book_does_not_wait_for_every_stranger` shows that order on real sockets, and is expected to fail.
+- A member's link waits its turn behind every client's that is ready, so each step of a round takes seconds. Real peers did the same, and [now do not](#turns-by-who-a-link-is).
 - No batcher sees that queue, so none says busy, which alone shuts a client's window for writes.
 
-**Our wrong guess** was that a real peer's bounded inboxes would spare it. They do not fill.
+**Our wrong guess** was that a real peer's bounded inboxes would spare it. They did not fill.
 
 The simulation does exaggerate. It reads every connection's urgent lane before any connection's bulk, so a hundred parts and shreds waited at one member for twenty seconds. A real peer takes connections in turn,
 each with all that it has waiting. A model that did so too still saved no block for a whole spell, and failed both tests' limits. It was not kept, since it changes the story of every load and neither verdict.
@@ -94,7 +94,54 @@ Thousands of real clients would not fit on that machine. Each figure is of one r
 **Neither was kept.** Turns keep the log moving, but more bookings fail, we take it because the rounds then use the core that the clients' links had. They did help when only two of the four peers were flooded,
 where a booking's median fell from 659 ms to 213. Saying busy when late ends an honest overload, but lets strangers who only lengthen the queue have every broker's bookings refused.
 
-A fix must tell whose links make the queue. We would next give turns by broker, to links that a batcher has vouched for, with all strangers as one, and say busy only to a broker whose own turns are late.
+A fix must tell whose links make the queue.
+
+### Turns by who a link is
+
+Real peers now do. The simulation has no such turns, and its two tests are still expected to fail. Saying busy only to a broker whose own turns are late has not been tried.
+
+- **On the links.** A link to a peer in the address book waits for no turn, unless its last step took over a millisecond. Any other waits for one of its party's four places, and then for one of sixteen. A party is a broker, or all strangers,
+  or all newcomers, which are the handshakes and each link's first eight turns. A turn is one poll of the link's task, reading and writing, so half a message or a caller that does not read holds none.
+- **In the inboxes.** A broker's clients share a turn. Strangers have room of their own, and one turn in five while clients wait.
+- **Who a link is.** Its pass says so, which a client now shows before any message, and not only before a read. The key is looked up again whenever the link is heard, so a revoked key is a stranger's.
+
+The experiment above was made again, on another machine: four peers on one core, 3,000 links that each ask every peer for its tip four times a second, and about 360 operations in 12 s, with a patience of 10 s.
+Each figure is of one run:
+
+| | blocks a second | operations that failed or were left unknown | a booking's median, in ms |
+| --- | --- | --- | --- |
+| no strangers, before and after | 5, 5 | 0, 0 | 152, 155 |
+| before | 0.5, 0.7, 0.6 | 277, 249, 232 | |
+| turns on the links alone | 3.6, 3.1 | 244, 270 | |
+| **turns on the links and in the inboxes** | 2.9, 3.2, 3.7 | 0, 0, 0 | 926, 836, 881 |
+| before, if the links all have one rival's pass | 0.5 | 245 | |
+| after, likewise | 3.6 | 0 | 864 |
+
+**Our wrong guess** was that turns had failed more bookings because the rounds took the clients' core. Once the links are read in turns, the node's inbox fills: it refused half of all messages,
+and gave a broker's client one turn in 3,000.
+
+The tests are `a_peer_in_the_address_book_does_not_wait_for_every_stranger`, `a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a_rivals`,
+`an_enrolled_clients_link_does_not_wait_for_every_stranger`, `callers_that_stall_hold_no_turn_from_a_newcomer` and the inbox's own.
+
+**The price.** Each step of a client's link goes through the runtime's queue once more. At 2,000 bookings a second on that core, with no strangers, goodput was the same. The median was 205 to 238 ms
+in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where it had been 313 and 346. An inbox can hold as much again for strangers as for clients, and a batcher checks one more signature for each link.
+[At the high rates](cost-of-the-fixes.md#turns-for-links) goodput was within noise on a quiet host.
+
+**What was tried against the turns.** Three things were worse than with no turns. Each has a test, which failed before its fix:
+
+- **A member that floods its link.** Only sixteen turns fit between two of its steps, where every client's link had been read. Three such members would hold all of a peer's threads for links.
+  After a long step such a link now waits for one of the sixteen places: `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers`.
+- **A stranger that is held back** still had the strangers' one turn in five, for its dear messages. It now has one in 65, where before the turns it had one in 1,025:
+  `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
+- **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
+
+By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more parties than brokers.
+The tests of order passed 73 times in 73 on one core, beside two busy loops.
+
+**What is left.** The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
+What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked. Thousands of real brokers were not tried.
+The rest is by reading. A link whose pass is not of an enrolled key, such as a root key's, waits among the strangers. A member that calls is a newcomer until its handshake ends, so a flood of calls slows
+that handshake more than it did when many brokers are busy too. The calls that a peer makes take no turns. A broker's hundreds of links need more of a flooding member's steps than they did.
 
 ## Notarized and never certified
 
