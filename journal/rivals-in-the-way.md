@@ -24,6 +24,10 @@
 If a fold comes between, it writes them again, up to three times. Each of those writes reads its cells, so it brings back none that was given up.
 The tests are `a_rival_cannot_keep_a_long_appointment_from_being_moved` and `a_rival_cannot_keep_a_long_appointment_from_being_moved_over_its_old_time_under_a_request_key`.
 
+**A rewrite that came late.** Those writes did not depend on the plan. One that was held up until its appointment had ended, and its door had come back with other cells, was read by the new plan: the past day showed 00:35 as 00:45.
+Now each reads the plan, and writes nothing unless that is the one which the move read. The move then begins again, which counts as one of its three times.
+The test is `a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was`. An owner that edits its plan during each of the three has the move refused as too large.
+
 **Not taken.** To give up the old cells afterwards, as a cancellation does. The appointment would hold both times meanwhile, and a move is promised to be whole.
 
 **The cost.** Moving over 16 cells takes one more read. If they are crowded, it takes a transaction for each 16, all at once, and a watch of the facility sees those writes even if the move then fails.

@@ -232,7 +232,7 @@ impl Freight {
                 && rewrites_left.load(Relaxed) > 0
                 && are_crowded(&tx, &self.own_cells(&tx, &old).await?).await?
             {
-                *crowded.lock() = Some(old);
+                *crowded.lock() = Some((old, published.row));
                 return Err(client::Error::unsettled("a rival has crowded the appointment's cells").into());
             }
             Self::settle(offered, request_key)
@@ -242,12 +242,12 @@ impl Freight {
         let (prefetch, mut since) = (std::slice::from_ref(&key), self.clone());
         let saved = loop {
             let saved = since.write(&request, request_key, prefetch, cells_of, is_moved, body).await;
-            let Some(old) = crowded.lock().take().filter(|_| saved.is_err()) else { break saved? };
+            let Some((old, plan)) = crowded.lock().take().filter(|_| saved.is_err()) else { break saved? };
             rewrites_left.fetch_sub(1, Relaxed);
-            match Box::pin(self.rewrite_cells(&old)).await {
-                Ok(Some(height)) => since = self.at_least(height),
+            match Box::pin(self.rewrite_cells(&old, &plan)).await {
+                Ok(height) => since = since.at_least(height.unwrap_or_default()),
                 // The move's own ending will say what is wrong.
-                _ => rewrites_left.store(0, Relaxed),
+                Err(_) => rewrites_left.store(0, Relaxed),
             }
         };
         let record = saved.value.clone().map_err(Error::Taken)?;
@@ -263,14 +263,19 @@ impl Freight {
 
     /// Writes the cells to come that `placed` holds again as they are, a few at a time, and returns the height of the
     /// last. Until the shard's next fold, their proof then passes none of the keys in its tree.
-    async fn rewrite_cells(&self, placed: &Placed) -> Result<Option<Height>, Error> {
+    ///
+    /// Nothing is written once `plan` has been replaced. The cell may be past by then, and a day reads a past cell by
+    /// the plan under which it was written.
+    async fn rewrite_cells(&self, placed: &Placed, plan: &Row) -> Result<Option<Height>, Error> {
         let to_come = keys::before_cells(&placed.facility, self.now().plus(1));
         let cells = Vec::from_iter(placed.cells().into_iter().filter(|cell| *cell > to_come));
         let rewrite = |cells| {
             let body = move |tx: Tx| async move {
-                let own =
-                    tx.rows(cells).await?.into_iter().flatten().filter(|row| self.holds(row, placed.id));
-                own.for_each(|row| tx.put(row.key, placed.id.to_value()));
+                let mut rows = tx.rows(&[cells, std::slice::from_ref(&plan.key)].concat()).await?;
+                if rows.pop().flatten().is_some_and(|present| present.position == plan.position) {
+                    let own = rows.into_iter().flatten().filter(|row| self.holds(row, placed.id));
+                    own.for_each(|row| tx.put(row.key, placed.id.to_value()));
+                }
                 Ok(vec![()])
             };
             self.write(&(), None, &[], |()| Vec::new(), |(), _| true, body)

@@ -1,16 +1,16 @@
 //! A facility's doors while its plan is edited and its clock runs. Only in virtual time can a test see appointments end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use freight::{
     Appointment, AppointmentRequest, Error, Freight, Hours, MoveRequest, Plan, Replaces, SealingKey, Secret,
     Stranding,
 };
-use harborline_client::Broker;
+use harborline_client::{Broker, Client};
 use protocol::message::Question;
 use protocol::{Message, keeper};
 use rand::{Rng, SeedableRng};
@@ -50,6 +50,12 @@ fn place(door: &str, start: &str, minutes: u32) -> Place {
 
 fn overlap(one: &Place, other: &Place) -> bool {
     one.0 == other.0 && one.1 < other.1 + other.2 && other.1 < one.1 + one.2
+}
+
+async fn desk_of(client: &Client, number: u32) -> Freight {
+    let root = root_of(number);
+    let secret = Secret::new(&root, Some(SealingKey::of_root(&root.seed())));
+    Freight::open(broker_of(client, number), secret).await.unwrap()
 }
 
 impl Dock {
@@ -261,6 +267,62 @@ async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_chan
     }
 }
 
+/// For each bit of `name`, a name that parts from it there, wherever that is printable.
+fn forks(name: &str) -> impl Iterator<Item = String> {
+    (0..name.len()).flat_map(|at| (0..7).map(move |bit| (at, bit))).filter_map(|(at, bit)| {
+        let first = ((name.as_bytes()[at] >> bit) ^ 1) << bit;
+        let byte = (first..first + (1 << bit)).find(|byte| (b' '..=b'~').contains(byte) && *byte != b'/')?;
+        Some(format!("{}{}~", &name[..at], char::from(byte)))
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was() {
+    const DOOR: &str = "reefer yard, north side, spot 12";
+    let (mut dock, booked) = (Dock::open().await, (DOOR.to_uppercase(), 35, 480));
+    dock.edit(&["A", DOOR], 5, Stranding::Refuse).await.unwrap();
+    let id = dock.book(1, booked.clone()).await.unwrap().id;
+    let cells = (0..96).map(|nth| format!("{}Z {DOOR}", &time(35 + 5 * nth)[..16]));
+    let crowd = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
+    let crowd = crowd.iter().map(|name| (key(&format!("facility/f/{name}")), Some(value(""))));
+    for writes in Vec::from_iter(crowd).chunks(1000) {
+        dock.brokers[2].request().put(writes).await.unwrap();
+    }
+    // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
+    for _ in 0..24 {
+        put(&dock.brokers[2], "facility/f/tick", "tock").await;
+    }
+
+    let (client, wire) = dock.federation.client();
+    let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
+    let noted = is_held_up.clone();
+    wire.tamper(move |_, message| match &message {
+        Message::Submit { transactions, .. }
+            if transactions.iter().any(|each| each.transaction.name_count() > 0) =>
+        {
+            noted.store(true, Relaxed);
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: None };
+    let meanwhile = async {
+        while !is_held_up.load(Relaxed) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
+        dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+        dock.wait_until(600).await;
+        dock.edit(&["A", DOOR], 30, Stranding::Refuse).await.unwrap();
+        wire.tamper(|_, message| vec![message]);
+    };
+    let (moved, ()) = tokio::join!(mover.move_to(&id, &to, None), meanwhile);
+    assert!(matches!(moved, Err(Error::Invalid(_))), "the new time has passed: {moved:?}");
+    let mut holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+    holdings.retain(|holding| holding.id.as_ref() == Some(&id));
+    assert_eq!(Vec::from_iter(holdings.iter().map(|it| place(&it.door, &it.start, it.minutes))), [booked]);
+}
+
 /// A listing fetches 32 earlier plans, and here each quarter of an hour has its own.
 #[tokio::test(start_paused = true)]
 async fn cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had() {
@@ -292,8 +354,7 @@ async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_th
         Message::Ask { question: Question::Share(_) | Question::Archive(_), .. } => Vec::new(),
         message => vec![message],
     });
-    let secret = Secret::new(&root_of(0), Some(SealingKey::of_root(&root_of(0).seed())));
-    let owner = Freight::open(broker_of(&client, 0), secret).await.unwrap();
+    let owner = desk_of(&client, 0).await;
     let day = timeout(Duration::from_secs(10), owner.day("F", DAY)).await.expect("the day is held up");
     assert_eq!(Vec::from_iter(day.unwrap().holdings.iter().map(|it| it.disputed)), [true, true]);
 }
@@ -321,8 +382,7 @@ async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from
         Message::Answer { id, .. } => delays.remove(&(peer, *id)).unwrap_or_default(),
         _ => Duration::ZERO,
     });
-    let secret = Secret::new(&root_of(0), Some(SealingKey::of_root(&root_of(0).seed())));
-    let owner = Freight::open(broker_of(&client, 0), secret).await.unwrap();
+    let owner = desk_of(&client, 0).await;
     let free = owner.free("F", DAY, None).await.map(|doors| doors.free.len());
     assert_eq!((free.ok(), asked.load(Relaxed)), (Some(47), 0), "what is free rests on no record");
     assert_eq!(owner.day("F", DAY).await.unwrap().holdings.len(), CELLS);
