@@ -148,6 +148,20 @@ They are also lost with its disk, and out of reach if it is outside the pools an
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
 
+### Three rules that did not close it
+
+Each was written, and run against the log's tests of holders. None is kept.
+
+| the rule, until the former epochs are taken over | what it did | why that is no fix |
+| --- | --- | --- |
+| A vault keeps a revoked holder's address when its post is gone | The test of a revoked holder passes | The vault does not need that holder, so it erases its keys and stops as before. The block is lost all the same, and every later search waits for a dead address. Nor can the addresses be bounded by broker, since only a post says whose a revoked peer was |
+| The same, and a vault needs every revoked holder that it lists | That holder stays. `one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed` fails | A block that is lost for good keeps every retired archivist from erasing its keys. Those can [forge a log](retired-keys.md), which is worse than losing an old receipt |
+| No relieved post is let go, but for want of room | The tests of a revoked holder and of a lying heir pass. Six others fail, since no holder ever goes | A revoked holder keeps its post, but is still not needed once its heirs have reported, so it stops as before. Each holder also keeps all of its later epochs for good, and posts with nothing to give use up their broker's room |
+
+So a place in the vault is not what is lacking. The log cannot tell a holder that has an unreported block from one that has none, and must either keep both or let both erase their keys.
+Only the holder's own disk can tell. A rule that has not been tried would have a retiring peer compare that disk with its heirs' reports before it erases its keys. It would need the vault to list a broker and an address for each holder that has gone,
+which is a new encoding, and `stop` cannot read that disk. It would not help a holder that is switched off, or whose files are missing just then.
+
 ## A search for a block could be given up every time
 
 **How it showed.** In tests, a block was never gleaned if its pieces were slow to come, or if a tenth of 200 members were silent.

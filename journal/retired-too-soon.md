@@ -67,6 +67,20 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 
 **The test.** `a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_a_member_that_is_behind` fails with the program from before the fix.
 
+## A peer that another broker had enrolled erased its keys
+
+**How it showed.** A revoked peer was paused, and another broker enrolled its key. When it went on, `stop` told its operator to delete its keys. If its last seat was long past, it erased them by itself.
+
+**The cause.** The proof was fresh, but only of the first broker's list. The peer's own belief that it was revoked was out of date.
+
+**The fix.** After the proof of freshness, both look at every broker's list, and go ahead only if each lacks the key.
+
+**The cost.** One question for each broker, 16 at a time. If that takes `stop` over five seconds, it says only that the peer may have been revoked, and gives no advice on its keys.
+
+**Tests.** `a_peer_that_another_broker_has_enrolled_does_not_erase_its_keys` and `a_peer_that_another_broker_has_enrolled_is_not_told_to_delete_its_keys` fail with the program from before the fix.
+
+**What it cannot know.** A key may be enrolled again just after its broker's list was read. That peer has new keys, and must apply again.
+
 ## One lost roster kept every revoked peer's keys
 
 **How it showed.** The archive lacked some epochs, and no shelf had their rosters. A revoked kiosk, which never had a seat, never erased its keys or stopped.

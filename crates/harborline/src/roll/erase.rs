@@ -3,19 +3,21 @@
 //! That cannot be undone, so it rests only on proofs: that the peer was enrolled, that it is not now, and that the
 //! federation needs nothing more of it.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
 use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
 use protocol::record::Shelf;
 use tokio::time::sleep;
 
-use super::retire::{count_vaults, unarchived_seat};
+use super::retire::{ASKED_AT_ONCE, count_vaults, unarchived_seat};
 use crate::home::{self, Home};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
@@ -39,11 +41,18 @@ impl Enrolment {
         codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
     }
 
-    /// Whether a later registry is proved to lack the key. It may be from before the key was enrolled again, unless
-    /// `client` has had a proof of freshness.
+    /// Whether a later list of that broker's peers is proved to lack the key, which may have been enrolled again since.
     pub(super) async fn has_ended(self, client: &Client) -> Result<bool> {
         Ok(client.latest().await?.height >= self.height
             && client.known_registry(Topic::Broker(self.broker)).await?.find(&self.of.1).is_none())
+    }
+
+    /// Whether every broker's list is proved to lack the key, since any of them may have enrolled it again. `client`
+    /// must have had a proof of freshness.
+    pub(super) async fn is_unrenewed(self, client: &Client) -> Result<bool> {
+        let brokers = Vec::from_iter(client.known_registry(Topic::Brokers).await?.brokers().map(|it| it.0));
+        let lists = stream::iter(brokers).map(|id| client.known_registry(Topic::Broker(id)));
+        Ok(lists.buffered(ASKED_AT_ONCE).try_all(|list| ready(list.find(&self.of.1).is_none())).await?)
     }
 }
 
@@ -91,7 +100,14 @@ struct Retirement {
 impl Retirement {
     /// An old header may be from before the peer was enrolled again, so the last look is at a fresh one.
     async fn is_over(&mut self) -> Result<bool> {
-        Ok(self.seems_over().await? && self.client.fresh_height().await.is_ok() && self.seems_over().await?)
+        if !self.seems_over().await? || self.client.fresh_height().await.is_err() {
+            return Ok(false);
+        }
+        if !self.enrolment.is_unrenewed(&self.client).await? {
+            self.last_seated = None;
+            return Ok(false);
+        }
+        self.seems_over().await
     }
 
     async fn seems_over(&mut self) -> Result<bool> {

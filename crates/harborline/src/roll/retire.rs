@@ -20,7 +20,7 @@ use crate::desk::Remote;
 use crate::gateway::shapes::Status;
 use crate::home::Home;
 
-const VAULTS_AT_ONCE: usize = 16;
+pub(super) const ASKED_AT_ONCE: usize = 16;
 /// How long `stop` waits to hear whether a peer is still enrolled.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -33,7 +33,7 @@ pub(super) async fn count_vaults(
     let ask = async |shard| {
         anyhow::Ok(client.known_registry(Topic::Vault(shard)).await?.vault(shard).is_some_and(&test))
     };
-    let passed: Vec<_> = stream::iter(shards).map(ask).buffered(VAULTS_AT_ONCE).try_collect().await?;
+    let passed: Vec<_> = stream::iter(shards).map(ask).buffered(ASKED_AT_ONCE).try_collect().await?;
     Ok(passed.into_iter().filter(|passed| *passed).count())
 }
 
@@ -151,14 +151,14 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     // That a member cannot show the key is only its word, and it may be behind, or lie.
     let (enrolment, mut is_proved) = (Enrolment::stored(home, (client.genesis().id(), key)), false);
     if let Some(enrolment) = enrolment {
-        let has_ended = async || timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await.ok()?.ok();
-        if has_ended().await != Some(true) && !status.revoked {
+        let has_ended = timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await;
+        if !matches!(has_ended, Ok(Ok(true))) && !status.revoked {
             return Ok(());
         }
         if matches!(timeout(PROOF_TIME_MAX, client.fresh_height()).await, Ok(Ok(_))) {
-            match has_ended().await {
-                Some(false) => return Ok(()),
-                answer => is_proved = answer.is_some(),
+            match timeout(PROOF_TIME_MAX, enrolment.is_unrenewed(&client)).await {
+                Ok(Ok(false)) => return Ok(()),
+                answer => is_proved = matches!(answer, Ok(Ok(true))),
             }
         }
     }

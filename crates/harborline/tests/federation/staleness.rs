@@ -293,6 +293,68 @@ fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_
     );
 }
 
+/// Bob knows that b0 has revoked him. He is paused, and b1 enrols his key.
+fn paused_and_enrolled_by_another_broker(federation: &Federation) -> Running {
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let enrol = |broker: &str| {
+        let apply = format!("apply {broker} --genesis genesis --contact {contact} --dir bob --name bob");
+        federation.out(&format!("enrol {} --broker {broker}", federation.out(&apply)));
+    };
+    enrol("b0");
+    let bob = federation.serving("peer --progress --dir bob");
+    eventually("it has noted its enrolment", || federation.path("bob/enrolled").exists().then_some(()));
+    federation.out("revoke bob --broker b0 --force");
+    eventually("it knows that it is revoked", || {
+        federation.peers[0].put(json!({"@b0/busy/key": "work"}));
+        let status = serde_json::from_str::<Value>(&federation.run("status --json --dir bob").out).ok()?;
+        (status["revoked"] == true).then_some(())
+    });
+    // It looks for the proof every two seconds.
+    thread::sleep(Duration::from_secs(3));
+    bob.signal(Signal::STOP);
+    let settings = federation.path("bob/settings.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("broker = 0", "broker = 1")).unwrap();
+    enrol("b1");
+    bob
+}
+
+#[test]
+fn a_peer_that_another_broker_has_enrolled_is_not_told_to_delete_its_keys() {
+    let federation = Federation::start("--shards 2 --epoch-blocks 10000");
+    let bob = paused_and_enrolled_by_another_broker(&federation);
+    let stopped = thread::scope(|scope| {
+        let stop = scope.spawn(|| federation.run("stop --dir bob"));
+        // It is asked before it can catch up.
+        thread::sleep(Duration::from_millis(700));
+        bob.signal(Signal::CONT);
+        stop.join().unwrap()
+    });
+    assert!(
+        !stopped.errors.contains("is revoked") && !stopped.errors.contains("secrets.toml"),
+        "{stopped:?}"
+    );
+}
+
+#[test]
+fn a_peer_that_another_broker_has_enrolled_does_not_erase_its_keys() {
+    let federation = Federation::start("--shards 1 --epoch-blocks 8");
+    let bob = paused_and_enrolled_by_another_broker(&federation);
+    let read = |name: &str| fs::read(federation.path("bob").join(name)).ok();
+    let (keys, enrolment) = (read("secrets.toml"), read("enrolled"));
+    let work = || federation.peers[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap();
+    let enrolled = work();
+    while work() < enrolled + 180 {}
+
+    bob.signal(Signal::CONT);
+    eventually("it has noted its new enrolment", || {
+        work();
+        assert!(read("secrets.toml") == keys, "an enrolled peer has erased its keys");
+        (read("enrolled") != enrolment).then_some(())
+    });
+    assert!(read("secrets.toml") == keys, "an enrolled peer has erased its keys");
+}
+
 #[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
     let mut wired = Wired::start();
