@@ -6,6 +6,7 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::effect::Effect;
 use harborline_protocol::keeper::{self, Feed};
 use harborline_protocol::ledger::Step;
+use harborline_protocol::mempool::Part;
 use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage};
 use harborline_protocol::node::{Config, Input};
 use harborline_protocol::time::{Now, Tick, ms};
@@ -17,7 +18,8 @@ use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
 use proofs::registry::{Action, Decree, Deed, Resolution};
 use proofs::row::Row;
 use proofs::run::Run;
-use proofs::{BrokerId, Height, PeerKey, Shard, Value};
+use proofs::transaction::Transaction;
+use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Shard, Value};
 use store::{Simulated, Store};
 
 /// A member of a pool of four, which has decided neither of the log's two blocks.
@@ -139,6 +141,23 @@ fn a_liars_deltas_do_not_fill_a_members_memory_nor_crowd_out_a_true_one() {
     batcher.at_ms = 1000;
     batcher.take(Input::Woke);
     assert_eq!(batcher.asked, None);
+}
+
+/// Each of the eight parts is short, and takes over a megabyte once it is decoded.
+#[test]
+fn a_liars_early_parts_for_the_next_epoch_take_no_more_memory_than_their_bytes() {
+    let mut batcher = Batcher::start();
+    let bytes = encode(&**batcher.log.resolve(&[], &vec![Decree::Remove(BrokerId(0)); 255]));
+    let mut actions = Vec::new();
+    for number in 0..8 {
+        let transactions = List::first_of((0..20).map(|_| decode::<Transaction>(&bytes).unwrap()));
+        actions.extend(transactions.iter().map(|each| Arc::downgrade(each.action().unwrap())));
+        let part = SeatMessage::Part(Part { epoch: Epoch(2), round: Round(1), number, transactions });
+        batcher.take(Input::Heard(secret("b2.0").peer_key(), part.into()));
+    }
+    let held = actions.iter().filter(|action| action.strong_count() > 0).count();
+    let kilobytes = (held * 255 * size_of::<Decree>()) >> 10;
+    assert!(kilobytes <= 8 * 32, "it holds {kilobytes} KB of them");
 }
 
 #[test]

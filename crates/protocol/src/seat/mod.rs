@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::certificate::BlockId;
-use proofs::codec::{List, encoded_len};
+use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
@@ -101,7 +101,8 @@ pub(crate) struct Seat {
     duty: Option<Duty>,
     /// The epoch that `duty` is about, whether or not we have one in it.
     epoch: Epoch,
-    early: BTreeMap<PeerKey, Vec<SeatMessage>>,
+    /// Messages for a later epoch. They stay as bytes, since a liar's take 40 times as much once they are decoded.
+    early: BTreeMap<PeerKey, Vec<Vec<u8>>>,
     genesis: Arc<State>,
     has_whole_genesis: bool,
     /// Whether we are following the state.
@@ -171,7 +172,7 @@ impl Seat {
                 cx.catch_up(from);
                 let early = self.early.entry(from).or_default();
                 if early.len() < EARLY_MESSAGES_MAX && encoded_len(&message) <= EARLY_BYTES_MAX {
-                    early.push(message);
+                    early.push(encode(&message));
                 }
             }
             _ => {}
@@ -455,7 +456,8 @@ impl Seat {
         self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));
         let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {
-            for message in messages.into_iter().filter(|message| message.epoch() == epoch) {
+            let messages = messages.iter().filter_map(|bytes| decode::<SeatMessage>(bytes).ok());
+            for message in messages.filter(|message| message.epoch() == epoch) {
                 self.hear_on_duty(cx, from, message);
             }
         }
