@@ -25,13 +25,19 @@ The simulation fails any peer that doubts a disk that was not tampered with.
 
 - **A power cut or a kill, with no damage.** The shelf is synced before a journal is replaced, and a floor that is appended follows the copies of its headers. So neither leaves a floor without its header.
 - **A leap that is cut short** did put an honest peer in doubt. It leaves the far epoch's opening header with no roster, and a peer looked only 4,096 heights below that for a header to start from, and then went back to genesis.
-  Now it tries the floor before genesis. The test is `a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal`. A peer that has been out of the pool for so long that its floor is pruned still doubts its journal then, until the log moves.
+  Now it tries the floor before genesis. The test is `a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal`.
 - **Headers that are lost above the floor** cost no vote, and the journal mostly has copies of them. But a salvage that ended in one epoch vouched for the next, in which its peer had voted, and a draft takes that one for unbegun.
   Such a salvage now vouches for no round. The test is `a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for_the_end_of_the_log`.
 
 ## What it costs
 
 One short record, which makes the journal's format version 3. One of version 2 names no floor, and is refused. A stuck log that needs such a peer waits for `--trust-disk`, even if the peer could have fetched the headers again.
+
+## What is left
+
+A peer outside the pool does not replace its journal, so its floor can grow old enough to be pruned. After a leap that is cut short it then starts from genesis, and doubts a sound journal until the log moves.
+No vote is contradicted, but a stuck log that needs that peer waits for `--trust-disk`. `a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned` is expected to fail.
+It shows where the peer starts, on a shelf that was never given the old headers. No fix has been tried.
 
 ## Turned down
 

@@ -42,9 +42,12 @@ A post that was left with former keys may not.
 
 **Test.** `protocol`: `a_relieved_post_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said`. It fails if the post does not report.
 
-**The cost.** The log decides otherwise, which is part of genesis 8. A liar can overstate what it has gleaned after it is relieved, as it could before. A revoked peer can report nothing, so its status may still say `mending` until its post is let go.
+**The cost.** The log decides otherwise, which is part of genesis 8. A liar can overstate what it has gleaned after it is relieved, as it could before.
 
 ## What is left
+
+A revoked peer can report nothing. So if it lacks over eight stretches, and has a block more than it said, it is still `mending` until its post is let go.
+`a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said` is expected to fail. No fix has been tried.
 
 A wiped peer takes bundles that it never reported while it refills those that it did. If it was out of room, some of those no longer fit. It then says `mending`, truly, until it has a larger `archive_megabytes`, as its warnings say.
 `a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` is expected to fail. It has 1% more room than it had used. With 10% more it is mended.

@@ -580,18 +580,29 @@ impl Files for SetBack {
     }
 }
 
-/// The peer dies once it has shelved the header that opens a far epoch, and before that epoch's roster.
-#[test]
-fn a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal() {
+/// Where a peer starts that had the headers `shelved` and a journal with that `floor`. It died once it had shelved the
+/// header that opens a far epoch, and before that epoch's roster.
+fn start_after_a_broken_leap(shelved: &[u64], floor: u64) -> Height {
     let (disk, log) = (Simulated::default(), fixtures::Log::busy(3));
     let open = || Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap();
-    let shelve = |height| Disk::Shelve(Shelved::Header(Box::new(log.sealed(height))));
+    let shelve = |height: &u64| Disk::Shelve(Shelved::Header(Box::new(log.sealed(*height))));
     let anchor = Disk::Shelve(Shelved::UncheckedHeader(Box::new(header(9000))));
-    let replace = Disk::Replace(vec![Record::Complete, Record::Floor(Height(3))]);
+    let replace = Disk::Replace(vec![Record::Complete, Record::Floor(Height(floor))]);
     let (mut store, _) = open();
-    (1..=3).map(shelve).chain([replace, anchor]).for_each(|write| store.apply(write).unwrap());
+    shelved.iter().map(shelve).chain([replace, anchor]).for_each(|write| store.apply(write).unwrap());
     drop(store);
     let (store, journal) = open();
-    let tip = protocol::Stored::new(&log.genesis, store.shelf()).tip(Record::floor_of(&journal));
-    assert_eq!(tip.height, Height(3));
+    protocol::Stored::new(&log.genesis, store.shelf()).tip(Record::floor_of(&journal)).height
+}
+
+#[test]
+fn a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal() {
+    assert_eq!(start_after_a_broken_leap(&[1, 2, 3], 3), Height(3));
+}
+
+/// The shelf lacks its first two headers, as it would once they were pruned.
+#[test]
+#[should_panic(expected = "it starts below its floor")]
+fn a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned() {
+    assert!(start_after_a_broken_leap(&[3], 1) >= Height(1), "it starts below its floor");
 }

@@ -234,7 +234,8 @@ fn document() -> serde_json::Value {
         ("409", "Nothing changed: the request is well formed, but does not fit what the log holds"),
         (
             "4XX",
-            "Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`",
+            "Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`. \
+             So it is if its head cannot be read",
         ),
         ("503", "Nothing changed: try again"),
     ];

@@ -229,4 +229,20 @@ mod tests {
         std::os::unix::fs::symlink(&index, &index).unwrap();
         assert_eq!(has_part("kiosk"), [true; 4]);
     }
+
+    #[test]
+    #[should_panic(expected = "it leaves with a piece that the archive lacks")]
+    fn a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster() {
+        let mut log = Log::default();
+        log.idle(8);
+        let (mut store, _) = Store::open(Arc::new(store::Simulated::default()), log.genesis.id()).unwrap();
+        let piece = Shelved::Share(log.certified(5).leaf().clone().into(), Share::default());
+        store.apply(Disk::Shelve(piece)).unwrap();
+        let (shelf, settings) = (store.shelf(), log.genesis.federation().settings);
+        assert!(shelf.share(log.certified(5).id()).is_some());
+        assert!(
+            may_have_part(&*shelf, settings, &secret("b0.0").peer_key(), Epoch(1)),
+            "it leaves with a piece that the archive lacks"
+        );
+    }
 }

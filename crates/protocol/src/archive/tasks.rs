@@ -423,7 +423,7 @@ mod tests {
     use fixtures::{found, secret};
     use proofs::codec::List;
     use proofs::genesis::Settings;
-    use proofs::registry::{Action, Decree, Deed, Report, Resolution};
+    use proofs::registry::{Action, Decree, Deed, Order, Report, Resolution};
     use proofs::succession::Predecessor;
     use proofs::table::Table;
     use proofs::{BrokerId, CertifiedHeader, Shard, Shards};
@@ -434,6 +434,11 @@ mod tests {
     /// A post reports that it lacks every other block of the first 24, and is relieved. Returns whether it stays in
     /// doubt once it has found that it lacks `blocks`, and the log has had all that it has to say.
     fn stays_in_doubt(blocks: impl Iterator<Item = u64>) -> bool {
+        stays_in_doubt_after(None, blocks)
+    }
+
+    /// The same, if its broker gives `order` once the post is relieved.
+    fn stays_in_doubt_after(order: Option<Order>, blocks: impl Iterator<Item = u64>) -> bool {
         let (me, number, shards) = (PeerId(0), Shard(0), Shards::new(1).unwrap());
         let settings = Settings { shards, presence_epochs: u8::MAX, ..fixtures::settings() };
         let genesis = found(&[(1, 1); 4], settings);
@@ -444,9 +449,11 @@ mod tests {
         let mut registry = (**genesis.registry()).clone();
         registry.inherit_archive(genesis.registry(), settings, &old, &BTreeSet::new());
         let mut after = |actions: Vec<Action>| {
-            let (signer, read_height) = (secret("b0.0").peer_key(), last.header.height);
-            let deeds =
-                Vec::from_iter(actions.into_iter().map(|it| Deed { signer, read_height, action: it.into() }));
+            let deed = |action: Action| {
+                let signer = secret(if matches!(action, Action::Order { .. }) { "b0" } else { "b0.0" });
+                Deed { signer: signer.peer_key(), read_height: last.header.height, action: action.into() }
+            };
+            let deeds = Vec::from_iter(actions.into_iter().map(deed));
             for nth in 0..40 {
                 registry = registry.next(
                     settings,
@@ -472,6 +479,8 @@ mod tests {
             Action::Resolve(resolution.clone(), List::first_of((0..4).map(approve))),
         ]);
         assert!(!own(&view).is_filling());
+        let order = order.map(|order| Action::Order { broker: BrokerId(0), sequence: 0, order });
+        let view = order.map_or(view, |order| after(vec![order]));
 
         let (missing, mut holdings) = (lacking(blocks.collect()), Holdings::default());
         let held = holdings.posts.entry(post).or_default();
@@ -488,5 +497,13 @@ mod tests {
         assert!(stays_in_doubt((0..26).step_by(2)), "it has lost a block");
         assert!(stays_in_doubt((0..22).step_by(2).chain([30])), "it has one block for another");
         assert!(!stays_in_doubt((0..22).step_by(2)), "it is never mended");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is never mended")]
+    fn a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said() {
+        let stays = |end| stays_in_doubt_after(Some(Order::Revoke(PeerId(0))), (0..end).step_by(2));
+        assert!(!stays(24));
+        assert!(!stays(22), "it is never mended");
     }
 }
