@@ -90,7 +90,9 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 **The fix.** If a closed epoch's roster cannot be had, the peer looks at its own shelf. It stays if that has a roster of the epoch which names it, or a piece of one of its blocks, or if a read fails. Otherwise it has nothing of that epoch to give.
 `stop` cannot read a running peer's shelf. So it still says that it cannot tell, and advises leaving the peer until it stops by itself, which it now does.
 
-**The cost.** A piece is found by its block's header. So a peer that has lost both the roster and those headers, but not the pieces, stops too, if no one gives it the roster just then. Its `data` is left as it is, but its keys are erased.
-`a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster` is expected to fail.
+**A wrong guess** was to find a piece by its block's header. A peer that had lost both the roster and those headers then erased its keys, with pieces that the archive lacked.
+It now reads every item in that epoch's files. `a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster` failed before.
+
+**The cost.** While a revoked peer waits on an epoch whose roster cannot be had, each look reads the files of a thousand blocks or two.
 
 **The test.** `a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys` fails with the program from before the fix. `a_peer_stays_for_an_epoch_if_its_shelf_names_it_or_has_a_piece_or_cannot_be_read` has each reason to stay.

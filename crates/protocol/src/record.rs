@@ -2,6 +2,7 @@
 //!
 //! The journal is short and is read once, at start. The shelf is long, and is looked things up in.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -72,6 +73,10 @@ pub trait Shelf: Send + Sync {
     }
     fn roster(&self, epoch: Epoch) -> Option<Roster>;
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
+    /// False only if it has no share of any block at these `heights`, with or without its header. This may be slow.
+    fn may_have_share(&self, _heights: RangeInclusive<Height>) -> bool {
+        true
+    }
     /// Where the archivist's jobs read and write, without going through the journal.
     fn archive(&self) -> &dyn archive::Disk;
     /// What this peer had in the federations that this one was recovered from. It is only read.

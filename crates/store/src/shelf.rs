@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -20,7 +20,7 @@ use protocol::record::{Shelf, Shelved};
 
 use crate::Files;
 use crate::archive::Volumes;
-use crate::checksum::{seal, unseal};
+use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
 
 const RANGE: u64 = 1024;
 const ROSTER_RANGE: u64 = 16;
@@ -84,19 +84,24 @@ impl Reader {
         Hash::of("shelved", &(self.federation, title)).0
     }
 
-    fn find(&self, title: Title) -> Option<Shelved> {
-        let (file, digest) = (title.file(), self.digest(title));
-        let mut index = self.archive.read_file(&index_of(&file), 0, u64::MAX)?;
+    /// The items of `file` whose lines are `wanted`, newest first and still sealed.
+    fn items(&self, file: String, wanted: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = Vec<u8>> {
+        let mut index = self.archive.read_file(&index_of(&file), 0, u64::MAX).unwrap_or_default();
         // A torn line is read as the next write will leave it, or its item could be missing now and there later.
         index.resize(index.len().next_multiple_of(PLACE_BYTES), 0);
-        let mut lines = index.chunks_exact(PLACE_BYTES).rev().filter(|line| line[..4] == digest[..4]);
-        lines.find_map(|line| {
+        (0..index.len()).step_by(PLACE_BYTES).rev().filter_map(move |start| {
+            let line = Some(&index[start..start + PLACE_BYTES]).filter(|line| wanted(line))?;
             let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
             let sealed = self.archive.read_file(&file, place.offset, place.len.into())?;
             // A length that has grown would still give the file's last item, but only until another follows it.
-            let sealed = Some(sealed).filter(|sealed| sealed.len() == place.len as usize)?;
-            codec::decode(unseal(&digest, &sealed)?).ok()
+            Some(sealed).filter(|sealed| sealed.len() == place.len as usize)
         })
+    }
+
+    fn find(&self, title: Title) -> Option<Shelved> {
+        let digest = self.digest(title);
+        let mut items = self.items(title.file(), |line| line[..4] == digest[..4]);
+        items.find_map(|sealed| codec::decode(unseal(&digest, &sealed)?).ok())
     }
 }
 
@@ -135,6 +140,16 @@ impl Shelf for Reader {
         } else {
             None
         }
+    }
+
+    fn may_have_share(&self, heights: RangeInclusive<Height>) -> bool {
+        let ranges = heights.start().0 / RANGE..=heights.end().0 / RANGE;
+        let files = ranges.map(|range| Title::Header(Height(range * RANGE)).file());
+        // A checksum rests on a title, which is not known here. So a damaged share may count.
+        files.flat_map(|file| self.items(file, |_| true)).any(|sealed| {
+            let item = codec::decode(&sealed[..sealed.len().saturating_sub(CHECKSUM_BYTES)]);
+            matches!(item, Ok(Shelved::Share(leaf, _)) if heights.contains(&leaf.header.height))
+        })
     }
 }
 

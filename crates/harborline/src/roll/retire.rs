@@ -115,9 +115,9 @@ pub(super) async fn unarchived_seat(
 /// Whether `shelf` has a roster of `epoch` that names `key`, or a piece of one of its blocks, or cannot be read.
 fn may_have_part(shelf: &dyn Shelf, settings: Settings, key: &PeerKey, epoch: Epoch) -> bool {
     let failed_before = shelf.archive().failed_reads();
-    let mut heights = settings.closing(epoch.previous()).next().through(settings.closing(epoch));
+    let heights = settings.closing(epoch.previous()).next()..=settings.closing(epoch);
     shelf.roster(epoch).is_some_and(|roster| roster.members.iter().any(|it| it.contact.key == *key))
-        || heights.any(|height| shelf.header(height).and_then(|it| shelf.share(it.leaf.id())).is_some())
+        || shelf.may_have_share(heights)
         || shelf.archive().failed_reads() != failed_before
 }
 
@@ -231,7 +231,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it leaves with a piece that the archive lacks")]
     fn a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster() {
         let mut log = Log::default();
         log.idle(8);
