@@ -38,6 +38,7 @@ pub use nat::{RELAYS_MAX, relays_of, via};
 pub use relay::check_relay;
 pub use table::Counters;
 pub use tcp::{CannotListen, Listener};
+pub use turns::Caller;
 
 /// The most that a message from a key in the address book may hold.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;

@@ -27,7 +27,7 @@ use crate::nat::{Nat, relays_of};
 use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
-use crate::turns::{Party, Turns};
+use crate::turns::{Caller, Party, Turns};
 use crate::{
     Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, files, tcp,
 };
@@ -166,9 +166,9 @@ impl Links {
         self.shared.table.lock().attribute(key, broker);
     }
 
-    /// Has the link to `key` served in `broker`'s turns, or in the strangers' again. It is forgotten with the link.
-    pub fn vouch(&self, key: &PeerKey, broker: Option<BrokerId>) {
-        self.shared.table.lock().vouch(key, broker);
+    /// Has the link to `key` served in `caller`'s turns, or in the strangers' again. It is forgotten with the link.
+    pub fn vouch(&self, key: &PeerKey, caller: Option<Caller>) {
+        self.shared.table.lock().vouch(key, caller);
     }
 
     /// Lets a peer be dialled at an address that is only hearsay. It stays a stranger, and only the last few are kept.

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::owner::Owner;
 use crate::queue::{Budget, Queue};
-use crate::turns::Party;
+use crate::turns::{Caller, Party};
 use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
@@ -74,7 +74,7 @@ struct Link {
     /// When it last carried a message, if its key was a stranger's when it connected.
     stranger_used: Option<Instant>,
     /// The broker in whose turns it is served, unless its key is in the address book.
-    vouched_for: Option<BrokerId>,
+    vouched_for: Option<Caller>,
 }
 
 impl Link {
@@ -164,16 +164,16 @@ impl Table {
         self.brokers.insert(key, broker);
     }
 
-    pub fn vouch(&mut self, key: &PeerKey, broker: Option<BrokerId>) {
+    pub fn vouch(&mut self, key: &PeerKey, caller: Option<Caller>) {
         if let Some(link) = self.links.get_mut(key) {
-            link.vouched_for = broker;
+            link.vouched_for = caller;
         }
     }
 
     /// In whose turns the link to `key` is served, unless it needs none.
     pub fn party_of(&self, key: &PeerKey, is_new: bool) -> Option<Party> {
         (!self.knows(key)).then(|| match self.links.get(key).and_then(|link| link.vouched_for) {
-            Some(broker) => Party::Broker(broker),
+            Some(caller) => Party::Proved(caller),
             None if is_new => Party::Newcomers,
             None => Party::Strangers,
         })

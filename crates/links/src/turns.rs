@@ -26,7 +26,16 @@ pub enum Party {
     /// Callers that have had no time to show who they are.
     Newcomers,
     Strangers,
+    Proved(Caller),
+}
+
+/// Whose key a link has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Caller {
+    /// One that this broker has enrolled.
     Broker(BrokerId),
+    /// This broker's root key, which must not wait among the stolen keys that it is to revoke.
+    Root(BrokerId),
 }
 
 pub struct Turns {
@@ -83,7 +92,8 @@ mod tests {
     #[tokio::test]
     async fn a_stranger_is_served_beside_links_that_always_wait_and_links_that_never_do() {
         let turns = Arc::<Turns>::default();
-        let parties = (0..TURNS_MAX as u32).map(|broker| Some(Party::Broker(BrokerId(broker))));
+        let parties =
+            (0..TURNS_MAX as u32).map(|broker| Some(Party::Proved(Caller::Broker(BrokerId(broker)))));
         for party in parties.chain([None, Some(Party::Strangers)]).flat_map(|party| [party; TURNS_MAX]) {
             let busy = poll_fn(|cx| {
                 cx.waker().wake_by_ref();
@@ -110,7 +120,9 @@ mod tests {
         tokio::spawn(async move { flooders_turns.take(|| None, flood).await });
         let brokers = (0..20 * TURNS_MAX as u32).map(|broker| {
             let turns = turns.clone();
-            tokio::spawn(async move { turns.take(|| Some(Party::Broker(BrokerId(broker))), ready(())).await })
+            tokio::spawn(async move {
+                turns.take(|| Some(Party::Proved(Caller::Broker(BrokerId(broker)))), ready(())).await
+            })
         });
         futures::future::try_join_all(brokers).await.unwrap();
         let long_steps = *long_steps.lock();

@@ -637,8 +637,8 @@ async fn a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a
         assert!(matches!(peer.event().await, Event::Up(_)));
     }
     let (client, others) = ends.split_last().unwrap();
-    peer.links.vouch(&client.key, Some(BrokerId(0)));
-    for others_broker in [None; 12].into_iter().chain([Some(BrokerId(1))]) {
+    peer.links.vouch(&client.key, Some(Caller::Broker(BrokerId(0))));
+    for others_broker in [None; 12].into_iter().chain([Some(Caller::Broker(BrokerId(1)))]) {
         others.iter().for_each(|other| peer.links.vouch(&other.key, others_broker));
         ends.iter().for_each(|end| end.send(&peer, "hello"));
         let mut order = Vec::new();

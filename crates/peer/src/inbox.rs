@@ -7,8 +7,9 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use links::Caller;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use proofs::{BrokerId, PeerKey};
+use proofs::PeerKey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
@@ -56,8 +57,8 @@ struct State<T> {
     is_closed: bool,
 }
 
-/// A broker, or a sender that has a turn to itself.
-type Party = Result<BrokerId, PeerKey>;
+/// A broker's clients, its root key, or a sender that has a turn to itself.
+type Party = Result<Caller, PeerKey>;
 
 /// Senders that wait: parties in turn, and each party's senders in turn.
 #[derive(Default)]
@@ -186,10 +187,10 @@ impl<T> Inbox<T> {
         self.offer_for(None, rank, from, item, bytes)
     }
 
-    /// Likewise, but all senders of one `broker` share a turn.
+    /// Likewise, but all senders of one `caller` share a turn.
     pub fn offer_for(
         &self,
-        broker: Option<BrokerId>,
+        caller: Option<Caller>,
         rank: Rank,
         from: PeerKey,
         item: T,
@@ -207,7 +208,7 @@ impl<T> Inbox<T> {
         if *is_closed || !is_assured && held + line.bytes >= bytes_max {
             return Err(item);
         }
-        line.push(broker.ok_or(from), from, item, bytes);
+        line.push(caller.ok_or(from), from, item, bytes);
         self.wake(state, rank);
         Ok(())
     }
@@ -326,8 +327,15 @@ mod tests {
     #[test]
     fn one_brokers_many_clients_share_a_turn() {
         let inbox = Inbox::default();
-        let offer =
-            |broker, key| inbox.offer_for(Some(BrokerId(broker)), Rank::Clients, PeerKey([key; 32]), key, 0);
+        let offer = |broker, key| {
+            inbox.offer_for(
+                Some(Caller::Broker(proofs::BrokerId(broker))),
+                Rank::Clients,
+                PeerKey([key; 32]),
+                key,
+                0,
+            )
+        };
         [(0, 1), (0, 1), (0, 2), (0, 3), (1, 4), (1, 4)]
             .into_iter()
             .for_each(|(broker, key)| offer(broker, key).unwrap());

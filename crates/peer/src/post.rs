@@ -7,10 +7,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use links::{Event, Fault, Lane, Links};
+use links::{Caller, Event, Fault, Lane, Links};
 use parking_lot::Mutex;
 use proofs::codec::{self, List};
-use proofs::{BrokerId, Federation, FederationId, PeerKey};
+use proofs::{Federation, FederationId, PeerKey};
 use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
 use tokio::sync::Semaphore;
@@ -100,7 +100,7 @@ impl Post {
                 };
                 post.admit(from, reads).await;
                 // Said anew each time, so that a key that is revoked loses its broker's turns.
-                post.links.vouch(&from, post.broker_of(&from));
+                post.links.vouch(&from, post.caller_of(&from));
             }
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
@@ -182,15 +182,15 @@ impl Post {
         }
     }
 
-    fn broker_of(&self, link: &PeerKey) -> Option<BrokerId> {
-        self.readers.as_ref()?.broker_of(link)
+    fn caller_of(&self, link: &PeerKey) -> Option<Caller> {
+        self.readers.as_ref()?.caller_of(link)
     }
 
     /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
     fn deliver(&self, from: PeerKey, is_known: bool, message: Message, bytes: usize) {
         let rank = if is_known { rank(&message) } else { Rank::Clients };
-        let broker = (rank == Rank::Clients).then(|| self.broker_of(&from)).flatten();
-        let rank = if is_known || broker.is_some() { rank } else { Rank::Strangers };
+        let caller = (rank == Rank::Clients).then(|| self.caller_of(&from)).flatten();
+        let rank = if is_known || caller.is_some() { rank } else { Rank::Strangers };
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
@@ -199,7 +199,7 @@ impl Post {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
                 match self.keepers[lane].offer_for(
-                    broker,
+                    caller,
                     rank,
                     from,
                     keeper::Input::Heard(from, message),
@@ -209,7 +209,7 @@ impl Post {
                     _ => return,
                 }
             }
-            None => match self.node.offer_for(broker, rank, from, node::Input::Heard(from, message), bytes) {
+            None => match self.node.offer_for(caller, rank, from, node::Input::Heard(from, message), bytes) {
                 Err(node::Input::Heard(_, message)) => message,
                 _ => return,
             },

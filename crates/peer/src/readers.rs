@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use links::Links;
+use links::{Caller, Links};
 use parking_lot::Mutex;
 use proofs::pass::Pass;
 use proofs::pool::Pool;
@@ -91,6 +91,8 @@ struct State {
     tip: Height,
     pool: Arc<Pool>,
     registry: Option<Arc<Registry>>,
+    /// The root keys in `registry`, which has no index of them.
+    roots: HashMap<PeerKey, BrokerId>,
     /// The key that each link reads as, if it has shown a pass. A link with a bad pass reads as itself.
     passes: HashMap<PeerKey, PeerKey>,
     leases: HashMap<PeerKey, Lease>,
@@ -131,19 +133,39 @@ impl Lease {
     }
 }
 
+fn roots_in(registry: Option<&Registry>) -> HashMap<PeerKey, BrokerId> {
+    registry.into_iter().flat_map(Registry::brokers).map(|(id, broker)| (broker.root, id)).collect()
+}
+
 impl Readers {
     pub fn new(stored: Stored, status: &node::Status, answers_strangers: bool) -> Self {
         let (passes, leases, refusals, lookups, awaited) = Default::default();
         let (tip, pool, registry) = (status.tip.height, status.pool.clone(), status.registry.clone());
         let informant = rand::random::<u16>().into();
-        let state =
-            State { tip, pool, registry, passes, leases, refusals, lookups, awaited, asked: 0, informant };
+        let roots = roots_in(registry.as_deref());
+        let state = State {
+            tip,
+            pool,
+            registry,
+            roots,
+            passes,
+            leases,
+            refusals,
+            lookups,
+            awaited,
+            asked: 0,
+            informant,
+        };
         Self { stored, answers_strangers, state: Mutex::new(state) }
     }
 
     /// Takes in how far the node has got.
     pub fn follow(&self, status: &node::Status) {
         let state = &mut *self.state.lock();
+        let [old, new] = [&state.registry, &status.registry].map(Option::as_deref);
+        if old.map(Registry::brokers_root) != new.map(Registry::brokers_root) {
+            state.roots = roots_in(new);
+        }
         (state.tip, state.pool, state.registry) =
             (status.tip.height, status.pool.clone(), status.registry.clone());
     }
@@ -174,15 +196,18 @@ impl Readers {
         passes.insert(link, reader);
     }
 
-    /// The broker whose key `link` reads as, if that key is known to be enrolled now.
-    pub fn broker_of(&self, link: &PeerKey) -> Option<BrokerId> {
+    /// Whose key `link` has shown, if that is known to be a root key or enrolled now. This gives no right to read.
+    pub fn caller_of(&self, link: &PeerKey) -> Option<Caller> {
         let state = self.state.lock();
         let reader = state.passes.get(link).unwrap_or(link);
+        if let Some(broker) = state.roots.get(reader) {
+            return Some(Caller::Root(*broker));
+        }
         if let Some(registry) = &state.registry {
-            return registry.find(reader).map(|(_, peer)| peer.broker);
+            return registry.find(reader).map(|(_, peer)| Caller::Broker(peer.broker));
         }
         let lease = state.leases.get(reader).filter(|lease| lease.is_old(state.tip).is_ok())?;
-        Some(lease.proved.ok()?.broker)
+        Some(Caller::Broker(lease.proved.ok()?.broker))
     }
 
     /// Whether `link` may read now. This starts a look-up if one is due.

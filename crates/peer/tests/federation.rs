@@ -27,6 +27,10 @@ fn secrets(number: usize) -> (SecretKey, VotingSecret) {
     (SecretKey::from_seed([number as u8; 32]), VotingSecret::from_seed([number as u8; 32]))
 }
 
+fn root(number: usize) -> SecretKey {
+    SecretKey::from_seed(proofs::Hash::of("root", &(number as u64)).0)
+}
+
 impl Federation {
     fn found() -> Self {
         let ports = [(); 4].map(|()| Listener::bind("127.0.0.1:0").unwrap());
@@ -44,7 +48,7 @@ impl Federation {
             (
                 Broker {
                     name: format!("b{number}").parse().unwrap(),
-                    root: peer.key,
+                    root: root(number).peer_key(),
                     sealing: peer.key,
                     stake: 1,
                     witness: None,
@@ -220,9 +224,24 @@ async fn a_malformed_message_is_counted_and_ignored() {
     stop(&peers).await;
 }
 
-/// One thread runs every link, and the client asks last. The strangers have passes too, of keys that are not enrolled.
+/// The strangers have passes too, of a key that is not enrolled.
 #[tokio::test]
 async fn an_enrolled_clients_link_does_not_wait_for_every_stranger() {
+    overtakes_a_crowd(&secrets(1).0, &secrets(9).0).await;
+}
+
+#[tokio::test]
+async fn a_root_keys_link_does_not_wait_for_every_stranger() {
+    overtakes_a_crowd(&root(1), &secrets(9).0).await;
+}
+
+#[tokio::test]
+async fn a_root_keys_link_does_not_wait_for_every_link_of_a_key_that_it_is_to_revoke() {
+    overtakes_a_crowd(&root(1), &secrets(1).0).await;
+}
+
+/// One thread runs every link, and the client asks last. These keys sign its pass, and those of all the other links.
+async fn overtakes_a_crowd(clients_key: &SecretKey, crowds_key: &SecretKey) {
     let federation = Federation::found();
     let (peer, id) = (Peer::start(federation.config(0)).unwrap(), federation.genesis.id());
     let contact = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
@@ -240,8 +259,8 @@ async fn an_enrolled_clients_link_does_not_wait_for_every_stranger() {
             async {}
         });
         links.learn(contact.clone());
-        let reader = secrets(if number == client { 1 } else { 9 }).0;
-        send(&links, Message::Pass(Pass::sign(id, &reader, links.key())));
+        let reader = if number == client { clients_key } else { crowds_key };
+        send(&links, Message::Pass(Pass::sign(id, reader, links.key())));
         send(&links, ask());
         assert_eq!(timeout(PATIENCE, answered.recv()).await.unwrap(), Some(number));
         callers.push(links);
@@ -252,6 +271,6 @@ async fn an_enrolled_clients_link_does_not_wait_for_every_stranger() {
     while timeout(PATIENCE, answered.recv()).await.unwrap() != Some(client) {
         ahead += 1;
     }
-    assert!(ahead < callers.len() * 3 / 4, "{ahead} strangers went before the client");
+    assert!(ahead < callers.len() * 3 / 4, "{ahead} links went before the client");
     stop(&[peer]).await;
 }

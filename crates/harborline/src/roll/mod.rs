@@ -149,7 +149,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
         }
         Command::Revoke { peer, force, signer } => {
-            let root = signer.open().await?;
+            let root = signer.open_in_the_roots_turns().await?;
             if !force {
                 root.see_the_present().await?;
             }
@@ -197,6 +197,12 @@ pub async fn run(command: Command) -> Result<()> {
 
 /// A client for the federation of the peer, or the test federation, in `dir`. Also returns whom it asks first.
 pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
+    let config = client_config(dir)?;
+    let contacts = config.contacts.clone();
+    Ok((Client::connect(config)?, contacts))
+}
+
+fn client_config(dir: &Path) -> Result<client::Config> {
     let (home, genesis) = (Home::at(dir), Arc::new(home::read_front(dir)?));
     let (contacts, pin) =
         if home.exists() { (home.contacts()?, home.pin()?) } else { (load::bench::contacts(dir)?, None) };
@@ -206,17 +212,16 @@ pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
         crate::dev::writer(dir, 0)
     };
     // A folder that has only a genesis file is enough for all that the registry's commands ask.
-    let config = client::Config {
-        contacts: contacts.clone(),
+    Ok(client::Config {
+        contacts,
         own_peer: if home.exists() { home.contact()? } else { None },
         pin,
         reader: reader.ok(),
         ..client::Config::new(genesis)
-    };
-    Ok((Client::connect(config)?, contacts))
+    })
 }
 
-/// The same, once it has caught up with the log. With no peer of its own to ask, that can take long.
+/// As [`connect`], once the client has caught up with the log. With no peer of its own to ask, that can take long.
 pub async fn caught_up(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     let (client, contacts) = connect(dir)?;
     client.catch_up().await?;

@@ -113,17 +113,34 @@ impl Signer {
     pub async fn open(&self) -> Result<Root> {
         let (client, contacts) = super::caught_up(&self.dir).await?;
         let keys = self.keys(&client.known_registry(Topic::Brokers).await?)?;
+        Root::find(client, contacts, keys).await
+    }
+
+    /// Its links show the root key's pass, so they wait neither among strangers nor among those of a stolen key, which
+    /// may be this very folder's. It can read no rows.
+    pub async fn open_in_the_roots_turns(&self) -> Result<Root> {
+        let keys = match &self.root {
+            Some(file) => Keys::read(file)?,
+            None => self.open().await?.keys,
+        };
+        let config = client::Config { reader: Some(keys.root()), ..super::client_config(&self.dir)? };
+        let (contacts, client) = (config.contacts.clone(), Client::connect(config)?);
+        client.catch_up().await?;
+        Root::find(client, contacts, keys).await
+    }
+}
+
+impl Root {
+    async fn find(client: Client, contacts: Vec<Contact>, keys: Keys) -> Result<Self> {
         let root = keys.root().peer_key();
         let has_root = |registry: &Registry| registry.brokers().any(|(_, broker)| broker.root == root);
         let registry = client.registry_showing(Topic::Brokers, has_root).await?;
         let found = registry.brokers().find(|(_, broker)| broker.root == root);
         let (broker, _) = found
             .context("that is no broker's root key here: it may have been replaced, or not yet admitted")?;
-        Ok(Root { client, contacts, broker, keys })
+        Ok(Self { client, contacts, broker, keys })
     }
-}
 
-impl Root {
     /// Returns the height that saved it.
     pub async fn order(&self, order: Order) -> Result<Height> {
         Ok(self.client.broker(self.keys.root()).order(self.broker, order).await?.position().height)
