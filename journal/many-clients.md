@@ -135,13 +135,42 @@ in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where i
   `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
 - **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
 
-By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more parties than brokers.
+By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more than two parties for each broker.
 The tests of order passed 73 times in 73 on one core, beside two busy loops.
 
-**What is left.** The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
+### A flood held up `revoke`
+
+The experiment was made once more, after those three fixes, with three brokers booking. While the flood went on, a fourth broker's root key then revoked its writer, and one member was killed and started again.
+Each figure is of one run. Beside strangers, `revoke` had a folder with only the genesis file. Beside the writer's own links, it had a peer's folder.
+
+| | the 3,000 links | blocks a second | failed or unknown | a booking's median, in ms | `revoke`, in s | the member has caught up, in s |
+| --- | --- | --- | --- | --- | --- | --- |
+| no turns | strangers' | 0.3 | 343, and none committed | | over 30 | 8.9 |
+| turns | strangers' | 2.8 | 0 | 918 | 24.6 | 1.8 |
+| turns | the writer's | 3.8 | 0 | 856 | over 30 | |
+| **a root key has turns of its own** | strangers' | 3.2 | 0 | 881 | 2.0 | 1.4 |
+| likewise | the writer's | 3.4 | 0 | 868 | 2.3 | |
+
+**The cause.** The command showed its folder's pass, or none. So each of its questions waited for every link of the stolen key, which is the same broker's, or for every stranger.
+
+**The fix.** `revoke` shows the root key's pass from its first message, and a member gives each root key a party of its own, on the links and in the inboxes. That pass gives no right to read, and no message has changed.
+**Our wrong guess** was that it would be enough for the pass to name its broker. The root key then waits among the thief's links.
+
+`a_root_keys_link_does_not_wait_for_every_stranger` fails if root keys are not looked up, and `a_root_keys_link_does_not_wait_for_every_link_of_a_key_that_it_is_to_revoke` if they share their broker's turns.
+That the command shows this pass is seen only in the table.
+
+**The price.** A broker that floods with its root key too has two parties' turns. A member keeps a table of the root keys. With no `--root`, as in a test federation, `revoke` first finds its key by the folder's pass.
+
+### What the turns leave
+
+The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
 What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked. Thousands of real brokers were not tried.
-The rest is by reading. A link whose pass is not of an enrolled key, such as a root key's, waits among the strangers. A member that calls is a newcomer until its handshake ends, so a flood of calls slows
-that handshake more than it did when many brokers are busy too. The calls that a peer makes take no turns. A broker's hundreds of links need more of a flooding member's steps than they did.
+The rest is by reading, but for the last:
+
+- A caller, be it a member or `revoke`, is a newcomer until its handshake ends, so a flood of calls slows that handshake, and more than it did when many brokers are busy too. The calls that a peer makes take no turns.
+- An honest member's step can be long too, as with a large payload or a busy host. Its next step then waits for up to four links of each busy broker.
+- A root key is a stranger at a peer outside the pool, which has no registry. Commands other than `revoke` show the pass of their folder's key, if it has one.
+- A broker's hundreds of links need more of a flooding member's steps than they did: `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker` is expected to fail. No fix was tried.
 
 ## Notarized and never certified
 

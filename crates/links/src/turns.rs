@@ -109,6 +109,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers() {
+        few_long_steps_pass_links_of(BrokerId).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the last broker waited for")]
+    async fn a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker() {
+        few_long_steps_pass_links_of(|_| BrokerId(0)).await;
+    }
+
+    /// Serves hundreds of links once each, beside a known peer that floods.
+    async fn few_long_steps_pass_links_of(broker_of: fn(u32) -> BrokerId) {
         let (turns, long_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
         let (flooders_turns, count) = (turns.clone(), long_steps.clone());
         let flood = poll_fn(move |cx| {
@@ -118,10 +129,10 @@ mod tests {
             Poll::<()>::Pending
         });
         tokio::spawn(async move { flooders_turns.take(|| None, flood).await });
-        let brokers = (0..20 * TURNS_MAX as u32).map(|broker| {
+        let brokers = (0..20 * TURNS_MAX as u32).map(broker_of).map(|broker| {
             let turns = turns.clone();
             tokio::spawn(async move {
-                turns.take(|| Some(Party::Proved(Caller::Broker(BrokerId(broker)))), ready(())).await
+                turns.take(|| Some(Party::Proved(Caller::Broker(broker))), ready(())).await
             })
         });
         futures::future::try_join_all(brokers).await.unwrap();
