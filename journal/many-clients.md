@@ -160,6 +160,7 @@ Each figure is of one run. Beside strangers, `revoke` had a folder with only the
 That the command shows this pass is seen only in the table.
 
 **The price.** A broker that floods with its root key too has two parties' turns. A member keeps a table of the root keys. With no `--root`, as in a test federation, `revoke` first finds its key by the folder's pass.
+By reading, if most members have forgotten how its order ended, it cannot search the blocks for that, and says that it is unknown.
 
 ### What the turns leave
 
