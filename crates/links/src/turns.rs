@@ -26,7 +26,16 @@ pub enum Party {
     /// Callers that have had no time to show who they are.
     Newcomers,
     Strangers,
+    Proved(Caller),
+}
+
+/// Whose key a link has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Caller {
+    /// One that this broker has enrolled.
     Broker(BrokerId),
+    /// This broker's root key, which must not wait among the stolen keys that it is to revoke.
+    Root(BrokerId),
 }
 
 pub struct Turns {
@@ -83,7 +92,8 @@ mod tests {
     #[tokio::test]
     async fn a_stranger_is_served_beside_links_that_always_wait_and_links_that_never_do() {
         let turns = Arc::<Turns>::default();
-        let parties = (0..TURNS_MAX as u32).map(|broker| Some(Party::Broker(BrokerId(broker))));
+        let parties =
+            (0..TURNS_MAX as u32).map(|broker| Some(Party::Proved(Caller::Broker(BrokerId(broker)))));
         for party in parties.chain([None, Some(Party::Strangers)]).flat_map(|party| [party; TURNS_MAX]) {
             let busy = poll_fn(|cx| {
                 cx.waker().wake_by_ref();
@@ -99,6 +109,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers() {
+        few_long_steps_pass_links_of(BrokerId).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the last broker waited for")]
+    async fn a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker() {
+        few_long_steps_pass_links_of(|_| BrokerId(0)).await;
+    }
+
+    /// Serves hundreds of links once each, beside a known peer that floods.
+    async fn few_long_steps_pass_links_of(broker_of: fn(u32) -> BrokerId) {
         let (turns, long_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
         let (flooders_turns, count) = (turns.clone(), long_steps.clone());
         let flood = poll_fn(move |cx| {
@@ -108,9 +129,11 @@ mod tests {
             Poll::<()>::Pending
         });
         tokio::spawn(async move { flooders_turns.take(|| None, flood).await });
-        let brokers = (0..20 * TURNS_MAX as u32).map(|broker| {
+        let brokers = (0..20 * TURNS_MAX as u32).map(broker_of).map(|broker| {
             let turns = turns.clone();
-            tokio::spawn(async move { turns.take(|| Some(Party::Broker(BrokerId(broker))), ready(())).await })
+            tokio::spawn(async move {
+                turns.take(|| Some(Party::Proved(Caller::Broker(broker))), ready(())).await
+            })
         });
         futures::future::try_join_all(brokers).await.unwrap();
         let long_steps = *long_steps.lock();
