@@ -15,3 +15,6 @@ Where 1 or 5 would say that nothing was saved and a row was booked, the code is 
 **What was tried against it.** By reading: quotes after a byte order mark, doubled, and at the file's end, and each mix of verdicts. A stray quote that a later field *ends* with, as `53"` does, makes
 a sound field of several lines. No reader can tell which was meant, so the file is refused if a record has commas on two of its lines, as two rows would: `a_stray_quote_that_a_later_field_ends_with_swallows_no_rows`.
 That also refuses a true field such as an address, with a comma after its line break. The test in `laptops` still asks for one exact code of every run, and for the same rows.
+
+**Rows had the wrong numbers** after an empty line, which the reader passes over and a spreadsheet counts. So a result, or "row 3 has the same key", pointed at another booking's row. Empty lines are now counted, at no cost:
+`rows_are_numbered_as_a_spreadsheet_shows_them_though_some_are_blank`.

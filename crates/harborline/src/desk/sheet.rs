@@ -17,6 +17,7 @@ use crate::gateway::shapes::{Booking, Content, Ending, Reading, Row, Status};
 use crate::terminal::printable;
 
 const ROWS_AT_ONCE: usize = 64;
+const BOM: &[u8] = "\u{feff}".as_bytes();
 
 /// From best to worst, since the worst gives the exit code.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -58,14 +59,20 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
     let columns = column("key").zip(column("value"));
     let (key_at, value_at) =
         columns.context("nothing changed: the first row must name the columns `key` and `value`")?;
-    let line_of = |row: &csv::StringRecord| row.position().map_or(0, |at| at.record() + 1);
-    let first_lines: HashMap<_, _> = rows.iter().rev().map(|row| (row.get(key_at), line_of(row))).collect();
+    let mut last = 1 + blank_rows_before(&headers, &text);
+    let number = |row| {
+        last += 1 + blank_rows_before(row, &text);
+        (last, row)
+    };
+    let rows = Vec::from_iter(rows.iter().map(number));
+    let first_lines: HashMap<_, _> = rows.iter().rev().map(|(line, row)| (row.get(key_at), *line)).collect();
 
     let Status { broker, .. } = gateway.get("/v1/status", &[])?;
     let dry_run = is_dry_run.then(|| rights(&how.whose.dir, &broker)).transpose()?;
     let clerk = Clerk { gateway, broker, dry_run };
-    let judge = |row| {
-        let (line, key) = (line_of(row), row.get(key_at).unwrap_or_default());
+    let judge = |numbered| {
+        let &(line, row): &(u64, &csv::StringRecord) = numbered;
+        let key = row.get(key_at).unwrap_or_default();
         let parse = || {
             ensure!(
                 row.len() == headers.len(),
@@ -125,10 +132,18 @@ pub fn records(text: &[u8]) -> Result<(csv::StringRecord, Vec<csv::StringRecord>
     Ok((headers, rows))
 }
 
+/// The reader passes over empty lines, which a spreadsheet counts.
+fn blank_rows_before(row: &csv::StringRecord, text: &[u8]) -> u64 {
+    let bom = if text.starts_with(BOM) { BOM.len() } else { 0 };
+    let start = row.position().map_or(0, |at| at.byte() as usize).max(bom);
+    let ends = (start..text.len()).take_while(|at| b"\r\n".contains(&text[*at]));
+    ends.filter(|at| !text[..=*at].ends_with(b"\r\n")).count() as u64
+}
+
 /// The reader takes all that follows a stray quote for one value, up to the next quote or the end, rows and all.
 fn check_quotes(text: &[u8]) -> Result<()> {
     let is_edge = |byte: &u8| b",\r\n".contains(byte);
-    let mut rest = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    let mut rest = text.strip_prefix(BOM).unwrap_or(text);
     while !rest.is_empty() {
         let (mut is_quoted, opens) = (false, rest[0] == b'"');
         let mut end = rest.len();

@@ -35,3 +35,16 @@ fn book_csv_exits_with_no_code_that_says_nothing_was_saved_once_it_has_booked_a_
         "a row was booked, and its code means {meaning}"
     );
 }
+
+#[test]
+fn rows_are_numbered_as_a_spreadsheet_shows_them_though_some_are_blank() {
+    let federation = Federation::start("");
+    for end in ["\n", "\r\n"] {
+        let rows = ["", "key,value", "first,\"a\nb\"", "", "", "second,x", "second,y", ""];
+        fs::write(federation.path("day.csv"), rows.join(end)).unwrap();
+        let ran = federation.run("book-csv day.csv");
+        for line in ["\n3,first,", "\n6,second,", "\n7,second,invalid,row 6 has the same key"] {
+            assert!(ran.out.contains(line), "{line}: {ran:?}");
+        }
+    }
+}
