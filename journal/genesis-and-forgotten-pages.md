@@ -12,3 +12,4 @@ Its test gives the paging a short list of heights. No federation was run for 10,
 
 **Tried against them.** An empty genesis would have made `Client::changed_anything` say "no" of an imported row's position, which it cannot know. It now refuses a position that is of no transaction.
 The searches for a request key's first value and for a facility's owner already leave height 0 out. The audit and `/v1/blocks` never asked for a genesis's body.
+A recovery's origin is the height after its last kept block, and no genesis is valid otherwise. So no block that holds a write is ever taken for a genesis.

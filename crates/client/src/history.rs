@@ -42,6 +42,12 @@ impl Client {
     /// A block with all that it holds, from its seats or from the archive. A genesis holds nothing: imported rows are
     /// in no block.
     pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
+        let (header, body) = self.unreported_block(height).await?;
+        Ok((self.core.report(header).await?, body))
+    }
+
+    /// The same, though the header file may lack its height. An outcome is told even while that cannot be written.
+    pub(crate) async fn unreported_block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let header = persist(deadline, || core.header(height, deadline)).await?;
         let header = persist(deadline, || core.with_votes(header.clone(), deadline)).await?;
@@ -108,7 +114,7 @@ impl Client {
             Some(key) => Box::pin(self.premise(key, &header)).await.map(|(last, its)| (last, Some(its)))?,
             None => (header, None),
         };
-        let provenance = self.provenance(&last).await?;
+        let provenance = self.provenance(&self.core.report(last).await?).await?;
         Ok(Some(ReceiptFile { provenance, body, index: row.position.index, premise }))
     }
 

@@ -275,7 +275,7 @@ impl Client {
             Some(old) if old.last_blocks.iter().any(|(block, _)| block.height == height) => {
                 self.core.inherited(height, self.core.deadline()).await?.ok_or(Error::NotHeld)?.2
             }
-            _ => self.block(height).await?.1,
+            _ => self.unreported_block(height).await?.1,
         })
     }
 }

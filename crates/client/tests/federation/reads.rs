@@ -284,3 +284,18 @@ async fn genesis_is_a_block_that_holds_nothing() {
     let imported = Position { height: Height(0), index: 0 };
     assert_eq!(client.changed_anything(imported).await, Err(Error::NotHeld));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_block_or_a_receipt_is_of_no_height_that_a_restart_could_take_back() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let header_file = dir.path().join("header");
+    let config = Config { header_file: Some(header_file.clone()), ..Config::new(federation.genesis.clone()) };
+    let (client, _) = federation.client_with(config);
+    spoil(&header_file);
+    let height = put(&federation.broker(0).0, "dock/a/0800", "L1").await;
+    let block = client.block(height).await.map(drop);
+    let receipt = client.receipt(&key("dock/a/0800"), height).await.map(drop);
+    for given in [block, receipt] {
+        assert!(matches!(given, Err(Error::HeaderFile { .. })), "{given:?}");
+    }
+}
