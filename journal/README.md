@@ -220,6 +220,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One broker's addresses used up every member's files, or filled its log](false-addresses.md)
 - [One broker could hold all of a member's relays and look-ups, and gigabytes of its answers](shares-of-links.md)
 - [A rival had a broker's links treated as strangers'](borrowed-account.md)
+- [A liar's receipts and answers filled a client's memory while they waited for their header](waiting-for-a-header.md)
 - [Strangers crowded enrolled readers out of a keeper](crowded-readers.md)
 - [One key, or one resolution, could use up a broker's share](one-key-in-a-brokers-share.md)
 - [245 brokers could fill the registry](full-registry.md)

@@ -157,7 +157,8 @@ impl Core {
         let (id, after) = (doubt.ticket.id, doubt.absent_through);
         let reply = self.ask(from, Question::Outcome { id, after }).await?;
         let Answer::Outcome(search) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
-        let last = self.certify(from, search.last().ok_or(Trouble::OFF_THE_POINT)?, reply.advance).await?;
+        let height = search.last().ok_or(Trouble::OFF_THE_POINT)?;
+        let last = self.certify_holding(reply.size, from, height, reply.advance).await?;
         Ok(search.check(&id, after, &last)?)
     }
 

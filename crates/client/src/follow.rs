@@ -18,7 +18,7 @@ use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Epoch, Height};
 use protocol::archive::Part;
-use protocol::message::{Advance, Answer, Question};
+use protocol::message::{Advance, Answer, Cannot, Question};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::Pace;
@@ -259,8 +259,19 @@ impl Core {
     }
 
     /// The header at `height`, which `from` has proved something against.
-    pub async fn certify(
+    pub fn certify(
         &self,
+        from: &Remote,
+        height: Height,
+        advance: Option<Box<Advance>>,
+    ) -> impl Future<Output = Result<CertifiedHeader, Trouble>> {
+        self.certify_holding(0, from, height, advance)
+    }
+
+    /// The same, for a caller that meanwhile holds `size` bytes of an answer that it cannot check yet.
+    pub async fn certify_holding(
+        &self,
+        size: usize,
         from: &Remote,
         height: Height,
         advance: Option<Box<Advance>>,
@@ -270,6 +281,7 @@ impl Core {
         }
         // This happens once a block, and boxing it keeps every other answer's future small.
         Box::pin(async {
+            let _room = from.room_for_answer(size).ok_or(Trouble::Cannot(Cannot::Busy))?;
             let _turn = from.catching_up.lock().await;
             if let Some(known) = self.known(height, advance.as_deref()) {
                 return Ok(known);

@@ -269,7 +269,7 @@ impl Core {
                     At::Exactly(wanted) if height != wanted => return Err(Trouble::OFF_THE_POINT),
                     _ => {}
                 }
-                let header = self.certify(&from, height, reply.advance).await?;
+                let header = self.certify_holding(reply.size, &from, height, reply.advance).await?;
                 Ok((check(answer, header.table)?, header, from))
             };
             let ((proven, header, from), keepers) =

@@ -9,12 +9,17 @@ use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Message, Question, TurnedBack};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
 use crate::standing::Standing;
+
+/// What one peer has sent may wait for its header in so many units of memory. A block's receipts take under half of theirs.
+const UNIT_BYTES: usize = 32 << 10;
+const RECEIPTS_UNITS: usize = 256;
+const ANSWERS_UNITS: usize = 1024;
 
 pub struct Remote {
     pub key: PeerKey,
@@ -24,14 +29,17 @@ pub struct Remote {
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
     pub catching_up: tokio::sync::Mutex<()>,
-    /// Bounds the receipts that wait for their header.
-    pub unchecked: Arc<Semaphore>,
+    /// These bound what waits for its header, which a liar can hold back.
+    unchecked_receipts: Arc<Semaphore>,
+    unchecked_answers: Semaphore,
     asked: AtomicU64,
 }
 
 pub struct Reply {
     pub advance: Option<Box<Advance>>,
     pub answer: Answer,
+    /// The bytes of memory that it takes.
+    pub size: usize,
 }
 
 /// What a batcher said of a transaction.
@@ -116,7 +124,8 @@ impl Remote {
             questions: Owed::new(),
             transactions: Owed::new(),
             catching_up: Default::default(),
-            unchecked: Arc::new(Semaphore::new(256)),
+            unchecked_receipts: Arc::new(Semaphore::new(RECEIPTS_UNITS)),
+            unchecked_answers: Semaphore::new(ANSWERS_UNITS),
             asked: AtomicU64::new(0),
         }
     }
@@ -125,10 +134,20 @@ impl Remote {
         Contact { key: self.key, address: self.address.read().0.clone() }
     }
 
-    pub fn answered(&self, id: AskId, advance: Option<Box<Advance>>, answer: Answer) {
-        let reply = match answer {
+    pub fn room_for_receipts(&self, size: usize) -> Option<OwnedSemaphorePermit> {
+        let units = (size / UNIT_BYTES + 1).try_into().ok()?;
+        self.unchecked_receipts.clone().try_acquire_many_owned(units).ok()
+    }
+
+    /// Small answers are bounded by their questions. One that is larger than all the room may wait alone.
+    pub fn room_for_answer(&self, size: usize) -> Option<SemaphorePermit<'_>> {
+        self.unchecked_answers.try_acquire_many((size / UNIT_BYTES).min(ANSWERS_UNITS) as u32).ok()
+    }
+
+    pub fn answered(&self, id: AskId, reply: Reply) {
+        let reply = match reply.answer {
             Answer::Cannot(why) => Err(Trouble::Cannot(why)),
-            answer => Ok(Reply { advance, answer }),
+            _ => Ok(reply),
         };
         self.questions.settle(&id, reply);
     }

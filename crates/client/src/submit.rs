@@ -190,14 +190,20 @@ impl Core {
     }
 
     /// Checks one block's receipts from one batcher, once for all the callers that wait for them.
-    pub fn take_receipts(self: Arc<Self>, from: Arc<Remote>, advance: Box<Advance>, outcomes: OutcomeProof) {
+    pub fn take_receipts(
+        self: Arc<Self>,
+        from: Arc<Remote>,
+        advance: Box<Advance>,
+        outcomes: OutcomeProof,
+        size: usize,
+    ) {
         // To check a header of another epoch is to ask the way of whomever its sender names. Only a caller is worth that.
         let epoch = self.settings().epoch_of(advance.header.leaf.header.height);
         let is_awaited = outcomes.found.iter().any(|outcome| from.transactions.has(&outcome.id));
         if !is_awaited && self.trust.read().pool(epoch).is_none() {
             return;
         }
-        let Ok(permit) = from.unchecked.clone().try_acquire_owned() else { return };
+        let Some(permit) = from.room_for_receipts(size) else { return };
         let arrived = Instant::now();
         // The header may need questions answered on the very link that is waiting for this call to return.
         tokio::spawn(async move {

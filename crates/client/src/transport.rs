@@ -10,6 +10,7 @@ use protocol::message::{Answer, Cannot, Message};
 use crate::Trouble;
 use crate::client::Core;
 use crate::reader::Reader;
+use crate::remote::Reply;
 
 /// Questions that arrive together are answered together, which spares both ends most of their wake-ups.
 const LINK_REST: Duration = Duration::from_millis(3);
@@ -30,15 +31,28 @@ pub trait Transport: Send + Sync + 'static {
 pub struct Inbox(pub(crate) Weak<Core>);
 
 impl Inbox {
+    /// For a message as a link brings it. What the client keeps of these is bounded by the memory that they take.
+    pub fn heard_encoded(&self, from: PeerKey, bytes: &[u8]) {
+        match Message::decode(bytes) {
+            Ok((message, size)) => self.hear(from, message, size),
+            Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
+        }
+    }
+
+    /// For a message whose size its transport has bounded.
     pub fn heard(&self, from: PeerKey, message: Message) {
+        self.hear(from, message, 0)
+    }
+
+    fn hear(&self, from: PeerKey, message: Message, size: usize) {
         let Some(core) = self.0.upgrade() else { return };
         let Some(remote) = core.remotes.get(&from) else { return };
         if let Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } = message {
             core.reader.forgotten_by(&from);
         }
         match message {
-            Message::Answer { id, advance, answer } => remote.answered(id, advance, answer),
-            Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes),
+            Message::Answer { id, advance, answer } => remote.answered(id, Reply { advance, answer, size }),
+            Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
             Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
             _ => {}
         }
@@ -55,12 +69,7 @@ impl Inbox {
     fn take(&self, event: Event) {
         match event {
             Event::Heard { from, messages } => {
-                for message in messages {
-                    match Message::decode(&message) {
-                        Ok((message, _)) => self.heard(from, message),
-                        Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
-                    }
-                }
+                messages.into_iter().for_each(|message| self.heard_encoded(from, &message))
             }
             Event::Down(key, fault) => self.link_down(key, fault),
             Event::Up(_) => {}
