@@ -15,5 +15,13 @@ An answer of under 32 KB, or whose header is known, is never turned down.
 **Tried against it,** by reading. The room is each peer's own, so a liar uses up no one else's. Each liar that is asked can still have its 32 MB, or one message, kept until another peer answers.
 The receipts of a full block take under 4 MB. Pieces are checked as they come, and catalogs before they are kept.
 
-**An archivist,** by reading. Its waiting parcels are bounded by their encoded bytes, and take up to eight times those. Outside the pool it keeps one unchecked part of the registry for each vault that it is looking up,
-which may be as large as any decoded message, until the next member answers half a second later. Neither has been staged or changed.
+**A wrong guess.** The first test of answers handed over dozens at one instant, before their callers could run, and those took 299 MB with the fix. It now gives each 10 ms, as the test of receipts does.
+An answer is not charged until its caller has taken it, since a caller that had paused would then keep an honest peer's room from all others.
+
+## An archivist
+
+Outside the pool it kept one unchecked part of the registry for each vault that it was looking up, decoded, until the log reached a height that the liar named or the next member answered. Twenty of 2 MB took 1,149 MB.
+They now wait as bytes, so a liar must send all that it has kept. That costs an encoding and a decoding for each look-up, which were not measured.
+`liars_records_of_vaults_do_not_fill_an_archivists_memory_while_they_wait_for_a_header` failed before.
+
+By reading, its waiting parcels are bounded by their encoded bytes, and take up to eight times those, or 128 MB in the pool. That is unchanged.

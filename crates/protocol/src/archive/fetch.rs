@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::{Bundle, Catalog};
+use proofs::codec::{decode, encode};
 use proofs::committee::Seats;
 use proofs::pieces::Gathered;
 use proofs::registry::{Excerpt, Topic};
@@ -58,8 +59,8 @@ struct Viewing {
     /// The height that its contacts are from.
     met_at: Height,
     asked: Option<(PeerKey, Topic)>,
-    /// An answer that waits for its header.
-    offered: Option<(Height, Topic, Excerpt)>,
+    /// An answer that waits for its header. It stays encoded, since a liar's may take forty times as much once decoded.
+    offered: Option<(Height, Topic, Vec<u8>)>,
 }
 
 /// The pieces that each peer has shown in answer to a search's last step. One that is silent, busy, unsure or false is left out.
@@ -140,8 +141,10 @@ impl Fetcher {
         let own = &mut fetch.state;
         if let Some((height, topic, excerpt)) = own.offered.take_if(|(height, ..)| *height <= tip)
             && own.view.as_ref().is_none_or(|old| old.height <= height)
-            && let Some(registry) =
-                cx.chain.header(height).and_then(|header| excerpt.check(&header, topic).ok())
+            && let Some(registry) = cx
+                .chain
+                .header(height)
+                .and_then(|header| decode::<Excerpt>(&excerpt).ok()?.check(&header, topic).ok())
             && let Some(mut view) = View::of(&registry, height, number, shards)
         {
             match own.view.as_ref().filter(|_| topic == Topic::Vault(number)) {
@@ -373,7 +376,7 @@ impl Fetcher {
             if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
                 (state.asked.take_if(|(of, _)| *of == from), answer)
             {
-                state.offered = Some((height, topic, *excerpt));
+                state.offered = Some((height, topic, encode(&excerpt)));
             }
         } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
             let (own, federation) = (&mut fetch.state, cx.federation());
@@ -421,4 +424,71 @@ fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
     let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
     member.unwrap_or_else(|| cx.some_member())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    use fixtures::{Log, secret};
+    use proofs::Time;
+    use proofs::registry::Registry;
+
+    use super::super::glean::tests::OnePage;
+    use super::*;
+    use crate::chain::Chain;
+    use crate::effect::Effects;
+    use crate::node::Me;
+    use crate::time::Now;
+
+    /// A column with 2^`forks` long branches, in which two bytes make one node.
+    fn bushy(forks: u32, level: u32) -> Vec<u8> {
+        let (empty, hidden, shown) = (0, 1, 2);
+        match (forks, level) {
+            (_, 0) => vec![hidden; 33],
+            (0, _) => [vec![shown, empty], bushy(0, level - 1)].concat(),
+            _ => [vec![shown], bushy(forks - 1, level - 1).repeat(2)].concat(),
+        }
+    }
+
+    /// The encoding of an excerpt that takes twenty times as much memory.
+    fn bushy_excerpt() -> Vec<u8> {
+        let empty = encode(&Registry::default().excerpt(Topic::Brokers));
+        let column = [&u32::MAX.to_le_bytes()[..], &bushy(15, 32)].concat();
+        // An empty column is its length and its top, in five bytes.
+        let mut tries = (0..=empty.len() - 5).map(|at| [&empty[..at], &column, &empty[at + 5..]].concat());
+        tries.find(|bytes| decode::<Excerpt>(bytes).is_ok()).unwrap()
+    }
+
+    fn peak_megabytes() -> usize {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+    }
+
+    #[test]
+    fn liars_records_of_vaults_do_not_fill_an_archivists_memory_while_they_wait_for_a_header() {
+        // It measures its whole process, so it runs in one of its own.
+        if std::env::var_os("HARBORLINE_ALONE").is_none() {
+            let mut alone = Command::new(std::env::current_exe().unwrap());
+            let ran = alone.arg("liars_records_of_vaults").env("HARBORLINE_ALONE", "1").output().unwrap();
+            let said = String::from_utf8_lossy(&ran.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        let (genesis, secret, out) = (Log::default().genesis, secret("archivist"), &mut Effects::default());
+        let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
+        let (tick, (voting, serving, favours, options)) = (Tick::default(), Default::default());
+        let chain = &mut Chain::start(tick, key, stored, out);
+        let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
+        let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+        let (mut fetcher, lie) = (Fetcher::default(), bushy_excerpt());
+        for vault in (0..20).map(Shard) {
+            assert!(fetcher.view(cx, None, vault, (Height(0), Height(0))).is_none());
+            let Fetch { id, state, .. } = &fetcher.views[&vault];
+            let (id, (from, _)) = (*id, state.asked.unwrap());
+            fetcher.hear(cx, from, id, Answer::Registry(Height(u64::MAX), decode(&lie).unwrap()));
+        }
+        let peak = peak_megabytes();
+        assert!(peak < 300, "20 answers of {} bytes took it to {peak} MB", lie.len());
+    }
 }

@@ -201,7 +201,7 @@ fn keep(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::cell::Cell;
     use std::sync::atomic::{AtomicU64, Ordering};
     use std::sync::{Arc, Mutex};
@@ -230,7 +230,7 @@ mod tests {
 
     /// A peer's disk, with room for one page.
     #[derive(Default)]
-    struct OnePage {
+    pub struct OnePage {
         page: Mutex<Option<Vec<u8>>>,
         /// How many more reads succeed, if not all do.
         good_reads: Mutex<Option<u32>>,
