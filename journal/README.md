@@ -24,7 +24,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md), [torture-gateways](torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](schemes.md), [simulated-load](simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
-| [many-clients](many-clients.md) | Overload from many modest clients, and a log that 66 silent seats kept from being certified |
+| [many-clients](many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
 | [limiter](limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |
@@ -54,7 +54,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One leader could put an unsigned fold into a block](unsigned-fold.md)
 - [Old disks forked a stuck log](old-disks.md)
 - [A damaged vote passed for a torn tail](vote-in-a-torn-tail.md)
+- [Only a block's voters were asked for its state](only-voters-were-asked.md)
 - [A revocation gave the other brokers the seats to forge a fold](empty-seats.md)
+- [One broker's voter with no address crashed every seat, for good](voter-without-an-address.md)
 - [Stale heartbeats kept dead peers in the draw](stale-heartbeats.md)
 - [A member that lacked over 16 MiB of deltas could not fetch them](more-deltas-than-a-link-holds.md)
 - [After 255 skipped rounds the log could stop for good](many-skipped-rounds.md)
@@ -75,6 +77,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A proof of freshness hides the age of its broker's queue](proof-hides-an-old-queue.md)
 - [One broker's flood had the others' bookings refused](refused-beside-a-flood.md)
 - [A restored peer was told that it never voted](never-voted.md)
+- [A peer whose headers were damaged voted again in old rounds](damaged-headers.md)
 - [The note trusted the clock to go forward](clock-and-the-note.md)
 - [`dev` goes on from an old backup of its folder](dev-vouched-for-a-backup.md)
 - [A member that lacked 600 deltas asked for them ever more slowly](ever-slower-questions.md)
@@ -133,6 +136,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A peer that had given its salvage could vote again](retired-peer-voted-again.md)
 - [`accept` erased the data of a peer that had lost its genesis file](accept-erased-data.md)
 - [A shard that was quiet across a recovery could not be refilled from its snapshot](quiet-across-a-recovery.md)
+- [A recovery could not be finished](recovery-that-could-not-finish.md)
 - [A recovery abandoned the old archive](abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
 - [A restore under a new root key](restored-under-a-new-root.md)
@@ -215,6 +219,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 **Floods and bounds**
 
 - [Messages took gigabytes once they were decoded](decoded-size.md)
+- [What a liar sent was bounded by count, and took gigabytes](kept-by-count.md)
 - [Callers at a relay took its peer's files and memory](relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](token-connections.md)
 - [One broker's addresses used up every member's files, or filled its log](false-addresses.md)

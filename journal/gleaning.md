@@ -66,7 +66,7 @@ and gleans from the retired disks. A liar's answer counts only for itself, and o
 
 A revoked peer that has not been heard to disclaim is needed while 30 places are weak or await a disclaimer. Until the former epochs are taken over, a broker's oldest relieved post for a place is never crowded out.
 
-**The cost.** Genesis is of version 7, the links of 8 and recovery files of 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
+**The cost.** This took genesis to version 7, the links to 8 and recovery files to 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
 and 37 for each that has disclaimed. In a vault with a block that is lost for good, a holder that is dead, or whose old keys no longer run, keeps its post.
 A peer that has had new keys on the same disk then keeps its old pieces beside the new. Every holder keeps its post if a lost header of another epoch cuts off some of the vault's blocks. So may one that lacks over eight stretches,
 when a block comes to light. A live holder that is kept so may be needed for good, and then stops only with `--force`.
@@ -147,6 +147,20 @@ They are also lost with its disk, and out of reach if it is outside the pools an
 - By reading, a holder that is let go frees what it gleaned of a block that the recovery gave up as lost, once a quorum holds that epoch with its blank. And a piece that is being written as its post ends may be freed, though those whom it came from still have theirs.
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
+
+### Three rules that did not close it
+
+Each was written, and run against the log's tests of holders. None is kept.
+
+| the rule, until the former epochs are taken over | what it did | why that is no fix |
+| --- | --- | --- |
+| A vault keeps a revoked holder's address when its post is gone | The test of a revoked holder passes | The vault does not need that holder, so it erases its keys and stops as before. The block is lost all the same, and every later search waits for a dead address. Nor can the addresses be bounded by broker, since only a post says whose a revoked peer was |
+| The same, and a vault needs every revoked holder that it lists | That holder stays. `one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed` fails | A block that is lost for good keeps every retired archivist from erasing its keys. Those can [forge a log](retired-keys.md), which is worse than losing an old receipt |
+| No relieved post is let go, but for want of room | The tests of a revoked holder and of a lying heir pass. Six others fail, since no holder ever goes | A revoked holder keeps its post, but is still not needed once its heirs have reported, so it stops as before. Each holder also keeps all of its later epochs for good, and posts with nothing to give use up their broker's room |
+
+So a place in the vault is not what is lacking. The log cannot tell a holder that has an unreported block from one that has none, and must either keep both or let both erase their keys.
+Only the holder's own disk can tell. A rule that has not been tried would have a retiring peer compare that disk with its heirs' reports before it erases its keys. It would need the vault to list a broker and an address for each holder that has gone,
+which is a new encoding, and `stop` cannot read that disk. It would not help a holder that is switched off, or whose files are missing just then.
 
 ## A search for a block could be given up every time
 

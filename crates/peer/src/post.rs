@@ -10,7 +10,7 @@ use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
 use parking_lot::Mutex;
 use proofs::codec::{self, List};
-use proofs::{Federation, FederationId, PeerKey};
+use proofs::{BrokerId, Federation, FederationId, PeerKey};
 use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
 use tokio::sync::Semaphore;
@@ -36,7 +36,7 @@ pub struct Post {
     pub node: Inbox<node::Input>,
     pub keepers: Vec<Inbox<keeper::Input>>,
     pub metrics: Arc<Metrics>,
-    /// None if this peer answers anyone.
+    /// Without it anyone is answered, and no link is known to be a broker's.
     pub readers: Option<Arc<Readers>>,
     /// Until this peer has read its own entry at the tip, the proofs that it fetches are the cost of joining.
     pub is_joining: AtomicBool,
@@ -99,6 +99,8 @@ impl Post {
                     tokio::task::spawn_blocking(hear).await.unwrap_or_default()
                 };
                 post.admit(from, reads).await;
+                // Said anew each time, so that a key that is revoked loses its broker's turns.
+                post.links.vouch(&from, post.broker_of(&from));
             }
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
@@ -135,7 +137,6 @@ impl Post {
             if self.is_joining.load(Ordering::Relaxed) && is_proof_of_the_log(&message) {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
-            let rank = if is_known { rank(&message) } else { Rank::Clients };
             let message = match &self.readers {
                 Some(readers) => readers.hear(&self.links, from, message),
                 None => Some(message),
@@ -144,7 +145,7 @@ impl Post {
                 Some(Message::Ask { ref question, .. }) if question.needs_enrolment() => {
                     reads.extend(message.map(|read| (read, cost, bytes.clone())))
                 }
-                Some(message) => self.deliver(rank, from, message, cost),
+                Some(message) => self.deliver(from, is_known, message, cost),
                 None => {}
             }
         }
@@ -176,12 +177,20 @@ impl Post {
                 self.metrics.refused_reads.add(1);
                 self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
             } else {
-                self.deliver(rank(&read), from, read, cost);
+                self.deliver(from, self.links.knows(&from), read, cost);
             }
         }
     }
 
-    fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
+    fn broker_of(&self, link: &PeerKey) -> Option<BrokerId> {
+        self.readers.as_ref()?.broker_of(link)
+    }
+
+    /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
+    fn deliver(&self, from: PeerKey, is_known: bool, message: Message, bytes: usize) {
+        let rank = if is_known { rank(&message) } else { Rank::Clients };
+        let broker = (rank == Rank::Clients).then(|| self.broker_of(&from)).flatten();
+        let rank = if is_known || broker.is_some() { rank } else { Rank::Strangers };
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
@@ -189,12 +198,18 @@ impl Post {
                 {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
-                match self.keepers[lane].offer(rank, from, keeper::Input::Heard(from, message), bytes) {
+                match self.keepers[lane].offer_for(
+                    broker,
+                    rank,
+                    from,
+                    keeper::Input::Heard(from, message),
+                    bytes,
+                ) {
                     Err(keeper::Input::Heard(_, message)) => message,
                     _ => return,
                 }
             }
-            None => match self.node.offer(rank, from, node::Input::Heard(from, message), bytes) {
+            None => match self.node.offer_for(broker, rank, from, node::Input::Heard(from, message), bytes) {
                 Err(node::Input::Heard(_, message)) => message,
                 _ => return,
             },
@@ -232,7 +247,7 @@ impl Post {
         }
         if to.contains(&own) {
             let bytes = codec::encoded_len(&message);
-            self.deliver(rank(&message), own, message, bytes);
+            self.deliver(own, true, message, bytes);
         }
     }
 }
@@ -305,6 +320,23 @@ mod tests {
         let Message::Answer { id, answer: Answer::Cannot(Cannot::Busy), .. } = answer else {
             panic!("{answer:?}")
         };
-        assert_eq!(id, AskId(peer.node.len(Rank::Clients) as u64));
+        assert_eq!(id, AskId(peer.node.len(Rank::Strangers) as u64));
+    }
+
+    #[tokio::test]
+    async fn a_strangers_read_waits_among_the_strangers_where_anyone_is_answered() {
+        let federation = Federation { id: FederationId(Hash::ZERO), settings: Settings::default() };
+        let config = Config::new(SecretKey::from_seed([1; 32]), federation.id);
+        let peer = Post::new(config, federation, 1, None, Arc::default());
+        let question = Question::Feed { height: Height(0), shards: List::first_of([]) };
+        assert!(question.needs_enrolment());
+        let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
+        Post::handle(
+            Some(peer.clone()),
+            Event::Heard { from: PeerKey([2; 32]), messages: vec![read.into()] },
+        )
+        .await;
+        let waiting = |rank| peer.node.len(rank) + peer.keepers[0].len(rank);
+        assert_eq!([Rank::Clients, Rank::Strangers].map(waiting), [0, 1]);
     }
 }

@@ -26,6 +26,17 @@ pub enum Record {
     Evidence(Box<Evidence>),
     /// Takes back an earlier `Complete`.
     Doubted(Doubt),
+    /// The journal may lack votes from before this block, whose header on the shelf shows that they no longer matter.
+    /// A peer that started from below it would come again to those rounds.
+    Floor(Height),
+}
+
+impl Record {
+    /// The height up to which a journal of these `records` relies on the shelf's headers.
+    pub fn floor_of(records: &[Self]) -> Height {
+        let floor = |record: &Self| if let Self::Floor(height) = record { *height } else { Height(0) };
+        records.iter().map(floor).fold(Height(0), Ord::max)
+    }
 }
 
 /// Something for the shelf.

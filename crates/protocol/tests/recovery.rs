@@ -449,3 +449,56 @@ fn a_recovery_files_every_old_epoch_and_a_lost_block_spoils_none() {
     assert_eq!([blanks(0, 1, 8, lost(0)), blanks(0, 0, 7, lost(0)), blanks(0, 0, 8, lost(1))], [None; 3]);
     assert_eq!(genesis.registry().vault(Shard(1)).unwrap().elders[..], [PeerId(0), PeerId(1)]);
 }
+
+/// The peer voted for nine blocks, and its journal is sound, but its shelf now ends at the sixth.
+#[test]
+fn a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_log() {
+    let old = Stopped::new();
+    let (genesis, headers) = (&old.log.genesis, (1..=6).map(|height| old.log.sealed(height)).collect());
+    let stored = Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
+    let steps = (1..=6).map(|height| Record::Step(old.log.block(height).step.clone()));
+    let has_every_vote = |replaced: Record| {
+        let journal = [Record::Complete, replaced].into_iter().chain(steps.clone()).collect();
+        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+    };
+    let floor = |height| Record::Floor(Height(height));
+    assert_eq!([6, 7, 9].map(floor).map(has_every_vote), [true, false, false]);
+}
+
+/// Its journal is whole, but a draft that ends in the first epoch can check none of the second's certificates.
+#[test]
+fn a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for_the_end_of_the_log() {
+    let old = Stopped::new();
+    let has_every_vote = |(shelved, voted): (u64, u64)| {
+        let (genesis, headers) = (&old.log.genesis, (1..=shelved).map(|at| old.log.sealed(at)).collect());
+        let stored =
+            Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
+        let journal = vec![Record::Complete, Record::Vote(old.notarization(voted).statement)];
+        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+    };
+    assert_eq!([(6, 8), (8, 9), (7, 9), (6, 12)].map(has_every_vote), [true, true, false, false]);
+}
+
+/// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.
+#[test]
+#[should_panic(expected = "the same salvages make two drafts")]
+fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
+    let mut log = Log::new(found(&[(1, 40); 8], proofs::genesis::Settings { crew: 1, ..settings() }));
+    log.idle(18);
+    let salvage = |peer: &str, first: u64| {
+        let headers = (1..=18).map(|height: u64| log.sealed(height.max(first))).collect();
+        let rosters = [9, 17].map(|height| log.pool(height).roster().clone()).into();
+        let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
+        let journal = vec![Record::Complete, Record::Snapshot(Box::new(log.tip.snapshot()))];
+        Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+    };
+    let salvages = [salvage("b0.0", 1), salvage("b1.0", 16)];
+    let [ann, bob] = salvages.each_ref().map(|own| {
+        let remains = Remains::of(&log.genesis, own, &salvages).unwrap();
+        remains
+            .successor(&log.genesis, &Dropped { brokers: (2..8).map(BrokerId).collect(), peers: Vec::new() })
+            .unwrap()
+            .id()
+    });
+    assert_eq!(ann, bob, "the same salvages make two drafts");
+}

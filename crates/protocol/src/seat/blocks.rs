@@ -35,7 +35,11 @@ const OPEN_WHOLE_BLOCKS: usize = 8;
 const STEPS_KEPT: usize = 48;
 /// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
+/// After this many questions in vain, a block's voters may all have lost their disks, so others are asked too.
+const VOTERS_ASKS_MAX: u32 = 8;
 const OFFERED_MAX: usize = 128;
+/// The memory that those may take. The member that was last asked has room for half of it.
+const OFFERED_BYTES_MAX: usize = 128 << 20;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
 const ANSWER_STEPS_MAX: usize = OFFERED_MAX / 2;
 /// An answer ends once it has this many bytes, which is half of what a link holds.
@@ -85,13 +89,17 @@ pub struct Blocks {
     tries: u32,
     /// How often steps have been asked for since one was last applied.
     asks_in_vain: u32,
+    /// How many questions have gone by since a voter last sent a part of a snapshot, or a block was gained.
+    voters_misses: u32,
+    /// The others that were asked along with the last voter, and up to which height.
+    also_asked: Vec<(PeerKey, Height)>,
     /// How many blocks have been traced or applied since `tries` last started afresh.
     gained: usize,
 }
 
-/// What members have offered for each block, with the order in which it came.
+/// What members have offered for each block, with the order in which it came and the memory that it takes.
 struct Offered<T> {
-    all: BTreeMap<(BlockId, PeerKey), (u64, T)>,
+    all: BTreeMap<(BlockId, PeerKey), (u64, usize, T)>,
     count: u64,
 }
 
@@ -100,26 +108,32 @@ impl<T> Offered<T> {
         Self { all: BTreeMap::new(), count: 0 }
     }
 
-    /// Makes room by dropping the earliest offer of whoever has made most. The member that was last `asked` has room
-    /// for a whole answer, whatever it or any other has offered before.
-    fn insert(&mut self, id: BlockId, from: PeerKey, offer: T, asked: Option<&PeerKey>) {
+    fn insert(&mut self, id: BlockId, from: PeerKey, (offer, bytes): (T, usize), asked: Option<&PeerKey>) {
         self.count += 1;
-        self.all.insert((id, from), (self.count, offer));
-        if self.all.len() > OFFERED_MAX {
-            let mut counts = BTreeMap::<PeerKey, usize>::new();
-            self.all.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
-            let excess = |sender| {
-                counts[sender].saturating_sub(if asked == Some(sender) { ANSWER_STEPS_MAX } else { 0 })
-            };
+        self.all.insert((id, from), (self.count, bytes, offer));
+        self.make_room(OFFERED_MAX, |_| 1, asked);
+        self.make_room(OFFERED_BYTES_MAX, |bytes| bytes, asked);
+    }
+
+    /// Drops the earliest offers of whoever's take most, until all fit in `room`. The member that was last `asked` has
+    /// half of that, which is room for a whole answer, whatever it or any other has offered before.
+    fn make_room(&mut self, room: usize, size: impl Fn(usize) -> usize, asked: Option<&PeerKey>) {
+        while self.all.values().map(|(_, bytes, _)| size(*bytes)).sum::<usize>() > room {
+            let mut taken = BTreeMap::<PeerKey, usize>::new();
+            for ((_, sender), (_, bytes, _)) in &self.all {
+                *taken.entry(*sender).or_default() += size(*bytes);
+            }
+            let excess =
+                |sender| taken[sender].saturating_sub(if asked == Some(sender) { room / 2 } else { 0 });
             let crowding =
-                self.all.iter().max_by_key(|((_, sender), (nth, _))| (excess(sender), Reverse(*nth)));
+                self.all.iter().max_by_key(|((_, sender), (nth, ..))| (excess(sender), Reverse(*nth)));
             crowding.map(|(key, _)| *key).and_then(|key| self.all.remove(&key));
         }
     }
 
     fn of(&self, id: BlockId) -> impl Iterator<Item = (PeerKey, &T)> {
         let offers = self.all.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
-        offers.map(|((_, from), (_, offer))| (*from, offer))
+        offers.map(|((_, from), (.., offer))| (*from, offer))
     }
 }
 
@@ -130,6 +144,15 @@ pub fn send_step(cx: &mut Context, to: Vec<PeerKey>, step: Arc<Step>) {
         cx.out.send_all(others, SeatMessage::Step(Arc::new(step.without_outcomes())));
     }
     cx.out.send_all(batchers, SeatMessage::Step(step));
+}
+
+/// Any other member of the tip's pool or the next, since those follow the state.
+fn any_follower(cx: &mut Context) -> Option<PeerKey> {
+    let epoch = cx.chain.tip().epoch;
+    let pools = [epoch, epoch.next()].into_iter().filter_map(|epoch| cx.chain.pool(epoch));
+    let members = pools.flat_map(|pool| pool.members()).filter(|(_, member)| !member.is_empty());
+    let keys = Vec::from_iter(members.map(|(_, member)| member.contact.key).filter(|key| *key != cx.me.key));
+    cx.pick(&keys).copied()
 }
 
 impl Blocks {
@@ -150,6 +173,8 @@ impl Blocks {
             asked: VecDeque::new(),
             tries: 0,
             asks_in_vain: 0,
+            voters_misses: 0,
+            also_asked: Vec::new(),
             gained: 0,
         }
     }
@@ -202,6 +227,7 @@ impl Blocks {
             cx.out.disk(Disk::Append(Record::Step(block.step.clone())));
         }
         self.open.insert(id, Arc::new(block));
+        self.voters_misses = 0;
         let mut whole = Vec::from_iter(self.open.values_mut().filter(|block| block.runs.is_some()));
         whole.sort_by_key(|block| Reverse((block.state.header().epoch, block.state.header().round)));
         for block in whole.into_iter().skip(OPEN_WHOLE_BLOCKS) {
@@ -250,7 +276,7 @@ impl Blocks {
     /// A late part is kept, but does not put off giving up. Or liars could hold us to an old snapshot a row at a time.
     pub fn hear_rows(&mut self, now: Tick, from: PeerKey, part: &Patch) {
         if self.transfer.hear_part(now, from, part) && self.has_asked(from) {
-            self.tries = u32::from(self.transfer.request().is_none());
+            (self.tries, self.voters_misses) = (u32::from(self.transfer.request().is_none()), 0);
         }
     }
 
@@ -272,14 +298,17 @@ impl Blocks {
     pub fn hear_step(&mut self, cx: &Context, from: PeerKey, step: Arc<Step>) {
         // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
         let height = step.leaf.header.height;
-        let was_asked_for = self.asked.iter().any(|(asked, _, to)| *asked == from && height <= *to);
+        let mut asked =
+            self.asked.iter().map(|(asked, _, to)| (*asked, *to)).chain(self.also_asked.iter().copied());
+        let was_asked_for = asked.any(|(asked, to)| asked == from && height <= to);
         let will_do = step.has_outcomes() || !cx.chain.is_batcher(&cx.me.key) || was_asked_for;
         if !will_do || !step.leaf.is_well_formed() || height <= self.tip.id.height {
             return;
         }
         let id = step.leaf.id();
         if !self.open.contains_key(&id) {
-            self.offered.insert(id, from, step, self.asked.back().map(|(asked, ..)| asked));
+            let bytes = step.bytes();
+            self.offered.insert(id, from, (step, bytes), self.asked.back().map(|(asked, ..)| asked));
         }
     }
 
@@ -370,6 +399,15 @@ impl Blocks {
         heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
     }
 
+    /// Who is asked along with a voter once the voters have failed: whoever sent the last of a snapshot, and anyone.
+    /// Never in the voter's place, since most members may be dead or lying, with under a third of the seats.
+    fn others(&self, cx: &mut Context) -> BTreeSet<PeerKey> {
+        match self.voters_misses {
+            ..VOTERS_ASKS_MAX => BTreeSet::new(),
+            _ => self.transfer.source().into_iter().chain(any_follower(cx)).collect(),
+        }
+    }
+
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members
     /// that `holders` names for the newest missing one and its target.
     pub fn seek(
@@ -414,7 +452,13 @@ impl Blocks {
             // Whoever has just been asked would not answer again so soon.
             let last = self.asked.back().map(|(asked, ..)| *asked).filter(|_| is_quick);
             holders.retain(|holder| *holder != cx.me.key && Some(*holder) != last);
-            let Some(holder) = cx.pick(&holders).copied().or(last) else { return };
+            // We may have been the only voter.
+            let Some(holder) = cx.pick(&holders).copied().or(last).or_else(|| any_follower(cx)) else {
+                return;
+            };
+            let others = self.others(cx).into_iter().filter(|other| *other != holder);
+            self.also_asked = others.map(|other| (other, to.height)).collect();
+            self.voters_misses += 1;
             if self.tries >= PART_TRIES_MAX {
                 self.transfer.give_up();
             }
@@ -424,8 +468,12 @@ impl Blocks {
             self.asked.drain(..self.asked.len().saturating_sub(3));
             // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
             let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };
-            let wanted = self.transfer.ask(cx.now.tick, holder, SeatMessage::WantSteps { after, to });
-            cx.out.send(holder, wanted);
+            for member in std::iter::once(holder).chain(self.also_asked.iter().map(|(other, _)| *other)) {
+                cx.out.send(
+                    member,
+                    self.transfer.ask(cx.now.tick, member, SeatMessage::WantSteps { after, to }),
+                );
+            }
             cx.wake_by(cx.now.tick + patience);
         }
     }
@@ -471,7 +519,7 @@ mod tests {
         let mut offered = Offered::new();
         for member in (0..8).map(|number| PeerKey([number; 32])) {
             for height in 1..=ANSWER_STEPS_MAX as u64 {
-                offered.insert(block(height, 0), member, (), Some(&member));
+                offered.insert(block(height, 0), member, ((), 0), Some(&member));
                 assert!(offered.all.len() <= OFFERED_MAX);
             }
             assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_STEPS_MAX);
@@ -486,7 +534,7 @@ mod tests {
         let mut blocks = Blocks::new(Arc::new(State::genesis(&log.genesis)));
         for height in 2..=6 {
             let step: Step = proofs::codec::decode(&proofs::codec::encode(&log.block(height).step)).unwrap();
-            blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), step.into(), None);
+            blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), (step.into(), 0), None);
         }
         let gains = [(); 3].map(|()| {
             let traced = blocks.trace(Height(5 + OFFERED_MAX as u64), log.tip.id);
@@ -499,9 +547,9 @@ mod tests {
     #[test]
     fn a_crewmates_steps_for_skipped_rounds_do_not_keep_out_its_answer() {
         let (mut offered, member) = (Offered::new(), PeerKey([1; 32]));
-        (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, (), None));
+        (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, ((), 0), None));
         let answer = (2..2 + ANSWER_STEPS_MAX as u64).rev().map(|height| block(height, 0));
-        answer.clone().for_each(|id| offered.insert(id, member, (), Some(&member)));
+        answer.clone().for_each(|id| offered.insert(id, member, ((), 0), Some(&member)));
         assert_eq!(answer.flat_map(|id| offered.of(id)).count(), ANSWER_STEPS_MAX);
     }
 }
