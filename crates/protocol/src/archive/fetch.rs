@@ -478,7 +478,7 @@ mod tests {
         let (genesis, secret, out) = (Log::default().genesis, secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
         let (tick, (voting, serving, favours, options)) = (Tick::default(), Default::default());
-        let chain = &mut Chain::start(tick, key, stored, out);
+        let chain = &mut Chain::start(tick, key, stored, Height(0), out);
         let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
         let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
         let (mut fetcher, lie) = (Fetcher::default(), bushy_excerpt());
