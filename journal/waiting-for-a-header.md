@@ -15,8 +15,29 @@ An answer of under 32 KB, or whose header is known, is never turned down.
 **Tried against it,** by reading. The room is each peer's own, so a liar uses up no one else's. Each liar that is asked can still have its 32 MB, or one message, kept until another peer answers.
 The receipts of a full block take under 4 MB. Pieces are checked as they come, and catalogs before they are kept.
 
-**A wrong guess.** The first test of answers handed over dozens at one instant, before their callers could run, and those took 299 MB with the fix. It now gives each 10 ms, as the test of receipts does.
-An answer is not charged until its caller has taken it, since a caller that had paused would then keep an honest peer's room from all others.
+## Answers that no caller had taken yet
+
+**A wrong guess.** The first test of answers handed over dozens at one instant, before their callers could run, and those took 299 MB with the fix. We blamed the test, and gave each 10 ms.
+But the gap was real: an answer was not charged until its caller took it, and a caller may be busy or paused for any time.
+
+Now 32 MB of a peer's large answers may wait for their callers, or one alone. The oldest give way, and their callers ask again. If the newest did, a paused caller would keep an honest peer's room from all others.
+This room is apart from that of answers which wait for a header. Otherwise those could crowd out the roster that they wait for.
+
+`answers_that_a_liar_sends_before_their_callers_can_run_do_not_fill_a_clients_memory` is the test's first form, and took 294 MB before.
+`true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_have_paused` holds the other side. The cost is an allocation for each answer, which was not measured.
+
+## Answers about later epochs
+
+A client that walks asks one peer for ten epochs' headers and rosters at once, and kept each answer whole until the earlier epochs had come. A liar held back one roster, and padded the other 19 answers to 32 MB, which took 672 MB.
+Now only the header or the roster is kept, and both are small. `answers_about_later_epochs_do_not_fill_a_clients_memory_while_a_liar_holds_back_a_roster` failed before.
+
+Each of these tests now has a process of its own. Side by side, one's peak counted against another, or hid part of it.
+
+## What is left
+
+Each liar has room of its own: 32 MB of answers that wait for a header, 32 MB that wait for their callers, or one message in either, and 8 MB of receipts. So a client that asks many liars at once holds that much for each, until an honest peer answers.
+`many_liars_answers_take_no_more_of_a_clients_memory_than_ones` is expected to fail: one took 41 MB, and four took about 140.
+One room for all would let liars use up an honest peer's. It needs a rule that takes room back from whoever has most, even from a caller that is waiting, and that has not been built.
 
 ## An archivist
 

@@ -1,14 +1,14 @@
 //! One peer as a client sees it: the questions and transactions that it owes a word about.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
-use protocol::message::{Advance, Answer, AskId, Message, Question, TurnedBack};
+use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::Instant;
 
@@ -20,18 +20,25 @@ use crate::standing::Standing;
 const UNIT_BYTES: usize = 32 << 10;
 const RECEIPTS_UNITS: usize = 256;
 const ANSWERS_UNITS: usize = 1024;
+/// As much again of its large answers may wait for their callers to run.
+const UNTAKEN_BYTES_MAX: usize = ANSWERS_UNITS * UNIT_BYTES;
+
+/// Where an answer waits for its caller. It is empty if later answers have needed the room.
+type Untaken = Mutex<Option<Reply>>;
 
 pub struct Remote {
     pub key: PeerKey,
     pub address: RwLock<(Address, Source)>,
     pub standing: Standing,
-    pub questions: Owed<AskId, Reply>,
+    pub questions: Owed<AskId, Arc<Untaken>>,
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
     pub catching_up: tokio::sync::Mutex<()>,
     /// These bound what waits for its header, which a liar can hold back.
     unchecked_receipts: Arc<Semaphore>,
     unchecked_answers: Semaphore,
+    /// The large ones with their sizes, oldest first.
+    untaken: Mutex<VecDeque<(usize, Weak<Untaken>)>>,
     asked: AtomicU64,
 }
 
@@ -126,6 +133,7 @@ impl Remote {
             catching_up: Default::default(),
             unchecked_receipts: Arc::new(Semaphore::new(RECEIPTS_UNITS)),
             unchecked_answers: Semaphore::new(ANSWERS_UNITS),
+            untaken: Mutex::default(),
             asked: AtomicU64::new(0),
         }
     }
@@ -147,9 +155,27 @@ impl Remote {
     pub fn answered(&self, id: AskId, reply: Reply) {
         let reply = match reply.answer {
             Answer::Cannot(why) => Err(Trouble::Cannot(why)),
-            _ => Ok(reply),
+            _ => Ok(self.keep_for_caller(reply)),
         };
         self.questions.settle(&id, reply);
+    }
+
+    /// The oldest give way. If the newest did, a caller that had paused would keep an honest peer's room from all others.
+    fn keep_for_caller(&self, reply: Reply) -> Arc<Untaken> {
+        let (size, kept) = (reply.size, Arc::new(Mutex::new(Some(reply))));
+        if size >= UNIT_BYTES {
+            let mut untaken = self.untaken.lock();
+            untaken.retain(|(_, each)| each.strong_count() > 0);
+            let mut bytes = size + untaken.iter().map(|(size, _)| size).sum::<usize>();
+            while bytes > UNTAKEN_BYTES_MAX
+                && let Some((size, oldest)) = untaken.pop_front()
+            {
+                bytes -= size;
+                _ = oldest.upgrade().and_then(|oldest| oldest.lock().take());
+            }
+            untaken.push_back((size, Arc::downgrade(&kept)));
+        }
+        kept
     }
 
     pub fn turned_back(&self, id: TransactionId, why: TurnedBack) {
@@ -177,7 +203,8 @@ impl Core {
     ) -> Result<Reply, Trouble> {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, question };
-        remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await
+        let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
+        untaken.lock().take().ok_or(Trouble::Cannot(Cannot::Busy))
     }
 
     pub fn name(&self, remote: &Remote) -> String {

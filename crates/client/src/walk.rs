@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::bundle::{Bundle, Catalog};
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
-use protocol::message::Question;
+use protocol::message::{Answer, Question};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
@@ -38,8 +38,20 @@ impl Core {
         let fetch = |epoch: Epoch| async move {
             let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
             let known = self.height().clamp(opening, closing.previous());
-            let header = self.ask_as_of(known, from, Question::Header(closing));
-            (epoch, join!(header, self.ask(from, Question::Roster(epoch))))
+            // These wait for every earlier epoch, so nothing is kept of them but what was asked for, which is small.
+            let header = async {
+                self.ask_as_of(known, from, Question::Header(closing))
+                    .await?
+                    .advance
+                    .ok_or(Trouble::OFF_THE_POINT)
+            };
+            let roster = async {
+                match self.ask(from, Question::Roster(epoch)).await?.answer {
+                    roster @ Answer::Roster(_) => Ok(roster),
+                    _ => Err(Trouble::OFF_THE_POINT),
+                }
+            };
+            (epoch, join!(header, roster))
         };
         let ahead = (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, SHELVED_AHEAD_MAX);
         let mut fetched = stream::iter(self.unpassed(until)).map(fetch).buffered(ahead);
@@ -51,8 +63,8 @@ impl Core {
             }
             let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
             let Some(naming) = self.trust.read().header(opening).cloned() else { break };
-            let pool = self.keep_roster(roster?.answer, epoch, &naming)?;
-            let header = check_height(header?.advance.ok_or(Trouble::OFF_THE_POINT)?, closing)?;
+            let pool = self.keep_roster(roster?, epoch, &naming)?;
+            let header = check_height(header?, closing)?;
             self.adopt(from, *header, &pool).await?;
         }
         Ok(())
