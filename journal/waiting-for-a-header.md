@@ -24,7 +24,7 @@ Now 32 MB of a peer's large answers may wait for their callers, or one alone. Th
 This room is apart from that of answers which wait for a header. Otherwise those could crowd out the roster that they wait for.
 
 `answers_that_a_liar_sends_before_their_callers_can_run_do_not_fill_a_clients_memory` is the test's first form, and took 294 MB before.
-`true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_have_paused` holds the other side. The cost is an allocation for each answer, which was not measured.
+`true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_have_paused` holds the other side, and fails if the newest give way. The cost is an allocation for each answer, which was not measured.
 
 ## Answers about later epochs
 

@@ -227,8 +227,8 @@ async fn answers_about_later_epochs_do_not_fill_a_clients_memory_while_a_liar_ho
 
 #[tokio::test(start_paused = true)]
 async fn true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_have_paused() {
-    /// Of a megabyte each, so that either set of reads has more than all the room.
-    const READS: usize = 40;
+    /// Of a megabyte each, so that one peer's share of them is more than all its room.
+    const READS: usize = 160;
     let federation = Federation::start().await;
     let (broker, value) = (federation.broker(0).0, Value::new(vec![1; Value::BYTES_MAX]).ok());
     let (keys, mut height) = (Vec::from_iter((0..64).map(|nth| key(&format!("dock/a/{nth}")))), Height(0));
@@ -252,10 +252,10 @@ async fn true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_h
             }
         }
     });
-    let reads = || try_join_all((0..READS).map(|_| client.get(&keys, height)));
-    let mut paused = Box::pin(reads());
+    let reads = |count| try_join_all((0..count).map(|_| client.get(&keys, height)));
+    let mut paused = Box::pin(reads(READS));
     timeout(Duration::from_millis(50), &mut paused).await.map(drop).unwrap_err();
-    for all in [reads().await.unwrap(), paused.await.unwrap()] {
+    for all in [reads(1).await.unwrap(), paused.await.unwrap()] {
         assert!(all.iter().all(|read| read.rows[63].value() == value.as_ref()));
     }
 }
