@@ -1,0 +1,48 @@
+# A liar's receipts and answers filled a client's memory while they waited for their header
+
+**How it showed.** One peer's messages took hundreds of megabytes of a client's memory in each test, which is all that the liar sent. At the largest size of a message, 256 receipts would have taken 16 GB. A gateway is such a client.
+
+**The cause.** A proof cannot be checked before its header, and a liar holds that back: it names a true header with nothing that ties it to the client's, and is then silent for three seconds at each question.
+Receipts, which need no question, were bounded only by their count. Answers were bounded only by the count of callers.
+
+**The fix.** Both are charged to their sender by what they take once decoded. Receipts have 8 MB, and any more are dropped, as the 257th always was. Answers have 32 MB, or one alone if it is larger, and any more count as "busy", so the question is asked again.
+An answer of under 32 KB, or whose header is known, is never turned down.
+
+**Tests.** `receipts_that_wait_for_a_liars_header_do_not_fill_a_clients_memory` and `answers_that_wait_for_a_liars_header_do_not_fill_a_clients_memory`. Both failed before. Neither runs over sockets.
+
+**The cost.** An honest peer's answers are fetched again if over 32 MB of them wait for one header. No encoding changes. A program with a transport of its own gets the bound through `Inbox::heard_encoded`, and not through `Inbox::heard`.
+
+**Tried against it,** by reading. The room is each peer's own, so a liar uses up no one else's. Each liar that is asked can still have its 32 MB, or one message, kept until another peer answers.
+The receipts of a full block take under 4 MB. Pieces are checked as they come, and catalogs before they are kept.
+
+## Answers that no caller had taken yet
+
+**A wrong guess.** The first test of answers handed over dozens at one instant, before their callers could run, and those took 299 MB with the fix. We blamed the test, and gave each 10 ms.
+But the gap was real: an answer was not charged until its caller took it, and a caller may be busy or paused for any time.
+
+Now 32 MB of a peer's large answers may wait for their callers, or one alone. The oldest give way, and their callers ask again. If the newest did, a paused caller would keep an honest peer's room from all others.
+This room is apart from that of answers which wait for a header. Otherwise those could crowd out the roster that they wait for.
+
+`answers_that_a_liar_sends_before_their_callers_can_run_do_not_fill_a_clients_memory` is the test's first form, and took 294 MB before.
+`true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_have_paused` holds the other side, and fails if the newest give way. The cost is an allocation for each answer, which was not measured.
+
+## Answers about later epochs
+
+A client that walks asks one peer for ten epochs' headers and rosters at once, and kept each answer whole until the earlier epochs had come. A liar held back one roster, and padded the other 19 answers to 32 MB, which took 672 MB.
+Now only the header or the roster is kept, and both are small. `answers_about_later_epochs_do_not_fill_a_clients_memory_while_a_liar_holds_back_a_roster` failed before.
+
+Each of these tests now has a process of its own. Side by side, one's peak counted against another, or hid part of it.
+
+## What is left
+
+Each liar has room of its own: 32 MB of answers that wait for a header, 32 MB that wait for their callers, or one message in either, and 8 MB of receipts. So a client that asks many liars at once holds that much for each, until an honest peer answers.
+`many_liars_answers_take_no_more_of_a_clients_memory_than_ones` is expected to fail: one took 41 MB, and four took about 140.
+One room for all would let liars use up an honest peer's. It needs a rule that takes room back from whoever has most, even from a caller that is waiting, and that has not been built.
+
+## An archivist
+
+Outside the pool it kept one unchecked part of the registry for each vault that it was looking up, decoded, until the log reached a height that the liar named or the next member answered. Twenty of 2 MB took 1,149 MB.
+They now wait as bytes, so a liar must send all that it has kept. That costs an encoding and a decoding for each look-up, which were not measured.
+`liars_records_of_vaults_do_not_fill_an_archivists_memory_while_they_wait_for_a_header` failed before.
+
+By reading, its waiting parcels are bounded by their encoded bytes, and take up to eight times those, or 128 MB in the pool. That is unchanged.
