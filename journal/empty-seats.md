@@ -18,7 +18,7 @@ having gone then. If the floor keeps it, its seats go to a voter that it has enr
 then end a stall by starting. With none they go to a member whose link key is a hash and whose voting key is no point. That member
 never leads, relays, collects or batches. A removed broker has no stake, and a recovery clears the notes.
 
-`revoke` refuses, unless given `--force`, if the peer is its broker's last voter and the draw would then have under 134 seats that are present.
+`revoke` refuses, unless given `--force`, if the peer is its broker's last voter and a draw could then have under 134 seats that are present.
 It asks for every broker's rows to tell, since the pool's own attendance is up to two epochs old, and would miss a revocation of a minute ago.
 
 The tests are `revoking_a_brokers_only_peer_does_not_give_another_the_seats_to_forge_a_fold`,

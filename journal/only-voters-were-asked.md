@@ -19,6 +19,7 @@ A member that was the only voter asks any member at once. Answers are checked as
 - `a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next`: the next pool was never asked.
 
 **Tried against it.** With the first fix, all four peers were killed under load fifteen times, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
+Eight members that answer every question with an older snapshot make the 20 parts take up to twelve minutes and not eight: `liars_that_keep_offering_an_old_state_do_not_hide_the_one_member_that_has_the_last`.
 
 **The cost.** While no voter answers, up to two more members are asked each time, and may send the same part. Each part then waits for the voter first, up to 30 s,
 so 20 parts from the one holder among 40 take about eight minutes. No format has changed.

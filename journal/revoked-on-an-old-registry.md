@@ -38,3 +38,15 @@ counts from then on. A broker that goes in a block now counts as having gone in 
 
 These held, by reading. A broker with no stake has no seats to spare, so it cannot cause the look at every peer. A refused order leaves nothing behind that a later one is judged by.
 No other broker bears on the retiring of a peer that is not a last voter.
+
+## A broker with just under a third of the stake was spared
+
+**How it showed.** On the ledger. Of three brokers with stakes of 32, 33 and 32, the first retired its last voter, and the log obeyed. Some rounds of the next draws then had 133 seats that anyone could fill. Such a round can neither make a block nor be skipped.
+
+**The cause.** The rule went by shares of the stake, and 65 of 97 is just over 134 seats' worth. But a seat that two brokers share on the line goes to either by lot, and each absent broker has two such seats.
+
+**The fix.** The rule counts the most seats that any draw could give the absent: for each, its share rounded up, and one more.
+
+**The test.** `a_last_voter_retires_only_if_no_draw_can_leave_a_round_short_of_a_quorum` fails without that.
+
+**The cost.** Within two seats for each absent broker of the limit, `revoke` may need `--force` though the log would have gone on. So it always does once over 33 absent brokers are kept in the draw, however small they are.

@@ -37,7 +37,8 @@ fn me() -> PeerKey {
 }
 
 /// After how many seconds, up to an hour's, a member with an empty disk has the state that only `holders` give.
-fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
+/// The `liars` offer an older one, and none of its parts.
+fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option<u64> {
     let mut sources = Sources::default();
     sources.push(&log.tip);
     let answer = |question: &SeatMessage| match *question {
@@ -50,6 +51,8 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
         })),
         _ => None,
     };
+    let old = &log.block(BLOCKS - 1).state;
+    let lie = || SeatMessage::Snapshot(Box::new(sources.first_part(old, old.id.height.previous())));
     let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
     let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
     let config =
@@ -69,6 +72,8 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
                 match effect {
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
                     Effect::Send(to, Message::Seat(question)) => {
+                        let lying = to.iter().filter(|member| liars.contains(member));
+                        inputs.extend(lying.map(|from| Input::Heard(*from, lie().into())));
                         let asked = to.iter().filter(|member| holders.contains(member));
                         inputs.extend(
                             asked.filter_map(|from| Some(Input::Heard(*from, answer(&question)?.into()))),
@@ -90,15 +95,24 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
 #[test]
 fn voters_that_answer_are_not_passed_over_for_members_that_do_not() {
     let (log, voters, _) = log();
-    assert_eq!(seconds_to_fetch(&log, &voters), Some(1));
+    assert_eq!(seconds_to_fetch(&log, &voters, &[]), Some(1));
 }
 
 #[test]
 fn the_one_member_that_has_the_state_is_asked_for_all_of_its_parts() {
     let (log, _, others) = log();
     for holder in &others[..4] {
-        let took = seconds_to_fetch(&log, &[*holder]);
+        let took = seconds_to_fetch(&log, &[*holder], &[]);
         println!("{took:?}");
         assert!(took.is_some(), "the state has not come in an hour");
+    }
+}
+
+#[test]
+fn liars_that_keep_offering_an_old_state_do_not_hide_the_one_member_that_has_the_last() {
+    let (log, _, others) = log();
+    let (holders, liars) = others.split_at(4);
+    for holder in holders {
+        assert!(seconds_to_fetch(&log, &[*holder], liars).is_some(), "the state has not come in an hour");
     }
 }

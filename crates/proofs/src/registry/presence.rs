@@ -102,7 +102,7 @@ fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>) -> (Vec<Stake<'a>>, Atte
 }
 
 impl Draft<'_> {
-    /// Refuses if `peer` is its broker's last voter, and without that broker the draw would give the absent more seats
+    /// Refuses if `peer` is its broker's last voter, and without that broker a draw could give the absent more seats
     /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
     pub(super) fn check_log_outlives(&self, peer: &Peer) -> Result<(), Refusal> {
         let Some(own) = self.registry.stake_of(peer.broker).filter(|own| own.voters == [peer]) else {
@@ -126,9 +126,13 @@ impl Draft<'_> {
             };
             (last != Presence::Never).then_some(Stake { broker, stake, voters: Vec::new(), last })
         };
-        let (line, attendance) = line_up(stakes.iter().filter_map(after));
+        let (line, _) = line_up(stakes.iter().filter_map(after));
         let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
-        if attendance.present * (SEATS as u64) < drawn * QUORUM as u64 {
+        // The seat at either end of a broker's part of the line may fall to it, and one round with no quorum stops the log.
+        let most_seats = |each: &Stake| (u64::from(each.stake) * SEATS as u64).div_ceil(drawn) + 1;
+        if line.iter().filter(|each| !each.is_present()).map(most_seats).sum::<u64>()
+            > (SEATS - QUORUM) as u64
+        {
             Err(Refusal::LastVoter)
         } else {
             Ok(())

@@ -325,6 +325,25 @@ fn of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_sp
     }
 }
 
+/// Each seat that two brokers share goes to either by lot, and one round that lacks a quorum stops the log.
+#[test]
+fn a_last_voter_retires_only_if_no_draw_can_leave_a_round_short_of_a_quorum() {
+    let has_retired = [32, 31, 30].map(|stake| {
+        let mut log = Log::new(found(&[(stake, 1), (33, 1), (32, 1)], settings()));
+        let has_retired = log.submit(log.order(0, Order::Retire(PeerId(0)))) == COMMITTED;
+        for seed in (0..16_u8).map(|number| proofs::Hash::of("seed", &number)) {
+            let (federation, registry) = (log.genesis.federation(), &log.tip.registry);
+            let pool = proofs::pool::Pool::draw(federation, Epoch(2), seed, registry, &[]).unwrap();
+            for committee in (1..=16).map(|round| pool.committee(proofs::Round(round))) {
+                let filled = committee.holders().iter().filter(|id| !pool.member(**id).is_empty()).count();
+                assert!(filled >= proofs::committee::QUORUM, "without {stake}, a round has {filled} seats");
+            }
+        }
+        has_retired
+    });
+    assert_eq!(has_retired, [false, true, true]);
+}
+
 /// What `Retire` of broker 1's only voter comes to, after `earlier` in the same block.
 fn retire_after(log: &Log, earlier: &[SignedTransaction]) -> Result<(), Refusal> {
     let deed = |each: &SignedTransaction| Deed {
