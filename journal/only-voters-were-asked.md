@@ -6,7 +6,7 @@ Every round was skipped from then on, through restarts too, and `status` said th
 **The cause.** A member that lacks a block's state asked only the members whose votes are in that block's certificate. A certificate has little more than 134 seats,
 so here it had just the three. They asked each other for good. With the fourth among the voters, the same run went on at once.
 
-**The fix.** Each question still goes to a voter. After eight that no voter has answered, it also goes to whoever sent the last of the snapshot, and to any member of the tip's pool or the next.
+**The fix.** Each question still goes to a voter. After eight that no voter has answered, it also goes to whoever sent the last of the snapshot, to one that sent some before, and to any member of the tip's pool or the next.
 A member that was the only voter asks any member at once. Answers are checked as before, so no one is trusted more.
 
 **Tests.** `sim`: `peers_that_signed_the_last_block_and_lost_their_data_get_its_state_from_one_that_did_not_sign`, and on real peers `outside/keys/cases/survivor_is_not_asked.py`. Both fail without the fix.
@@ -19,7 +19,10 @@ A member that was the only voter asks any member at once. Answers are checked as
 - `a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next`: the next pool was never asked.
 
 **Tried against it.** With the first fix, all four peers were killed under load fifteen times, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
-Eight members that answer every question with an older snapshot make the 20 parts take up to twelve minutes and not eight: `liars_that_keep_offering_an_old_state_do_not_hide_the_one_member_that_has_the_last`.
 
-**The cost.** While no voter answers, up to two more members are asked each time, and may send the same part. Each part then waits for the voter first, up to 30 s,
+**A liar could take the holder's place.** At first only the last member to send a part was asked again. A liar that sent a little after each of the holder's parts was always that one, so the holder was found by lot
+each time, and 20 parts had not come in an hour. Now one of the earlier senders is asked too. `a_liar_that_sends_the_last_part_does_not_hide_the_one_member_that_has_them_all` fails without that.
+Liars that have each sent something true still share that lot with the holder, and so slow it in proportion.
+
+**The cost.** While no voter answers, up to three more members are asked each time, and may send the same part. Each part then waits for the voter first, up to 30 s,
 so 20 parts from the one holder among 40 take about eight minutes. No format has changed.

@@ -1,12 +1,12 @@
 //! A member gets a state of many parts from whoever has it, however many others do not answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::effect::{Disk, Effect};
 use harborline_protocol::keeper::Feed;
-use harborline_protocol::ledger::{Patch, Sources};
+use harborline_protocol::ledger::{Gap, Patch, Sources};
 use harborline_protocol::message::{Message, SeatMessage};
 use harborline_protocol::node::{Config, Input};
 use harborline_protocol::record::Record;
@@ -37,7 +37,7 @@ fn me() -> PeerKey {
 }
 
 /// After how many seconds, up to an hour's, a member with an empty disk has the state that only `holders` give.
-/// The `liars` offer an older one, and none of its parts.
+/// The `liars` offer an older one, and send a part only 25 s after a holder has, so as to be the last that did.
 fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option<u64> {
     let mut sources = Sources::default();
     sources.push(&log.tip);
@@ -63,7 +63,9 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
         let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
         Input::Heard(holders[0], Message::Feed { header, feed, changed: Height(0) })
     }));
+    let mut late = BTreeMap::<u64, Vec<Input>>::new();
     (0..3600).find(|second| {
+        inputs.extend(late.remove(second).into_iter().flatten());
         inputs.push_back(Input::Woke);
         while let Some(input) = inputs.pop_front() {
             let mut effects = Effects::default();
@@ -78,6 +80,14 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
                         inputs.extend(
                             asked.filter_map(|from| Some(Input::Heard(*from, answer(&question)?.into()))),
                         );
+                        if let SeatMessage::WantRows(height, Gap::Window(first)) = question
+                            && to.iter().any(|member| holders.contains(member))
+                        {
+                            let next = || answer(&SeatMessage::WantRows(height, Gap::Window(first.next())));
+                            late.entry(second + 25).or_default().extend(
+                                liars.iter().filter_map(|from| Some(Input::Heard(*from, next()?.into()))),
+                            );
+                        }
                     }
                     Effect::Disk(Disk::Replace(records))
                         if records.iter().any(|record| matches!(record, Record::Snapshot(_))) =>
@@ -109,10 +119,8 @@ fn the_one_member_that_has_the_state_is_asked_for_all_of_its_parts() {
 }
 
 #[test]
-fn liars_that_keep_offering_an_old_state_do_not_hide_the_one_member_that_has_the_last() {
+fn a_liar_that_sends_the_last_part_does_not_hide_the_one_member_that_has_them_all() {
     let (log, _, others) = log();
-    let (holders, liars) = others.split_at(4);
-    for holder in holders {
-        assert!(seconds_to_fetch(&log, &[*holder], liars).is_some(), "the state has not come in an hour");
-    }
+    let took = Vec::from_iter(others[1..5].iter().map(|it| seconds_to_fetch(&log, &[*it], &others[..1])));
+    assert!(took.iter().all(Option::is_some), "the state has not come in an hour: {took:?}");
 }

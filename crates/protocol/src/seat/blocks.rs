@@ -402,10 +402,13 @@ impl Blocks {
     /// Who is asked along with a voter once the voters have failed: whoever sent the last of a snapshot, and anyone.
     /// Never in the voter's place, since most members may be dead or lying, with under a third of the seats.
     fn others(&self, cx: &mut Context) -> BTreeSet<PeerKey> {
-        match self.voters_misses {
-            ..VOTERS_ASKS_MAX => BTreeSet::new(),
-            _ => self.transfer.source().into_iter().chain(any_follower(cx)).collect(),
+        if self.voters_misses < VOTERS_ASKS_MAX {
+            return BTreeSet::new();
         }
+        // A liar can always be the last, by a row at a time, so one that sent some before is asked too.
+        let sources = self.transfer.sources().split_last();
+        let earlier = sources.and_then(|(_, earlier)| cx.pick(earlier));
+        sources.map(|(last, _)| last).into_iter().chain(earlier).copied().chain(any_follower(cx)).collect()
     }
 
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members

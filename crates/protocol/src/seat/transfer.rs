@@ -24,8 +24,8 @@ pub struct Transfer {
     awaited: BTreeMap<(PeerKey, Answer), Tick>,
     /// How long the last part took to come.
     pace: Duration,
-    /// The member that sent the last true snapshot or part.
-    source: Option<PeerKey>,
+    /// The members that have sent a true snapshot or part, each once, and the latest last.
+    sources: Vec<PeerKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,14 +65,19 @@ impl Transfer {
         let has_grown = std::mem::replace(&mut checked.gap, checked.snapshot.gap()) != checked.gap;
         if has_grown {
             self.awaited.remove(&(from, Answer::Part));
-            self.source = Some(from);
             self.pace = now.since(std::mem::replace(&mut checked.grew_at, now));
+            self.note_source(from);
         }
         has_grown
     }
 
-    pub fn source(&self) -> Option<PeerKey> {
-        self.source
+    fn note_source(&mut self, member: PeerKey) {
+        self.sources.retain(|source| *source != member);
+        self.sources.push(member);
+    }
+
+    pub fn sources(&self) -> &[PeerKey] {
+        &self.sources
     }
 
     /// The request for the next part, while a snapshot lacks any.
@@ -96,7 +101,8 @@ impl Transfer {
     /// Nothing is missing, so no answer is of any use.
     pub fn stop_waiting(&mut self) {
         self.awaited.clear();
-        (self.pace, self.source) = (Duration::ZERO, None);
+        self.sources.clear();
+        self.pace = Duration::ZERO;
     }
 
     /// Forgets the snapshot being fetched, unless it is of a block after `height`.
@@ -132,7 +138,8 @@ impl Transfer {
             }
         }
         let gap = snapshot.gap();
-        (self.pace, self.source) = (self.pace.max(took), source);
+        self.pace = self.pace.max(took);
+        source.into_iter().for_each(|source| self.note_source(source));
         let grew_at = self.checked.as_ref().map_or(cx.now.tick, |earlier| earlier.grew_at);
         self.checked = Some(Checked { snapshot, gap, grew_at, is_stale: false });
         gap.is_some()
