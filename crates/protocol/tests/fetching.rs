@@ -1,12 +1,12 @@
 //! A member gets a state of many parts from whoever has it, however many others do not answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::effect::{Disk, Effect};
 use harborline_protocol::keeper::Feed;
-use harborline_protocol::ledger::{Patch, Sources};
+use harborline_protocol::ledger::{Gap, Patch, Sources};
 use harborline_protocol::message::{Message, SeatMessage};
 use harborline_protocol::node::{Config, Input};
 use harborline_protocol::record::Record;
@@ -37,7 +37,8 @@ fn me() -> PeerKey {
 }
 
 /// After how many seconds, up to an hour's, a member with an empty disk has the state that only `holders` give.
-fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
+/// The `liars` offer an older one, and send a part only 25 s after a holder has, so as to be the last that did.
+fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option<u64> {
     let mut sources = Sources::default();
     sources.push(&log.tip);
     let answer = |question: &SeatMessage| match *question {
@@ -50,6 +51,8 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
         })),
         _ => None,
     };
+    let old = &log.block(BLOCKS - 1).state;
+    let lie = || SeatMessage::Snapshot(Box::new(sources.first_part(old, old.id.height.previous())));
     let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
     let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
     let config =
@@ -60,7 +63,9 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
         let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
         Input::Heard(holders[0], Message::Feed { header, feed, changed: Height(0) })
     }));
+    let mut late = BTreeMap::<u64, Vec<Input>>::new();
     (0..3600).find(|second| {
+        inputs.extend(late.remove(second).into_iter().flatten());
         inputs.push_back(Input::Woke);
         while let Some(input) = inputs.pop_front() {
             let mut effects = Effects::default();
@@ -69,10 +74,20 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
                 match effect {
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
                     Effect::Send(to, Message::Seat(question)) => {
+                        let lying = to.iter().filter(|member| liars.contains(member));
+                        inputs.extend(lying.map(|from| Input::Heard(*from, lie().into())));
                         let asked = to.iter().filter(|member| holders.contains(member));
                         inputs.extend(
                             asked.filter_map(|from| Some(Input::Heard(*from, answer(&question)?.into()))),
                         );
+                        if let SeatMessage::WantRows(height, Gap::Window(first)) = question
+                            && to.iter().any(|member| holders.contains(member))
+                        {
+                            let next = || answer(&SeatMessage::WantRows(height, Gap::Window(first.next())));
+                            late.entry(second + 25).or_default().extend(
+                                liars.iter().filter_map(|from| Some(Input::Heard(*from, next()?.into()))),
+                            );
+                        }
                     }
                     Effect::Disk(Disk::Replace(records))
                         if records.iter().any(|record| matches!(record, Record::Snapshot(_))) =>
@@ -90,15 +105,22 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey]) -> Option<u64> {
 #[test]
 fn voters_that_answer_are_not_passed_over_for_members_that_do_not() {
     let (log, voters, _) = log();
-    assert_eq!(seconds_to_fetch(&log, &voters), Some(1));
+    assert_eq!(seconds_to_fetch(&log, &voters, &[]), Some(1));
 }
 
 #[test]
 fn the_one_member_that_has_the_state_is_asked_for_all_of_its_parts() {
     let (log, _, others) = log();
     for holder in &others[..4] {
-        let took = seconds_to_fetch(&log, &[*holder]);
+        let took = seconds_to_fetch(&log, &[*holder], &[]);
         println!("{took:?}");
         assert!(took.is_some(), "the state has not come in an hour");
     }
+}
+
+#[test]
+fn a_liar_that_sends_the_last_part_does_not_hide_the_one_member_that_has_them_all() {
+    let (log, _, others) = log();
+    let took = Vec::from_iter(others[1..5].iter().map(|it| seconds_to_fetch(&log, &[*it], &others[..1])));
+    assert!(took.iter().all(Option::is_some), "the state has not come in an hour: {took:?}");
 }
