@@ -77,6 +77,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One broker's flood had the others' bookings refused](refused-beside-a-flood.md)
 - [A restored peer was told that it never voted](never-voted.md)
 - [A peer whose headers were damaged voted again in old rounds](damaged-headers.md)
+- [One file was taken at its word, though another that it relies on was not the same](files-that-rely-on-others.md)
 - [The note trusted the clock to go forward](clock-and-the-note.md)
 - [`dev` goes on from an old backup of its folder](dev-vouched-for-a-backup.md)
 - [A member that lacked 600 deltas asked for them ever more slowly](ever-slower-questions.md)

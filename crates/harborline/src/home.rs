@@ -338,7 +338,7 @@ impl Home {
     pub fn fit_genesis(&self, secrets: &Secrets) -> Result<Genesis> {
         let genesis = self.genesis(&secrets.key())?;
         ensure!(
-            !self.retired()?.exists(),
+            !self.retired()?.exists() && !self.salvage()?.exists(),
             "this peer has retired, so that its federation can be recovered: give it the new genesis with `harborline \
              accept`"
         );

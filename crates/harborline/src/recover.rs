@@ -120,6 +120,7 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
         }
         write(&file, &salvage)?;
     }
+    fs::create_dir_all(home.retired()?)?;
     read_salvage(&file, &home::read_front(home.dir())?)
 }
 
@@ -300,7 +301,7 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -
     }
     home.make_data(genesis.id(), |data| {
         let has_never_voted = age == Age::JustMade || crate::found::has_never_voted(home, genesis)?;
-        Ok(peer::inherit(data, genesis, blocks, has_never_voted)?)
+        Ok(peer::inherit(data, genesis, secrets.key(), blocks, has_never_voted)?)
     })?;
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
     if old_rows.exists() && !rows.exists() {

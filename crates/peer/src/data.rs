@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use links::CannotListen;
-use proofs::{CertifiedHeader, FederationId, Genesis, SecretKey};
+use proofs::{CertifiedHeader, FederationId, Genesis, PeerKey, SecretKey};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelved};
 use protocol::recovery::{LastBlocks, Salvage};
@@ -49,9 +49,10 @@ pub fn open_retired(all: &[Retired]) -> Vec<Option<Stored>> {
 }
 
 /// Prepares a founder's folder. Do this once for a key: it lets the peer vote without asking how it voted before.
-pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
+pub fn found(data: &Path, federation: FederationId, key: PeerKey) -> Result<(), CannotStart> {
     let data = Data::lock(data)?;
-    Store::found(data.files(), federation).map_err(|error| unusable(&data.path, error))
+    Store::found(data.files(), federation).map_err(|error| unusable(&data.path, error))?;
+    data.store_of(federation, key).map(drop)
 }
 
 /// Fails if the folder is another federation's.
@@ -81,7 +82,7 @@ pub fn salvage(
     secret: &SecretKey,
 ) -> Result<Salvage, CannotStart> {
     let data = Data::lock(data)?;
-    let (store, journal) = data.store(genesis.id())?;
+    let (store, journal) = data.store_of(genesis.id(), secret.peer_key())?;
     store.set_retired(open_retired(retired));
     Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
 }
@@ -91,6 +92,7 @@ pub fn salvage(
 pub fn inherit(
     data: &Path,
     genesis: &Genesis,
+    key: PeerKey,
     blocks: LastBlocks,
     has_never_voted: bool,
 ) -> Result<(), CannotStart> {
@@ -100,8 +102,8 @@ pub fn inherit(
     let shares = blocks.into_shares().into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
     Store::found_with(data.files(), genesis.id(), shares.chain([first]))
         .map_err(|error| unusable(&data.path, error))?;
+    let (mut store, _) = data.store_of(genesis.id(), key)?;
     if !has_never_voted {
-        let (mut store, _) = data.store(genesis.id())?;
         store.apply(Disk::Replace(Vec::new())).map_err(|error| unusable(&data.path, error))?;
     }
     Ok(())
@@ -131,8 +133,19 @@ impl Data {
         Arc::new(Directory(self.path.clone()))
     }
 
-    pub fn store(&self, federation: FederationId) -> Result<(Store, Vec<Record>), CannotStart> {
+    fn store(&self, federation: FederationId) -> Result<(Store, Vec<Record>), CannotStart> {
         Store::open(self.files(), federation).map_err(|error| unusable(&self.path, error))
+    }
+
+    /// The same, for the peer that has `key`. A journal speaks only for the key that it was kept for.
+    pub fn store_of(
+        &self,
+        federation: FederationId,
+        key: PeerKey,
+    ) -> Result<(Store, Vec<Record>), CannotStart> {
+        let (mut store, mut journal) = self.store(federation)?;
+        journal.extend(store.claim(key).map_err(|error| unusable(&self.path, error))?);
+        Ok((store, journal))
     }
 
     pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {

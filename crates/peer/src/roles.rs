@@ -83,7 +83,7 @@ impl Roles {
     ) -> Result<(Self, Machines), CannotStart> {
         let genesis: &Genesis = &config.genesis;
         let listener = Some(links::Listener::bind(&config.listen)?);
-        let (store, journal) = data.store(genesis.id())?;
+        let (store, journal) = data.store_of(genesis.id(), config.secret.peer_key())?;
         store.set_retired(open_retired(&config.retired));
         let rows = data.rows()?;
 

@@ -62,7 +62,9 @@ impl Federation {
         };
         let genesis = Arc::new(Genesis::new(founding).unwrap());
         let federation = Self { genesis, addresses, folder: TempDir::new().unwrap() };
-        (0..4).for_each(|number| found(&federation.data(number), federation.genesis.id()).unwrap());
+        (0..4).for_each(|number| {
+            found(&federation.data(number), federation.genesis.id(), secrets(number).0.peer_key()).unwrap()
+        });
         federation
     }
 

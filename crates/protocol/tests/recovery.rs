@@ -404,6 +404,24 @@ fn a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss() {
     assert!(names_a_shard(&rows), "the liar's word is taken for its rows");
 }
 
+/// A keeper throws a shard away once it finds runs in it that the new log does not have.
+#[test]
+fn rows_from_past_the_last_block_that_is_kept_do_not_make_a_draft_silent_about_their_loss() {
+    let old = Stopped::new();
+    let names_a_shard = |through| {
+        let (rows, link, last) = (MemoryDisk::default(), Link::default(), Height(through));
+        for shard in settings().shards.all() {
+            let mark = decode(&encode(&(Some(link), None::<()>, last, link, last))).unwrap();
+            let save = Save { shard, rows: Vec::new(), runs: Vec::new(), forgotten: Height(0), mark };
+            rows.write(&[Change::Save(Box::new(save))]).unwrap();
+        }
+        let salvages = [old.salvage_with(&rows, 0, (9, 9), 0..25, &[])];
+        let losses = old.remains(&salvages).losses(&old.successor(&salvages));
+        losses.iter().any(|loss| matches!(loss, Loss::Shards(_)))
+    };
+    assert_eq!([9, 12].map(names_a_shard), [false, true]);
+}
+
 #[test]
 fn blocks_may_be_hidden_just_when_other_peers_with_66_seats_could_leave_under_67() {
     // Each broker's stake is its number of seats. The first drafts, and the last is gone.

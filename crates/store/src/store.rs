@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::{Epoch, FederationId, Genesis, Height, codec};
+use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, codec};
 use protocol::Stored;
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelf, Shelved};
@@ -31,6 +31,8 @@ enum Entry {
     Copy(Shelved),
     Stamp(Stamp),
     Generation(u64),
+    /// Whose votes the journal has, from here on.
+    Owner(PeerKey),
 }
 
 pub struct Store {
@@ -39,6 +41,7 @@ pub struct Store {
     /// What the note will say after the next sync.
     stamp: Stamp,
     generation: u64,
+    owner: Option<PeerKey>,
     shelf: shelf::Writer,
     /// What was shelved and is neither synced nor in the journal, with its size.
     copies: Vec<Shelved>,
@@ -85,13 +88,14 @@ impl Store {
         let (mut journal, entries) =
             Journal::open(files.clone(), federation, |entry| codec::decode(entry).ok())?;
         let (mut records, mut copies, mut stamps) = (Vec::new(), Vec::new(), Vec::new());
-        let mut generation = 0;
+        let (mut generation, mut owner) = (0, None);
         for entry in entries {
             match entry {
                 Entry::Record(record) => records.push(record),
                 Entry::Copy(item) => copies.push(item),
                 Entry::Stamp(stamp) => stamps.push(stamp),
                 Entry::Generation(number) => generation = number,
+                Entry::Owner(key) => owner = Some(key),
             }
         }
         let found = Found::read(files.beside()?, federation)?;
@@ -102,6 +106,7 @@ impl Store {
             journal,
             stamp: note.stamp(),
             generation,
+            owner,
             note,
             shelf,
             copies: Vec::new(),
@@ -112,6 +117,24 @@ impl Store {
         // The last vote may be sent again, and the peer may have died before it did this for that vote.
         store.outdate_backups()?;
         Ok((store, records))
+    }
+
+    /// Makes the journal that of `key`. If it was another's, it lacks this key's votes, and the record that says so is
+    /// returned.
+    pub fn claim(&mut self, key: PeerKey) -> io::Result<Option<Record>> {
+        let owner = self.owner.replace(key);
+        if owner == Some(key) {
+            return Ok(None);
+        }
+        let doubted = owner.map(|_| Record::Doubted(Doubt::Lost));
+        if doubted.is_some() {
+            tracing::warn!("this peer's data was made for other keys, so it may have forgotten a vote");
+        }
+        self.unless_failed(|store| {
+            let entries = doubted.clone().map(Entry::Record).into_iter().chain([Entry::Owner(key)]);
+            entries.for_each(|entry| store.journal.append(codec::encode(&entry)));
+            store.journal.sync().map(|()| doubted)
+        })
     }
 
     /// A backup that links to the note keeps the note's old name, and may have a mere copy of the journal.
@@ -166,9 +189,9 @@ impl Store {
                     store.sync_shelf()?;
                     store.generation += 1;
                     let noted = [Entry::Generation(store.generation), Entry::Stamp(store.note.stamp())];
-                    store
-                        .journal
-                        .replace(records.into_iter().map(encode).chain(noted.iter().map(codec::encode)))?;
+                    let noted = noted.into_iter().chain(store.owner.map(Entry::Owner));
+                    let noted = noted.map(|entry| codec::encode(&entry));
+                    store.journal.replace(records.into_iter().map(encode).chain(noted))?;
                     store.note.follow(store.generation)?;
                 }
                 Disk::Prune(height, epoch) => store.prune(Height(0)..height, Epoch(0)..epoch)?,

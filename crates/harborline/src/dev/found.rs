@@ -133,7 +133,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         let home = peer_home(dir, number);
         let is_member = genesis.pool().find(&secrets.key()).is_some();
         home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
-        anyhow::Ok(peer::found(&home.data(), genesis.id())?)
+        anyhow::Ok(peer::found(&home.data(), genesis.id(), secrets.key())?)
     })?;
     let writers: String = (0..brokers).map(|number| hex::encode(seed.of("writer", number)) + "\n").collect();
     write_private(&dir.join("writers"), writers.as_bytes())?;

@@ -203,7 +203,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
             "not accepted: give --import the same file that `harborline found` was given"
         );
         if has_never_voted(home, genesis)? {
-            peer::found(data, genesis.id())?;
+            peer::found(data, genesis.id(), secrets.key())?;
         }
         Ok(())
     })?;

@@ -1,7 +1,7 @@
 //! Named tokens, each with a scope, that can be revoked one at a time.
 //!
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
-//! is on disk before it is confirmed.
+//! is on disk before it is confirmed. It is noted in a second file too, so that an old copy of the first does not undo it.
 
 use std::path::PathBuf;
 
@@ -22,6 +22,8 @@ use super::{Reply, Shared, webhooks};
 /// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
 const OWNER: &str = "owner";
 const TOKENS_MAX: usize = 1024;
+/// How many of the latest revocations are remembered.
+const REVOKED_MAX: usize = 8 * TOKENS_MAX;
 /// Lets a scanner of leaked secrets tell what it has found.
 const PREFIX: &str = "hlt_";
 /// Where the console trades a token for what it keeps.
@@ -118,6 +120,8 @@ pub struct Tokens {
     /// Sessions are made with it. It is never stored, so they end when the peer does.
     session_secret: [u8; 32],
     by_digest: Stored<Grant>,
+    /// The digests of the tokens and webhooks that are gone, each with its place in the order in which they went.
+    revoked: Stored<u64>,
 }
 
 impl Scope {
@@ -139,7 +143,7 @@ impl std::fmt::Display for Scope {
 }
 
 /// Digests are compared, so that the time a look-up takes says nothing about a token.
-fn digest(secret: &str) -> String {
+pub(super) fn digest(secret: &str) -> String {
     Hash::of("token", secret).to_string()
 }
 
@@ -157,7 +161,32 @@ impl Tokens {
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
         let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
         let (owner_digest, owner) = (digest(owner), Grant::new(token, String::new()));
-        Ok(Self { by_digest: Stored::open(file)?, owner_digest, owner, session_secret: links::entropy() })
+        let revoked = Stored::open(file.with_file_name("revoked.toml"))?;
+        let by_digest = Stored::open(file)?;
+        by_digest.rows().retain(|digest, _| !revoked.rows().contains_key(digest));
+        Ok(Self { by_digest, revoked, owner_digest, owner, session_secret: links::entropy() })
+    }
+
+    /// Whether the token or the webhook whose secret has this digest was revoked or removed.
+    pub(super) fn was_revoked(&self, digest: &str) -> bool {
+        self.revoked.rows().contains_key(digest)
+    }
+
+    /// Notes those that have just been. They are gone from their own file by now, so a failure does not undo that.
+    pub(super) fn note_revoked(&self, digests: Vec<String>) {
+        if digests.is_empty() {
+            return;
+        }
+        let noted = self.revoked.change(|all| {
+            let next = all.values().max().map_or(0, |last| last + 1);
+            let oldest = (next + digests.len() as u64).saturating_sub(REVOKED_MAX as u64);
+            all.extend(digests.into_iter().zip(next..));
+            all.retain(|_, place| *place >= oldest);
+            Ok(())
+        });
+        if let Err(Refusal(_, why)) = noted {
+            tracing::warn!("an old copy of the tokens or the webhooks could undo this revocation ({why})");
+        }
     }
 
     /// What stands for the token with this digest until the peer stops.
@@ -247,20 +276,22 @@ pub async fn revoke_token(
     Extension(by): Extension<Grant>,
     Path(name): Path<String>,
 ) -> Reply<Token> {
-    let grant = gateway.tokens.by_digest.change(|all| {
+    let (grant, digests) = gateway.tokens.by_digest.change(|all| {
         let found = all.extract_if(.., |_, grant| grant.token.name == name).next();
         let advice = format!("there is no token named {name}: list them to see their names");
-        let (_, grant) = found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))?;
+        let (digest, grant) = found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))?;
         // A thief would outlast its revocation in whatever it had made. The tokens are saved last, so that a
         // revocation that is cut short can be repeated.
-        let mut makers = vec![grant.clone()];
-        while let Some(Grant { token, revoked, .. }) = makers.pop() {
+        let (mut makers, mut digests) = (vec![(digest, grant.clone())], Vec::new());
+        while let Some((digest, Grant { token, revoked, .. })) = makers.pop() {
+            digests.push(digest);
             revoked.cancel();
             webhooks::remove_made_by(&gateway, &token.name)?;
-            makers.extend(all.extract_if(.., |_, made| made.made_by == token.name).map(|(_, made)| made));
+            makers.extend(all.extract_if(.., |_, made| made.made_by == token.name));
         }
-        Ok(grant)
+        Ok((grant, digests))
     })?;
+    gateway.tokens.note_revoked(digests);
     tracing::info!(name, by = by.token.name, "revoked a token");
     Ok(Json(grant.token))
 }

@@ -24,7 +24,7 @@ use utoipa::ToSchema;
 use super::cursor::tag;
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
-use super::tokens::{Grant, check_name};
+use super::tokens::{Grant, check_name, digest};
 use super::{Gateway, Reply, Shared};
 
 const WEBHOOKS_MAX: usize = 16;
@@ -97,6 +97,10 @@ struct Sender {
 }
 
 impl Subscription {
+    fn digest(&self) -> String {
+        digest(&hex::encode(self.secret))
+    }
+
     fn show(&self, name: &str) -> Webhook {
         let Self { url, delivered_through, error, .. } = self.clone();
         Webhook { name: name.into(), url, delivered_through, error, secret: None }
@@ -126,15 +130,17 @@ async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal>
 pub fn remove_made_by(gateway: &Gateway, token: &str) -> Result<(), Refusal> {
     let made =
         gateway.webhooks.change(|all| Ok(Vec::from_iter(all.extract_if(.., |_, to| to.made_by == token))))?;
-    for (name, to) in made {
+    for (name, to) in &made {
         to.removed.cancel();
         tracing::info!(name, token, "removed a revoked token's webhook");
     }
+    gateway.tokens.note_revoked(made.iter().map(|(_, to)| to.digest()).collect());
     Ok(())
 }
 
 /// Goes on with the webhooks that were made before this start.
 pub fn resume(gateway: &Arc<Gateway>) {
+    gateway.webhooks.rows().retain(|_, to| !gateway.tokens.was_revoked(&to.digest()));
     for (name, to) in gateway.webhooks.rows().clone() {
         Sender::start(gateway.clone(), name, to);
     }
@@ -311,6 +317,7 @@ pub async fn remove_webhook(
     };
     let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(none))?;
     removed.removed.cancel();
+    gateway.tokens.note_revoked(vec![removed.digest()]);
     tracing::info!(name, by = by.token.name, "removed a webhook");
     Ok(Json(removed.show(&name)))
 }

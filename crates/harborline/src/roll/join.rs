@@ -258,9 +258,9 @@ fn create(
     pin: Option<CertifiedHeader>,
 ) -> Result<()> {
     let new = Secrets::new(genesis.id(), rand::random(), rand::random()).with_sealing(sealing);
-    let secrets = home.begin(new, |_| {
+    let secrets = home.begin(new, |new| {
         home::make_private(&home.data())?;
-        Ok(peer::found(&home.data(), genesis.id())?)
+        Ok(peer::found(&home.data(), genesis.id(), new.key())?)
     })?;
     pin.iter().try_for_each(|pin| home.set_pin(pin))?;
     // A founder that has lost its settings has the whole file.

@@ -334,6 +334,42 @@ fn a_peer_whose_salvage_is_taken_from_its_folder_stays_retired() {
     assert!(fs::read(&file).unwrap() == sent);
 }
 
+/// That folder is empty until the recovery is accepted, and many tools leave out an empty one.
+#[test]
+fn a_peer_that_has_its_salvage_and_has_lost_its_retired_folder_stays_retired() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    federation.stop(Signal::TERM);
+    let file = federation.path(&salvage(&federation, &federation.peers[0]));
+    let retired = file.with_extension("").with_extension("");
+    fs::remove_dir(&retired).unwrap();
+    let _port = std::net::TcpListener::bind(federation.peers[0].http.trim_start_matches("http://"));
+    federation.run("peer --dir p0").says(1, "has retired");
+    salvage(&federation, &federation.peers[0]);
+    assert!(retired.exists());
+}
+
+/// `apply` makes a journal which says that its new keys have never voted.
+#[test]
+fn secrets_that_are_restored_beside_another_keys_journal_do_not_begin_the_log_again() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    let peer = federation.peers[0].clone();
+    has(&peer.book(SLOT, "load L1"), json!({"result": "booked"}));
+    let key = proofs::SecretKey::from_seed(peer.secret("identity")).peer_key();
+    let contact = format!("{key}@{}", peer.setting("listen"));
+    federation.run(&format!("apply b0 --genesis genesis --contact {contact} --dir new")).says(0, "");
+    federation.stop(Signal::TERM);
+    for file in ["genesis", "settings.toml", "secrets.toml"] {
+        fs::copy(federation.path("p0").join(file), federation.path("new").join(file)).unwrap();
+    }
+
+    let _running = Running::start(&mut federation.command("peer --dir new"));
+    let status = eventually("it abstains, or makes a block", || {
+        let status = peer.is_up().then(|| peer.get("/v1/status"))?;
+        (status["stuck"]["abstaining"] == json!(["p0"]) || status["height"] != 0).then_some(status)
+    });
+    assert_eq!(status["height"], 0, "the log has begun again");
+}
+
 #[test]
 fn a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_voted() {
     let mut federation = Federation::start("--peers 4 --shards 2");

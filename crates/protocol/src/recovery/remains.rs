@@ -226,7 +226,9 @@ impl Remains {
         let stock = Stock::new(asked, handed.map(|(block, _)| block.height), due);
         let is_missing = |shard: &Shard| {
             let keepers = successor.registry().keepers(*shard).filter(|keeper| is_believed(&keeper.key));
-            let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(shard).copied()).max();
+            let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(shard).copied());
+            // Rows cannot be taken back, so a keeper throws away a shard that has a block which is not kept.
+            let held = held.filter(|held| *held <= self.kept.id.height).max();
             !self.keeps(*shard, held, successor, &stock)
         };
         self.kept.table.shards().all().filter(is_missing).collect()

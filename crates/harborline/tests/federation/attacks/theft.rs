@@ -1096,6 +1096,29 @@ fn a_revoked_token_leaves_no_token_and_no_webhook_behind() {
     revoked.says(0, "webhook second was made with it");
 }
 
+/// That is what an operator is told to do if either file is damaged.
+#[test]
+fn an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was_revoked() {
+    let mut federation = Federation::start("--peers 1");
+    let (thief, honest) = (federation.token("stolen", "admin"), federation.token("ann", "admin"));
+    for (by, name) in [(&thief, "tap"), (&honest, "tms"), (&honest, "old")] {
+        by.post("/v1/webhooks", json!({"name": name, "url": "http://127.0.0.1:1/"}));
+    }
+    thief.post("/v1/tokens", json!({"name": "heir", "scope": "admin"}));
+    let paths = ["p0/tokens.toml", "p0/webhooks.toml"].map(|file| federation.path(file));
+    let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
+    federation.run("token revoke stolen").says(0, "");
+    federation.run("webhook remove old").says(0, "");
+    federation.stop(Signal::TERM);
+    copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    federation.resume();
+
+    let names = |list| {
+        Vec::from_iter(federation.out(list).lines().map(|line| line.split('\t').next().unwrap().to_owned()))
+    };
+    assert_eq!([names("token list"), names("webhook list")], [["ann"], ["tms"]]);
+}
+
 #[test]
 fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
     let mut federation = Federation::start("--peers 1");
