@@ -10,7 +10,7 @@ The journal said that it had never voted, and the note agreed. The founder began
 **The cause.** A journal named its federation, and not its key.
 
 **The fix.** It names its owner, from when it is made. Beside other keys it counts as [lost](old-disks.md), at a start and in a salvage.
-The test is `secrets_that_are_restored_beside_another_keys_journal_do_not_begin_the_log_again`.
+The tests are `secrets_that_are_restored_beside_another_keys_journal_do_not_begin_the_log_again` and `a_journal_keeps_its_owner_when_it_is_replaced_and_is_lost_to_any_other_key`.
 
 **The cost.** One entry, in version 3 of the journal. A folder that is enrolled again after its keys were erased votes only once the log has moved without it.
 

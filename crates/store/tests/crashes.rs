@@ -595,3 +595,19 @@ fn a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal(
     let tip = protocol::Stored::new(&log.genesis, store.shelf()).tip(Record::floor_of(&journal));
     assert_eq!(tip.height, Height(3));
 }
+
+#[test]
+fn a_journal_keeps_its_owner_when_it_is_replaced_and_is_lost_to_any_other_key() {
+    let disk = Simulated::default();
+    Store::found(Arc::new(disk.clone()), FEDERATION).unwrap();
+    let doubt_of = |key| {
+        let (mut store, mut records) = Store::open(Arc::new(disk.clone()), FEDERATION).unwrap();
+        records.extend(store.claim(proofs::PeerKey([key; 32])).unwrap());
+        let doubt = Doubt::of(&records);
+        if doubt.is_none() {
+            store.apply(Disk::Replace(records)).unwrap();
+        }
+        doubt
+    };
+    assert_eq!([1, 1, 2, 2].map(doubt_of), [None, None, Some(Doubt::Lost), Some(Doubt::Lost)]);
+}
