@@ -67,6 +67,20 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 
 **The test.** `a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_a_member_that_is_behind` fails with the program from before the fix.
 
+## A peer that another broker had enrolled erased its keys
+
+**How it showed.** A revoked peer was paused, and another broker enrolled its key. When it went on, `stop` told its operator to delete its keys. If its last seat was long past, it erased them by itself.
+
+**The cause.** The proof was fresh, but only of the first broker's list. The peer's own belief that it was revoked was out of date.
+
+**The fix.** After the proof of freshness, both look at every broker's list, and go ahead only if each lacks the key.
+
+**The cost.** One question for each broker, 16 at a time. If that takes `stop` over five seconds, it says only that the peer may have been revoked, and gives no advice on its keys.
+
+**Tests.** `a_peer_that_another_broker_has_enrolled_does_not_erase_its_keys` and `a_peer_that_another_broker_has_enrolled_is_not_told_to_delete_its_keys` fail with the program from before the fix.
+
+**What it cannot know.** A key may be enrolled again just after its broker's list was read. That peer has new keys, and must apply again.
+
 ## One lost roster kept every revoked peer's keys
 
 **How it showed.** The archive lacked some epochs, and no shelf had their rosters. A revoked kiosk, which never had a seat, never erased its keys or stopped.
@@ -76,6 +90,9 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 **The fix.** If a closed epoch's roster cannot be had, the peer looks at its own shelf. It stays if that has a roster of the epoch which names it, or a piece of one of its blocks, or if a read fails. Otherwise it has nothing of that epoch to give.
 `stop` cannot read a running peer's shelf. So it still says that it cannot tell, and advises leaving the peer until it stops by itself, which it now does.
 
-**The cost.** A piece is found by its block's header. So a peer that has lost both the roster and those headers, but not the pieces, stops too, if no one gives it the roster just then. Its `data` is left as it is.
+**A wrong guess** was to find a piece by its block's header. A peer that had lost both the roster and those headers then erased its keys, with pieces that the archive lacked.
+It now reads every item in that epoch's files. `a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster` failed before.
+
+**The cost.** While a revoked peer waits on an epoch whose roster cannot be had, each look reads the files of a thousand blocks or two.
 
 **The test.** `a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys` fails with the program from before the fix. `a_peer_stays_for_an_epoch_if_its_shelf_names_it_or_has_a_piece_or_cannot_be_read` has each reason to stay.

@@ -20,7 +20,7 @@ use crate::desk::Remote;
 use crate::gateway::shapes::Status;
 use crate::home::Home;
 
-const VAULTS_AT_ONCE: usize = 16;
+pub(super) const ASKED_AT_ONCE: usize = 16;
 /// How long `stop` waits to hear whether a peer is still enrolled.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -33,7 +33,7 @@ pub(super) async fn count_vaults(
     let ask = async |shard| {
         anyhow::Ok(client.known_registry(Topic::Vault(shard)).await?.vault(shard).is_some_and(&test))
     };
-    let passed: Vec<_> = stream::iter(shards).map(ask).buffered(VAULTS_AT_ONCE).try_collect().await?;
+    let passed: Vec<_> = stream::iter(shards).map(ask).buffered(ASKED_AT_ONCE).try_collect().await?;
     Ok(passed.into_iter().filter(|passed| *passed).count())
 }
 
@@ -115,9 +115,9 @@ pub(super) async fn unarchived_seat(
 /// Whether `shelf` has a roster of `epoch` that names `key`, or a piece of one of its blocks, or cannot be read.
 fn may_have_part(shelf: &dyn Shelf, settings: Settings, key: &PeerKey, epoch: Epoch) -> bool {
     let failed_before = shelf.archive().failed_reads();
-    let mut heights = settings.closing(epoch.previous()).next().through(settings.closing(epoch));
+    let heights = settings.closing(epoch.previous()).next()..=settings.closing(epoch);
     shelf.roster(epoch).is_some_and(|roster| roster.members.iter().any(|it| it.contact.key == *key))
-        || heights.any(|height| shelf.header(height).and_then(|it| shelf.share(it.leaf.id())).is_some())
+        || shelf.may_have_share(heights)
         || shelf.archive().failed_reads() != failed_before
 }
 
@@ -151,14 +151,14 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     // That a member cannot show the key is only its word, and it may be behind, or lie.
     let (enrolment, mut is_proved) = (Enrolment::stored(home, (client.genesis().id(), key)), false);
     if let Some(enrolment) = enrolment {
-        let has_ended = async || timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await.ok()?.ok();
-        if has_ended().await != Some(true) && !status.revoked {
+        let has_ended = timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await;
+        if !matches!(has_ended, Ok(Ok(true))) && !status.revoked {
             return Ok(());
         }
         if matches!(timeout(PROOF_TIME_MAX, client.fresh_height()).await, Ok(Ok(_))) {
-            match has_ended().await {
-                Some(false) => return Ok(()),
-                answer => is_proved = answer.is_some(),
+            match timeout(PROOF_TIME_MAX, enrolment.is_unrenewed(&client)).await {
+                Ok(Ok(false)) => return Ok(()),
+                answer => is_proved = matches!(answer, Ok(Ok(true))),
             }
         }
     }
@@ -228,5 +228,20 @@ mod tests {
         std::fs::remove_file(&index).unwrap();
         std::os::unix::fs::symlink(&index, &index).unwrap();
         assert_eq!(has_part("kiosk"), [true; 4]);
+    }
+
+    #[test]
+    fn a_peer_stays_for_an_epoch_of_which_it_has_a_piece_though_it_has_lost_the_headers_and_the_roster() {
+        let mut log = Log::default();
+        log.idle(8);
+        let (mut store, _) = Store::open(Arc::new(store::Simulated::default()), log.genesis.id()).unwrap();
+        let piece = Shelved::Share(log.certified(5).leaf().clone().into(), Share::default());
+        store.apply(Disk::Shelve(piece)).unwrap();
+        let (shelf, settings) = (store.shelf(), log.genesis.federation().settings);
+        assert!(shelf.share(log.certified(5).id()).is_some());
+        assert!(
+            may_have_part(&*shelf, settings, &secret("b0.0").peer_key(), Epoch(1)),
+            "it leaves with a piece that the archive lacks"
+        );
     }
 }
