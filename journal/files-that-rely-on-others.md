@@ -41,11 +41,19 @@ The test is `an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was
 **The cost.** One more file is written for a revocation. If that fails, the revocation stands, with a warning in the log.
 
 **What is left.** If that file is lost or goes back too, nothing on the disk knows of the revocation, which must be made again.
+`a_token_stays_revoked_though_the_tokens_go_back_and_the_revocations_are_lost` is expected to fail. A folder that has gone back whole is just what it once was, so only the log could tell, and tokens are not in it.
+By reading, a copy also brings back what a thief had made, if that was missing from its file when the thief's token was revoked.
 
 **Turned down.** To stop a webhook whose maker is not among the tokens would also stop an honest one when only `tokens.toml` is lost.
+
+## Tried against the fixes
+
+One peer, and four, were killed under load and recovered, six times running. No draft named a loss, each peer started beside its old salvages, and the last eight bookings were there each time.
+By reading, only the erasing of keys changes a folder's identity. `join`, `apply`, `accept` and `dev` each make the journal with the key that the peer starts with, also when they are run again.
 
 ## What held, by reading
 
 A keeper's rows, runs and marks are under one root with checksums, and are served only once they hash to a certified tree. An archivist reports only what it has seen on its disk since it started,
 and frees nothing on the word of a record that is older than the volume. A salvage reads every piece that it lists. A webhook's place has its block's root.
 The note, `never-voted` and the client's header file each notice damage to themselves.
+`enrolled` has no checksum. But keys are erased only once every broker's list is proved to lack them, so a wrong broker or height in it cannot cost an enrolled peer its keys.

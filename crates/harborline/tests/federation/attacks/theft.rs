@@ -1117,6 +1117,22 @@ fn an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was_revoked()
         Vec::from_iter(federation.out(list).lines().map(|line| line.split('\t').next().unwrap().to_owned()))
     };
     assert_eq!([names("token list"), names("webhook list")], [["ann"], ["tms"]]);
+    let mode = fs::metadata(federation.path("p0/revoked.toml")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0, "other users can open revoked.toml");
+}
+
+#[test]
+#[should_panic(expected = "a revoked token is back")]
+fn a_token_stays_revoked_though_the_tokens_go_back_and_the_revocations_are_lost() {
+    let mut federation = Federation::start("--peers 1 --shards 1");
+    federation.token("stolen", "admin");
+    let copy = fs::read(federation.path("p0/tokens.toml")).unwrap();
+    federation.run("token revoke stolen").says(0, "");
+    federation.stop(Signal::TERM);
+    fs::write(federation.path("p0/tokens.toml"), copy).unwrap();
+    fs::remove_file(federation.path("p0/revoked.toml")).unwrap();
+    federation.resume();
+    assert!(!federation.out("token list").contains("stolen"), "a revoked token is back");
 }
 
 #[test]
