@@ -5,6 +5,43 @@ A violation that is called a known issue here may have been fixed since.
 
 ## The runs
 
+[The outside check](../outside/README.md) was run on **aa301ce**, once for each seed, with a debug build. Three parts at a time shared ten cores with other tests, and the machine's load was 8 to 115 on 32 cores.
+So it says nothing of speed. It found no lost data and no wrong answer. Later commits changed runs that are offered again, founders' cards, `stop`, and who signs landmarks. `keys-40` was last run on 457296c.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-16` | 4453 | 69,424 calls, 14,444 commits, 22 faults | nothing |
+| `freight-4` | 6334 | 5,408 calls, 2,364 confirmed writes, 11 faults | nothing |
+| `freight-16` | 2350 | 6,677 calls, 2,421 confirmed writes, 21 faults | nothing |
+| `recovery` | 5471 | 4,382 calls, 898 commits, and then a recovery | nothing |
+| `recovery-edits` | 3717 | 8,272 calls and three recoveries. 1,631 confirmed writes were kept, and 250 were in losses that had been named and accepted | nothing, by a checker that then had [one gap](outside-check.md#a-wrong-version-that-passed-for-a-lost-read) |
+| `old-disks` | 7281 | 4,418 calls, 704 commits, and a log that was stuck twice | nothing |
+| `power-cuts-4` | 1972 | 42,166 operations, 27,059 commits | nothing |
+| `torture-gateways` | 8179 | 59,995 operations, 37,592 commits | nothing |
+| `torture-destroy` | 4274 | 115,468 operations, 74,264 commits | nothing |
+
+Before that it was run in the same way on **ecbaf37**.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4` | 1373, 2119 | 40,691 calls, 3,559 booked, 32 faults | nothing |
+| `freight-4` | 6076 | 5,543 calls, 2,393 confirmed writes, 11 faults | nothing |
+| `freight-16` | 3988 | 7,463 calls, 2,581 confirmed writes, 22 faults | nothing |
+| `recovery` | 8893 | 3,654 calls, 515 booked and 4 faults, and then a recovery | nothing |
+| `recovery-edits` | 2679, 437 | 16,503 calls and six recoveries | nothing |
+| `torture-churn` | 6392 | 60,358 operations, 36,123 booked. All 416 undecided writes were settled | nothing |
+| `cases` | 4837 | 27 cases | `refused_after_overload` **failed**, which is a [known issue](../README.md#known-issues). Refusals lasted 10 s after the overload |
+
+| other check | commit | what it found |
+| --- | --- | --- |
+| Seeds 1,001 to 1,300 of `--lifetime` | a3e6ca7 | **One failed,** with no data lost. 1129 showed [a broker that stopped signing landmarks when it had no stake](stakeless-witness.md), which is fixed |
+| 445 of the first seeds of the simulation, in a sweep that was stopped for lack of cores | 3f5e3b9 | nothing |
+| Seeds 401 to 1,000 of `--lifetime` | 84ea4f5 | **Three failed,** with no data lost. 638 showed [a relieved post that was not mended](relieved-and-wiped.md), which is fixed. 501 and 884 showed [the cost of a walk](leap-on-silence.md), which is a known issue |
+| Seeds 20,000 to 20,099, and the 683 from 20,100 to 20,799 that have up to 40 founders | 8e40cb3, and 84ea4f5 | **One failed,** on both, with no data lost. 20022 showed [an archive that fell behind](full-blocks-and-couriers.md), which is fixed |
+| Seeds 1 to 10,000 of the simulation | b6f621c | nothing |
+| Seeds 1 to 300 of `--lifetime` | b6f621c | **Four failed,** with no data lost. 88 and 136 showed [a walk that a power cut undid](walk-lost-with-the-power.md), and 263 [a sleeper that knew no one](sleeper-that-knew-no-one.md). Both are fixed. 277 showed [a route that no one had signed](route-never-signed.md), which is a known issue |
+| All 22 fuzzers, for ten minutes each on a busy machine | 6286504 | nothing. `node`, the slowest, ran only 3,449 inputs |
+
 [The outside check](../outside/README.md) was run on **84ea4f5**, once for each seed, with a debug build, on eight cores that other tests shared. It found no lost data and no wrong answer. `keys-40` and `power-cuts-16` were not run.
 
 | part | seed | what it covered | what it found |
