@@ -14,13 +14,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
+use protocol::Stored;
+use protocol::archive::has_more_than_heirs;
 use protocol::record::Shelf;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::retire::{ASKED_AT_ONCE, count_vaults, unarchived_seat};
 use crate::home::{self, Home};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
+/// Between readings of the old blocks that a peer is staying for.
+const READING_GAP: Duration = Duration::from_secs(10);
 /// After its last seat, a peer that was revoked by mistake can be enrolled again for this long.
 const GRACE_BLOCKS: u64 = 128;
 
@@ -100,7 +105,14 @@ struct Retirement {
 impl Retirement {
     /// An old header may be from before the peer was enrolled again, so the last look is at a fresh one.
     async fn is_over(&mut self) -> Result<bool> {
-        if !self.seems_over().await? || self.client.fresh_height().await.is_err() {
+        if !self.seems_over().await? {
+            return Ok(false);
+        }
+        if self.has_more_than_heirs().await? {
+            sleep(READING_GAP).await;
+            return Ok(false);
+        }
+        if self.client.fresh_height().await.is_err() {
             return Ok(false);
         }
         if !self.enrolment.is_unrenewed(&self.client).await? {
@@ -108,6 +120,24 @@ impl Retirement {
             return Ok(false);
         }
         self.seems_over().await
+    }
+
+    /// Whether its disk may have some of the last pieces of a block from before a recovery.
+    async fn has_more_than_heirs(&self) -> Result<bool> {
+        let genesis = self.client.genesis();
+        if genesis.predecessor().is_none() {
+            return Ok(false);
+        }
+        for number in self.shelf.archive().vaults() {
+            let registry = self.client.known_registry(Topic::Vault(number)).await?;
+            let stored = Stored::new(genesis, self.shelf.clone());
+            let compare =
+                move || registry.vault(number).is_some_and(|it| has_more_than_heirs(&stored, number, it));
+            if spawn_blocking(compare).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn seems_over(&mut self) -> Result<bool> {

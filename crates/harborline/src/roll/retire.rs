@@ -131,7 +131,13 @@ async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> 
     });
     let count = count_vaults(client, settings.shards.all(), |vault| vault.needs(key)).await?;
     let posts = (count > 0).then(|| format!("{count} of the archive's vaults still need its pieces"));
-    Ok(seat.into_iter().chain(posts).collect())
+    // Only the peer can read its disk. It stops by itself once its heirs have all that is there.
+    let may_have_more = client.genesis().predecessor().is_some()
+        && count_vaults(client, settings.shards.all(), |vault| vault.former.has_departed(key)).await? > 0;
+    let old = may_have_more.then(|| {
+        "it may have the last pieces of a block from before a recovery (it stops by itself once it has none)".into()
+    });
+    Ok(seat.into_iter().chain(posts).chain(old).collect())
 }
 
 /// Refuses if the peer has been revoked, and the log or the archive still needs it.

@@ -434,7 +434,11 @@ fn pages(old: &[Stored], post: &Post, heights: RangeInclusive<u64>) -> Vec<(Heig
 
 /// A recovered federation whose old disks have been taken away, with those, and the height of an old booking.
 fn recovered_without_old_disks() -> (Federation, Vec<Stored>, u64) {
-    let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
+    recovered_without_old_disks_of(1000)
+}
+
+fn recovered_without_old_disks_of(epoch_blocks: u64) -> (Federation, Vec<Stored>, u64) {
+    let mut federation = Federation::start(&format!("--peers 4 --shards 2 --epoch-blocks {epoch_blocks}"));
     let peer = federation.peers[0].clone();
     hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
     let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
@@ -545,6 +549,57 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
 
     fs::write(&index, with).unwrap();
     wait_until_all_have_the_booking(&federation, booked);
+    drop(running);
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// It has joined since the recovery, and has the booking's block only once its heirs have let it go. The blocks before
+/// that one are lost for good.
+#[test]
+fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch() {
+    const EPOCH_BLOCKS: u64 = 200;
+    let (federation, old, booked) = recovered_without_old_disks_of(EPOCH_BLOCKS);
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
+    federation.out(&format!("enrol {card} --broker b3"));
+    let running = federation.serving("peer --dir p4 --progress");
+    federation.out("revoke p3 --broker b3 --force");
+    let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
+    let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
+        it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
+    });
+    let post = vault.posts.iter().find(is_its).unwrap();
+
+    drop(running);
+    let holder = Peer { data: federation.path("p4/data"), ..federation.peers[3].clone() };
+    let (index, with) = plant(&genesis_of(&federation), &holder, post, &old, booked);
+    let running = federation.serving("peer --dir p4 --progress");
+    let keys = || fs::read(federation.path("p4/secrets.toml")).ok();
+    let (first_keys, peer) = (keys(), &federation.peers[0]);
+    federation.out("revoke p4 --broker b3 --force");
+    wait_for_vault(&federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
+    eventually("it knows that it is revoked", || {
+        hurry(peer);
+        let status = serde_json::from_str::<Value>(&federation.run("status --json --dir p4").out).ok()?;
+        (status["revoked"] == true).then_some(())
+    });
+    federation.run("stop --dir p4").says(1, "from before a recovery");
+
+    // It looks for the proof every two seconds, and could erase its keys some epochs after that.
+    std::thread::sleep(Duration::from_secs(3));
+    running.signal(Signal::STOP);
+    let spent = peer.height() + 3 * EPOCH_BLOCKS + 140;
+    while peer.height() < spent {
+        hurry(peer);
+    }
+    fs::write(&index, with).unwrap();
+    running.signal(Signal::CONT);
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while keys() == first_keys {
+        assert!(Instant::now() < deadline, "a block that is lost for good keeps it from erasing its keys");
+        hurry(peer);
+    }
     drop(running);
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
-use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Draft, Duty, Entry, Health, Missing, Post, Refusal, Renewal, Report, Vault, panel};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
 use crate::table::Table;
-use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
+use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -28,6 +28,8 @@ const LIGHT_LOAD_BYTES: u32 = 16 << 10;
 const TURN_BLOCKS: u64 = 256;
 /// How many elders a broker may have in a vault for each place that it owns, so that none can fill the list.
 const ELDERS_A_PLACE: usize = 8;
+/// Likewise, of keys that have departed.
+const DEPARTED_A_PLACE: usize = 3;
 
 impl Renewal {
     fn new(keeper: PeerId, since: Height) -> Self {
@@ -53,6 +55,16 @@ impl Vault {
     pub fn is_scarce(&self, bundle: Bundle, shards: Shards) -> bool {
         matches!(bundle, Bundle::Former(_))
             && !self.vouching(|post| self.holds(post, bundle, shards)).is_quorum()
+    }
+
+    /// Whether a quorum has said that it has every block of the former epochs, but for some that are `missing`.
+    pub fn has_all_but(&self, missing: &Missing) -> bool {
+        self.vouching(|post| self.former.lacked_by(post).is_some_and(|lacks| lacks.is_among(missing)))
+            .is_quorum()
+    }
+
+    fn places_owned_by(&self, broker: BrokerId) -> usize {
+        self.owners.iter().filter(|owner| **owner == broker).count()
     }
 
     /// The places whose word counts, and is that they hold something.
@@ -134,14 +146,33 @@ impl Draft<'_> {
             vault.revoked = List::first_of(vault.revoked.into_iter().chain([(id, contact.clone())]));
             self.file_without(id, number, vault);
         }
+        self.list_departed(id, entry.peer.broker, &contact);
         Some(())
+    }
+
+    /// The key in `contact` is no longer that of `id`. Each vault that may yet need its old blocks goes on asking for them.
+    fn list_departed(&mut self, id: PeerId, broker: BrokerId, contact: &Contact) {
+        let is_due = |vault: &Vault| {
+            let listed =
+                vault.former.departed.iter().filter(|(of, it)| *of == broker && it.key != contact.key);
+            (vault.elders.contains(&id) || vault.posts.iter().any(|post| post.peer == id))
+                && !vault.has_taken_over()
+                && listed.count() < DEPARTED_A_PLACE * vault.places_owned_by(broker).max(1)
+        };
+        let due =
+            self.registry.rows.vaults.iter().filter(|(_, vault)| vault.former.count > 0 && is_due(vault));
+        for (number, mut vault) in Vec::from_iter(due.map(|(number, vault)| (number, vault.clone()))) {
+            let others = vault.former.departed.into_iter().filter(|(_, it)| it.key != contact.key);
+            vault.former.departed = List::first_of(others.chain([(broker, contact.clone())]));
+            self.file(Shard(number as u16), vault, BTreeSet::new());
+        }
     }
 
     /// `id` is getting new keys, and perhaps an empty disk with them, so its posts stay with the old ones until
     /// heirs have what they do.
     pub(super) fn leave_posts_behind(&mut self, id: PeerId) -> Option<()> {
         let entry = self.registry.entry(id)?;
-        let contact = entry.peer.contact()?;
+        let (broker, contact) = (entry.peer.broker, entry.peer.contact()?);
         for Duty { vault: number, .. } in entry.duties.clone() {
             let mut vault = self.registry.vault(number)?.clone();
             vault.edit_posts(|post| {
@@ -152,6 +183,7 @@ impl Draft<'_> {
             });
             self.file_without(id, number, vault);
         }
+        self.list_departed(id, broker, &contact);
         Some(())
     }
 
@@ -269,12 +301,19 @@ impl Draft<'_> {
     /// A holder keeps its pieces of the former epochs until those are taken over, so it is still asked when its post is gone.
     fn list_elders(&self, was: &Vault, vault: &mut Vault) {
         if vault.has_taken_over() {
+            vault.former.departed = List::default();
             return;
         }
+        // A key that is enrolled again may have moved.
+        let newest = |(broker, old): &(BrokerId, Contact)| {
+            let new = self.registry.find(&old.key).and_then(|(_, peer)| peer.contact());
+            (*broker, new.unwrap_or_else(|| old.clone()))
+        };
+        vault.former.departed = List::first_of(vault.former.departed.iter().map(newest));
         let posted = BTreeSet::from_iter(vault.posts.iter().map(|post| post.peer));
         let broker_of = |id: &PeerId| self.registry.peer(*id).map(|peer| peer.broker);
         for gone in was.posts.iter().filter(|post| !posted.contains(&post.peer)) {
-            let places = vault.owners.iter().filter(|owner| **owner == gone.broker).count();
+            let places = vault.places_owned_by(gone.broker);
             let listed = vault.elders.iter().filter(|id| broker_of(id) == Some(gone.broker)).count();
             if listed < ELDERS_A_PLACE * places.max(1) && !vault.elders.contains(&gone.peer) {
                 let all = vault.elders.iter().copied().chain([gone.peer]);

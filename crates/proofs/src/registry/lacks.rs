@@ -74,12 +74,21 @@ impl Missing {
 impl Lacks {
     /// Whether `other` is sure to lack all of this too.
     pub fn is_within(&self, other: &Self) -> bool {
+        self == other || self.is_listed_in(&other.first_few)
+    }
+
+    /// Whether all of this is sure to be `missing` too.
+    pub fn is_among(&self, missing: &Missing) -> bool {
+        *self == missing.summary() || self.is_listed_in(&missing.0)
+    }
+
+    fn is_listed_in(&self, stretches: &[Stretch]) -> bool {
         let is_shared = |own: &Stretch| {
-            let mut same_kind = other.first_few.iter().filter(|it| it.is_of_headers == own.is_of_headers);
+            let mut same_kind = stretches.iter().filter(|it| it.is_of_headers == own.is_of_headers);
             same_kind.any(|it| it.first <= own.first && own.last <= it.last)
         };
         let is_all_listed = count(&self.first_few) == u64::from(self.count);
-        self == other || is_all_listed && self.first_few.iter().all(is_shared)
+        is_all_listed && self.first_few.iter().all(is_shared)
     }
 }
 
@@ -104,6 +113,8 @@ mod tests {
             let is_subset = own.iter().zip(&theirs).all(|(own, theirs)| own <= theirs);
             let (own, theirs) = (missing(&own), missing(&theirs));
             let is_within = own.summary().is_within(&theirs.summary());
+            let can_tell = own == theirs || own.0.len() <= STRETCHES_MAX;
+            assert_eq!(own.summary().is_among(&theirs), is_subset && can_tell);
             assert!(is_subset || !is_within);
             if own == theirs || own.0.len().max(theirs.0.len()) <= STRETCHES_MAX {
                 assert_eq!(is_within, is_subset);

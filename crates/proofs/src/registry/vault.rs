@@ -67,6 +67,9 @@ pub struct Former {
     pub(super) gleaned: ByPost<Lacks>,
     /// The places of each relieved post whose present heirs have heard from it that it has none of what they lack.
     pub(super) disclaimed: ByPost<Seats>,
+    /// Where to find the holders and elders whose keys have been revoked or replaced, until these epochs are taken over.
+    /// Only its own disk shows whether one has a block that its heirs lack, and it stays while it does.
+    pub departed: List<(BrokerId, Contact), POSTS_MAX>,
 }
 
 /// A post's peer, and the height at which it was given.
@@ -89,16 +92,17 @@ fn set_line<T>(lines: &mut ByPost<T>, post: &Post, line: T) {
 impl BorshSerialize for Former {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.count.serialize(writer)?;
-        if self.count == 0 { Ok(()) } else { (&self.gleaned, &self.disclaimed).serialize(writer) }
+        let lines = (&self.gleaned, &self.disclaimed, &self.departed);
+        if self.count == 0 { Ok(()) } else { lines.serialize(writer) }
     }
 }
 
 impl BorshDeserialize for Former {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let count = u32::deserialize_reader(reader)?;
-        let (gleaned, disclaimed) =
+        let (gleaned, disclaimed, departed) =
             if count == 0 { Default::default() } else { BorshDeserialize::deserialize_reader(reader)? };
-        Ok(Self { count, gleaned, disclaimed })
+        Ok(Self { count, gleaned, disclaimed, departed })
     }
 }
 
@@ -107,6 +111,10 @@ impl Former {
     pub fn lacked_by(&self, post: &Post) -> Option<&Lacks> {
         static NOTHING: LazyLock<Lacks> = LazyLock::new(|| Missing::default().summary());
         if self.are_held_by(post) { Some(&NOTHING) } else { line_of(&self.gleaned, post) }
+    }
+
+    pub fn has_departed(&self, key: &PeerKey) -> bool {
+        self.departed.iter().any(|(_, contact)| contact.key == *key)
     }
 
     pub(super) fn are_held_by(&self, post: &Post) -> bool {

@@ -577,18 +577,44 @@ fn a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders
 
 /// Its heirs' word may be untrue, or out of date.
 #[test]
-#[should_panic(expected = "no search will ask it")]
 fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
+    let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.revoke(PeerId(0));
     archive.work(40);
-    let is_listed = |vault: Vault| {
-        vault.revoked.iter().any(|(id, _)| *id == PeerId(0)) || vault.elders.contains(&PeerId(0))
-    };
-    assert!(is_listed(archive.vault()));
     archive.glean(5);
-    assert!(is_listed(archive.vault()), "no search will ask it");
+    assert_eq!(archive.relieved(), []);
+    assert!(archive.vault().former.has_departed(&key), "no search will ask it");
+
+    archive.lost = 0;
+    archive.work(10);
+    assert!(!archive.vault().former.has_departed(&key), "it is listed though the epoch is taken over");
+}
+
+#[test]
+fn a_broker_may_have_three_departed_keys_for_each_place_that_it_owns() {
+    let mut archive = Archive::begin(&[(1, 1); 50], true);
+    archive.work(2);
+    let [first, other] = [0, 1].map(|id| archive.registry.peer(PeerId(id)).unwrap().key);
+    (0..16).for_each(|sequence| archive.rotate(PeerId(0), sequence));
+    archive.revoke(PeerId(1));
+    let former = archive.vault().former;
+    assert_eq!(former.departed.len(), 3 * 4 + 1);
+    assert!(former.has_departed(&first) && former.has_departed(&other));
+}
+
+/// Liars can neither make a retiring peer go, nor make it stay.
+#[test]
+fn a_block_has_been_handed_on_once_a_quorum_of_places_has_reported_it() {
+    let mut archive = Archive::begin(&[(1, 1); 200], true);
+    archive.work(2);
+    archive.glean_but(&[1, 2], |_| false);
+    let (lost, posts) = (Missing::of([(Height(1), true)]), archive.serving());
+    for (some, is_enough) in [(&posts[..133], false), (&posts[133..134], true)] {
+        archive.block(Vec::from_iter(some.iter().map(|post| archive.gleaned(post, &[1], |_| false))));
+        assert_eq!(archive.vault().has_all_but(&lost), is_enough);
+    }
 }
 
 #[test]

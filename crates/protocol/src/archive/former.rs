@@ -15,8 +15,9 @@ use proofs::codec::{List, decode};
 use proofs::committee::{SEATS, Seats};
 use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
+use proofs::registry::{Missing, Vault};
 use proofs::succession::LAST_BLOCKS_MAX;
-use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf};
+use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
 use super::disk::{Page, Volume, gleaned, kept_contents, volumes};
 use super::{Pieces, Question};
@@ -295,6 +296,39 @@ fn places(disk: &Stored, volume: Volume, items: &Range<u32>) -> Seats {
         held.get_mut(usize::from(nth)).into_iter().for_each(|held| *held |= share.seats());
     }
     held.into_iter().take(items.len()).reduce(|all, held| all & held).unwrap_or_default()
+}
+
+/// Whether this peer's volumes may have a block of `vault`'s former epochs that no quorum has said that it has. The log
+/// cannot tell: it lets a holder go on its heirs' word, which may be false or out of date.
+pub fn has_more_than_heirs(stored: &Stored, number: Shard, vault: &Vault) -> bool {
+    let (disk, shards) = (stored.shelf.archive(), stored.federation.settings.shards);
+    let (failed_before, mut missing, mut has_any) = (disk.failed_reads(), Vec::new(), false);
+    for bundle in (0..vault.former.count).map(|order| vault.epoch(number, order, shards)) {
+        let heights = match bundle {
+            Bundle::Former(epoch) if vault.is_scarce(bundle, shards) => stored.former.heights(epoch),
+            _ => None,
+        };
+        let Some(heights) = heights else { continue };
+        let (mut inventory, mut has_pieces) = (Inventory::default(), BTreeMap::<Height, bool>::new());
+        let catalog = catalog(stored, bundle);
+        for volume in volumes(stored, bundle) {
+            // Heirs that have the contents and some stripes have no way to say so, and glean those blocks if they can.
+            let is_filled = |items| places(stored, volume, items).count() > 0;
+            if catalog.as_ref().is_some_and(|catalog| catalog.stripes().iter().all(is_filled)) {
+                inventory.add_volume(stored, volume);
+            }
+            inventory.add_gleanings(stored, volume);
+        }
+        for (first, count, seats) in inventory.blocks {
+            for nth in 0..count {
+                *has_pieces.entry(first.plus(nth.into())).or_default() |= seats.count() > 0;
+            }
+        }
+        has_any |= !has_pieces.is_empty();
+        let lacked = heights.start().through(*heights.end()).filter(|it| has_pieces.get(it) != Some(&true));
+        missing.push(Missing::of(lacked.map(|height| (height, has_pieces.contains_key(&height)))));
+    }
+    disk.failed_reads() != failed_before || has_any && !vault.has_all_but(&Missing::among(&missing))
 }
 
 impl Inventory {

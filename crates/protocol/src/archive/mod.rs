@@ -37,7 +37,9 @@ use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
 pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
-pub use self::former::{ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, survivors};
+pub use self::former::{
+    ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, has_more_than_heirs, survivors,
+};
 pub use self::gather::Gathering;
 use self::parcels::Parcels;
 use self::read::Reader;

@@ -182,7 +182,9 @@ impl View {
             (self.survivors[(start % count + nth) % count].clone(), SEATS.div_ceil(count).min(PIECES_NEEDED))
         };
         let posted = peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former));
-        posted.chain((0..count).map(survivor)).collect()
+        // Most of these have stopped, so they come last.
+        let departed = self.vault.former.departed.iter().filter(|_| is_from_before);
+        posted.chain((0..count).map(survivor)).chain(departed.map(|(_, peer)| (peer.clone(), 1))).collect()
     }
 
     /// The keeper that made `bundle`, if that is a snapshot and is still new.
