@@ -130,10 +130,32 @@ These held, by reading. A vault has one chore, which has one sweep out at a time
 A piece is checked before it is written, and sealed. Each sweep marks what it compares, so the sweeps end. With no former epoch, no volume is kept and no elder listed.
 An heir outside the pool may not learn of a new elder for 256 blocks, and a keeper that restores from an old snapshot may ask elders that have none of it. Both go on asking.
 
+## A holder that was let go too soon retired with the last pieces
+
+**How it showed.** A holder had a booking's block only after its heirs had let it go. It had been revoked, so no search asked it. Then it erased its keys and stopped, and the booking's history was gone.
+
+**The cause.** A retiring peer asked only the log whether it was needed, and the log has only reports. The vault forgot its address with its post.
+
+**The fix.** Until its former epochs are taken over, a vault lists the **departed**: the key and address of each holder or elder that is revoked or gets new keys. A search asks them last.
+Before it erases its keys, a peer reads its own volumes of the epochs that no quorum holds. It stays until 134 places have reported each header and block that it has gleaned, or has in a whole epoch, and while a read fails.
+A block that it has not got does not keep it, and nor do stray pieces on an old disk. `stop` cannot read the disk, so it refuses for any key that is listed.
+
+**The cost.** Only a recovered federation's vaults are encoded otherwise, which is part of genesis 8. A broker may list three keys for each place that it owns, and a vault 800. None is dropped when its peer stops,
+so each search for a lost block waits for them, as for any silent peer, and they use up their broker's room. While a vault is damaged, its retired archivists stop by themselves or with `--force`.
+One that stays reads those epochs every twelve seconds. It stays for good if it gleaned a block that can no longer be rebuilt or reached, or if no search asks it.
+So does one that has gleaned something, and lacks other blocks than heirs that lack over eight stretches.
+
+**Tests.** `harborline`: `a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch`, in which the holder has joined since the recovery, and earlier blocks are lost for good.
+`proofs`: `a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go`, `a_broker_may_have_three_departed_keys_for_each_place_that_it_owns` and `a_block_has_been_handed_on_once_a_quorum_of_places_has_reported_it`.
+
+**Tried against it,** by reading. Liars are at most 66 of the 134 places, and cannot keep the rest from making that many. A key that is enrolled again is listed at its new address.
+Some stripes of a damaged epoch do not count: every archivist may have them, and no report can show them, so all would stay.
+
 ### What is left
 
-A holder that loses its post in one of the first three ways here keeps its pieces, and is asked for them while it is enrolled. They are lost if it is then revoked, or its keys move to another disk, since the old peer erases its keys and stops.
-They are also lost with its disk, and out of reach if it is outside the pools and its broker has no room among the elders, or that list of 1,600 is full. A page that is garbled just when its volume is compared with others is taken for lost.
+A holder that loses its post in one of the first three ways here keeps its pieces, and is asked for them, also once it is revoked or its keys have moved to another disk. They are lost if it is switched off or loses its disk,
+or if its files are missing or garbled when it retires, or it has them only in some stripes or on an old disk. They are out of reach if it is outside the pools and its broker has no room among the elders or the departed, or that list is full.
+A second recovery lists none of the departed. A page that is garbled just when its volume is compared with others is taken for lost.
 
 - The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept,
   and other gleaners while it has room. One that gives way may have a block that they do not. Reports cannot show which may go, since a silent holder may have more than it has said. And if a broker with no room
@@ -159,8 +181,7 @@ Each was written, and run against the log's tests of holders. None is kept.
 | No relieved post is let go, but for want of room | The tests of a revoked holder and of a lying heir pass. Six others fail, since no holder ever goes | A revoked holder keeps its post, but is still not needed once its heirs have reported, so it stops as before. Each holder also keeps all of its later epochs for good, and posts with nothing to give use up their broker's room |
 
 So a place in the vault is not what is lacking. The log cannot tell a holder that has an unreported block from one that has none, and must either keep both or let both erase their keys.
-Only the holder's own disk can tell. A rule that has not been tried would have a retiring peer compare that disk with its heirs' reports before it erases its keys. It would need the vault to list a broker and an address for each holder that has gone,
-which is a new encoding, and `stop` cannot read that disk. It would not help a holder that is switched off, or whose files are missing just then.
+Only the holder's own disk can tell, so [a retiring peer reads that](#a-holder-that-was-let-go-too-soon-retired-with-the-last-pieces).
 
 ## A search for a block could be given up every time
 
