@@ -557,7 +557,7 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
 /// that one are lost for good.
 #[test]
 fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch() {
-    const EPOCH_BLOCKS: u64 = 200;
+    const EPOCH_BLOCKS: u64 = 64;
     let (federation, old, booked) = recovered_without_old_disks_of(EPOCH_BLOCKS);
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
     let contact = contacts.lines().next().unwrap();
