@@ -145,7 +145,7 @@ so each search for a lost block waits for them, as for any silent peer, and they
 One that stays reads those epochs every twelve seconds. It stays for good if it gleaned a block that can no longer be rebuilt or reached, or if no search asks it.
 So does one that has gleaned something, and lacks other blocks than heirs that lack over eight stretches.
 
-**Tests.** `harborline`: `a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch`, in which the holder has joined since the recovery, and earlier blocks are lost for good.
+**Tests.** `harborline`: `a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch`, in which the holder has joined since the recovery, and earlier blocks are lost for good. It loses the booking if the holder is listed, but does not read its disk.
 `proofs`: `a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go`, `a_broker_may_have_three_departed_keys_for_each_place_that_it_owns` and `a_block_has_been_handed_on_once_a_quorum_of_places_has_reported_it`.
 
 **Tried against it,** by reading. Liars are at most 66 of the 134 places, and cannot keep the rest from making that many. A key that is enrolled again is listed at its new address.
