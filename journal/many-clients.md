@@ -162,10 +162,21 @@ That the command shows this pass is seen only in the table.
 **The price.** A broker that floods with its root key too has two parties' turns. A member keeps a table of the root keys. With no `--root`, as in a test federation, `revoke` first finds its key by the folder's pass.
 By reading, if most members have forgotten how its order ended, it cannot search the blocks for that, and says that it is unknown.
 
+### Keys that kept their turns
+
+A link's party was said anew only when it brought a whole message, and a thief's links need never finish one. So the links of a replaced root key stayed in the new root key's turns, and those of a revoked key in their broker's.
+The root key of a broker that had been removed had turns, and a client's rank, for good.
+
+A peer now says the party of every link with a pass anew when the brokers change, and with each new pool. That costs a look-up for each such link, about once an epoch. A removed broker's root key is a stranger.
+Each of these failed before: `a_new_root_keys_link_does_not_wait_for_every_link_of_the_key_that_it_replaced`, `an_enrolled_clients_link_does_not_wait_for_every_link_of_a_key_that_was_revoked_an_epoch_ago`
+and `the_root_key_of_a_broker_that_was_removed_has_no_turns`. The first two show the stale party with idle links that then ask once. Links that trickle bytes were not tried.
+
+By reading, a root key's pass cannot be taken for an order, since their digests are of different purposes, and `revoke` asks nothing that needs enrolment but for that search of the blocks.
+
 ### What the turns leave
 
 The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
-What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked. Thousands of real brokers were not tried.
+What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked, or to the end of that epoch if its links finish no message. Thousands of real brokers were not tried.
 The rest is by reading, but for the last:
 
 - A caller, be it a member or `revoke`, is a newcomer until its handshake ends, so a flood of calls slows that handshake, and more than it did when many brokers are busy too. The calls that a peer makes take no turns.

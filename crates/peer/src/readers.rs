@@ -134,7 +134,9 @@ impl Lease {
 }
 
 fn roots_in(registry: Option<&Registry>) -> HashMap<PeerKey, BrokerId> {
-    registry.into_iter().flat_map(Registry::brokers).map(|(id, broker)| (broker.root, id)).collect()
+    let Some(registry) = registry else { return HashMap::new() };
+    let all = registry.brokers().map(|(id, broker)| (broker.root, id));
+    all.filter(|(key, id)| registry.is_root(*id, key)).collect()
 }
 
 impl Readers {
@@ -159,15 +161,22 @@ impl Readers {
         Self { stored, answers_strangers, state: Mutex::new(state) }
     }
 
-    /// Takes in how far the node has got.
-    pub fn follow(&self, status: &node::Status) {
-        let state = &mut *self.state.lock();
-        let [old, new] = [&state.registry, &status.registry].map(Option::as_deref);
-        if old.map(Registry::brokers_root) != new.map(Registry::brokers_root) {
-            state.roots = roots_in(new);
+    /// Takes in how far the node has got. A stolen key's links need never finish another message, so they lose their
+    /// turns here too: at once if it was a root key, and otherwise with the next pool.
+    pub fn follow(&self, links: &Links, status: &node::Status) {
+        let mut state = self.state.lock();
+        // To remove a broker that has no stake or witness leaves its row as it was.
+        let [old, new] = [&state.registry, &status.registry]
+            .map(|registry| registry.as_ref().map(|it| (it.brokers_root(), it.resolutions())));
+        if old != new {
+            state.roots = roots_in(status.registry.as_deref());
         }
+        let is_due = old != new || state.pool.epoch() != status.pool.epoch();
+        let due = if is_due { Vec::from_iter(state.passes.keys().copied()) } else { Vec::new() };
         (state.tip, state.pool, state.registry) =
             (status.tip.height, status.pool.clone(), status.registry.clone());
+        drop(state);
+        due.iter().for_each(|link| links.vouch(link, self.caller_of(link)));
     }
 
     /// Takes `message` if it is a pass or the answer to a look-up, and otherwise hands it back.
@@ -335,5 +344,25 @@ impl Readers {
             Some(Some(Enrolment { height: advance.header.verify(&pool).ok()?.height, broker }))
         };
         tokio::task::spawn_blocking(check).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::{Log, secret};
+    use proofs::registry::Decree;
+
+    use super::*;
+
+    #[test]
+    fn the_root_key_of_a_broker_that_was_removed_has_no_turns() {
+        let mut log = Log::default();
+        let has_turns = |log: &Log| {
+            let roots = roots_in(Some(&log.tip.registry));
+            ["b2", "b3"].map(|name| roots.contains_key(&secret(name).peer_key()))
+        };
+        assert_eq!(has_turns(&log), [true, true]);
+        log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(3))]));
+        assert_eq!(has_turns(&log), [true, false]);
     }
 }

@@ -221,7 +221,7 @@ impl Roles {
                     let status = node.status();
                     self.post.is_joining.fetch_and(status.enrolled.is_none(), Ordering::Relaxed);
                     if let Some(readers) = &self.post.readers {
-                        readers.follow(&status);
+                        readers.follow(&self.post.links, &status);
                     }
                     (*self.status.lock(), published) = (status, now.tick);
                 }

@@ -7,12 +7,15 @@ use std::time::{Duration, SystemTime};
 use harborline_peer::{CannotStart, Config, Peer, found};
 use links::{Event, Lane, Links, Listener};
 use proofs::bls::VotingSecret;
+use proofs::codec::List;
 use proofs::genesis::{Founding, Settings};
 use proofs::pass::Pass;
-use proofs::registry::{self, Broker, Registry, Voter};
-use proofs::{BrokerId, Genesis, Height, SecretKey, Shards, Time, codec};
-use protocol::message::{AskId, Message, Question};
+use proofs::registry::{self, Action, Broker, Card, NewRoot, Order, Registry, Voter};
+use proofs::transaction::Offer;
+use proofs::{BrokerId, Contact, FederationId, Genesis, Height, PeerId, SecretKey, Shards, Time, codec};
+use protocol::message::{AskId, Message, Question, Submission};
 use tempfile::TempDir;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -97,6 +100,31 @@ impl Federation {
 
     fn start(&self) -> [Peer; 4] {
         [0, 1, 2, 3].map(|number| Peer::start(self.config(number)).unwrap())
+    }
+
+    /// Gives an order of broker 1's, until the first of `peers` has seen it obeyed.
+    async fn order(&self, peers: &[Peer], sequence: u64, order: Order) {
+        let (id, broker) = (self.genesis.id(), BrokerId(1));
+        let contact = self.genesis.registry().peers().next().unwrap().1.contact().unwrap();
+        let owner = Links::start(links::Config::new(secrets(9).0, id), |_| async {});
+        owner.learn(contact.clone());
+        let is_obeyed = |registry: Arc<Registry>| registry.account(broker).unwrap().sequence > sequence;
+        let give = async {
+            while !peers[0].status().node.registry.is_some_and(is_obeyed) {
+                let known = peers[0].status().node.tip.height;
+                let offer =
+                    Offer::to_act([0; 16], known, Action::Order { broker, sequence, order: order.clone() });
+                let transaction = offer.sign(id, &root(1)).unwrap().transaction().clone();
+                let transactions = List::first_of([Submission { transaction, insist: true }]);
+                owner.send(
+                    &contact.key,
+                    Lane::Urgent,
+                    codec::encode(&Message::Submit { known, transactions }).into(),
+                );
+                advance(peers, 1).await;
+            }
+        };
+        timeout(PATIENCE, give).await.unwrap();
     }
 }
 
@@ -240,37 +268,98 @@ async fn a_root_keys_link_does_not_wait_for_every_link_of_a_key_that_it_is_to_re
     overtakes_a_crowd(&root(1), &secrets(1).0).await;
 }
 
-/// One thread runs every link, and the client asks last. These keys sign its pass, and those of all the other links.
+/// The thief's links bring no whole message meanwhile, as they need never do.
+#[tokio::test]
+async fn a_new_root_keys_link_does_not_wait_for_every_link_of_the_key_that_it_replaced() {
+    let federation = Federation::found();
+    let (peers, new) = (federation.start(), root(9));
+    let mut crowd = Crowd::gather(&federation, &root(1)).await;
+    let root = Some(NewRoot::sign((federation.genesis.id(), BrokerId(1)), &new));
+    federation.order(&peers, 0, Order::Rekey { root, witness: None }).await;
+    stop(&peers[1..]).await;
+    crowd.is_overtaken_by(&new).await;
+    stop(&peers[..1]).await;
+}
+
+/// Likewise.
+#[tokio::test]
+async fn an_enrolled_clients_link_does_not_wait_for_every_link_of_a_key_that_was_revoked_an_epoch_ago() {
+    let federation = Federation::found();
+    let (peers, stolen, honest) = (federation.start(), secrets(7).0, secrets(8).0);
+    for (sequence, key) in [(0, &stolen), (1, &honest)] {
+        let name = format!("clerk{sequence}").parse().unwrap();
+        let card = Card::sign((federation.genesis.id(), BrokerId(1)), key, name, None, None);
+        federation.order(&peers, sequence, Order::Enrol { card, may_write: true }).await;
+    }
+    let mut crowd = Crowd::gather(&federation, &stolen).await;
+    federation.order(&peers, 2, Order::Revoke(PeerId(4))).await;
+    advance(&peers, 5).await;
+    stop(&peers[1..]).await;
+    crowd.is_overtaken_by(&honest).await;
+    stop(&peers[..1]).await;
+}
+
+/// These keys sign the client's pass, and those of all the other links.
 async fn overtakes_a_crowd(clients_key: &SecretKey, crowds_key: &SecretKey) {
     let federation = Federation::found();
-    let (peer, id) = (Peer::start(federation.config(0)).unwrap(), federation.genesis.id());
-    let contact = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
-    let send =
-        |links: &Links, message| links.send(&contact.key, Lane::Urgent, codec::encode(&message).into());
-    let ask = || Message::Ask { id: AskId(0), known: Height(0), question: Question::Tip };
-    let ((tell, mut answered), mut callers) = (tokio::sync::mpsc::unbounded_channel(), Vec::new());
-    let client = 209;
-    for number in 10..=client {
-        let tell = tell.clone();
-        let links = Links::start(links::Config::new(secrets(number).0, id), move |event| {
+    let peer = Peer::start(federation.config(0)).unwrap();
+    Crowd::gather(&federation, crowds_key).await.is_overtaken_by(clients_key).await;
+    stop(&[peer]).await;
+}
+
+/// Links to the first peer. One thread runs them all.
+struct Crowd {
+    id: FederationId,
+    peer: Contact,
+    callers: Vec<Links>,
+    tell: UnboundedSender<usize>,
+    answered: UnboundedReceiver<usize>,
+}
+
+impl Crowd {
+    async fn gather(federation: &Federation, key: &SecretKey) -> Self {
+        let peer = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
+        let (tell, answered) = unbounded_channel();
+        let mut crowd = Self { id: federation.genesis.id(), peer, callers: Vec::new(), tell, answered };
+        for _ in 0..199 {
+            crowd.call(key).await;
+        }
+        crowd
+    }
+
+    fn send(&self, links: &Links, message: Message) {
+        links.send(&self.peer.key, Lane::Urgent, codec::encode(&message).into());
+    }
+
+    fn ask(&self, links: &Links) {
+        self.send(links, Message::Ask { id: AskId(0), known: Height(0), question: Question::Tip });
+    }
+
+    /// Adds a link that has shown the pass of `key`, and returns its number.
+    async fn call(&mut self, key: &SecretKey) -> usize {
+        let (number, tell) = (10 + self.callers.len(), self.tell.clone());
+        let links = Links::start(links::Config::new(secrets(number).0, self.id), move |event| {
             if let Event::Heard { .. } = event {
                 _ = tell.send(number);
             }
             async {}
         });
-        links.learn(contact.clone());
-        let reader = if number == client { clients_key } else { crowds_key };
-        send(&links, Message::Pass(Pass::sign(id, reader, links.key())));
-        send(&links, ask());
-        assert_eq!(timeout(PATIENCE, answered.recv()).await.unwrap(), Some(number));
-        callers.push(links);
+        links.learn(self.peer.clone());
+        self.send(&links, Message::Pass(Pass::sign(self.id, key, links.key())));
+        self.ask(&links);
+        assert_eq!(timeout(PATIENCE, self.answered.recv()).await.unwrap(), Some(number));
+        self.callers.push(links);
+        number
     }
 
-    callers.iter().for_each(|links| send(links, ask()));
-    let mut ahead = 0;
-    while timeout(PATIENCE, answered.recv()).await.unwrap() != Some(client) {
-        ahead += 1;
+    /// A client with the pass of `key` asks last.
+    async fn is_overtaken_by(&mut self, key: &SecretKey) {
+        let client = self.call(key).await;
+        self.callers.iter().for_each(|links| self.ask(links));
+        let mut ahead = 0;
+        while timeout(PATIENCE, self.answered.recv()).await.unwrap() != Some(client) {
+            ahead += 1;
+        }
+        assert!(ahead < self.callers.len() * 3 / 4, "{ahead} links went before the client");
     }
-    assert!(ahead < callers.len() * 3 / 4, "{ahead} links went before the client");
-    stop(&[peer]).await;
 }
