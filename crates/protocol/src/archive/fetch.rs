@@ -426,7 +426,8 @@ fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
     member.unwrap_or_else(|| cx.some_member())
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use std::process::Command;
 
