@@ -250,3 +250,17 @@ Whether the old commit would have lost as much to a wait of half a minute is not
 - The highest rate, before the later fixes. The high rates are about four-fifths of it, and both sides kept up, so CPU is the only guide to it.
 - A disk whose sync is slow, as a laptop's can be. A booking waits for two more syncs, whatever they take.
 - More than 16 peers, many machines, liars, held namespaces under load, and runs of over 20 s.
+
+## From 36090c2 to 448b76b
+
+These have [turns for links](many-clients.md#turns-by-who-a-link-is), [proofs that stay as bytes](kept-by-count.md) and [bounds on what waits for a header](waiting-for-a-header.md).
+`scripts/booking-path` ran three times on each, alternately, with release builds. Each cell has the medians, old and then new.
+
+| peers, and bookings offered a second | committed a second | median, in ms | processor time for a commit at each peer, in µs | failed |
+| --- | --- | --- | --- | --- |
+| 4, 100 | 96.2, 96.1 | 138, 137 | 1,405, 1,465 | 0, 0 |
+| 16, 100 | 96.2, 96.1 | 146, 145 | 950, 928 | 0, 0 |
+| 4, 38,000 | 21,481, 20,909 | 2,310, 2,523 | 66.5, 66.4 | 124,707, 126,930 |
+| 16, 20,000 | 13,530, 13,869 | 2,277, 2,163 | 38.1, 37.9 | 18,916, 11,555 |
+
+No cost showed. But the host was busy, and both commits were overloaded at the high rates, so those rows settle nothing.
