@@ -60,6 +60,7 @@ fn tell(seed: u64) {
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4 + seed % 5, 2);
     (plan.settings.shards, plan.settings.keepers_per_shard) = (Shards::new(2).unwrap(), 4);
     play(plan, async |sim| {
+        sim.with(|world| world.outside.oracle.model.roll.odd_broker = Some(BrokerId(ROGUE as u32)));
         let (office, rogue) =
             (Office::open(sim, 1, Default::default(), 4 * PATIENCE), sim.connect(0, PATIENCE));
         for nth in 0..40 {

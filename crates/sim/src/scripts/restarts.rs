@@ -496,10 +496,12 @@ fn a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer
     });
 }
 
-/// These peers lose their data, which stops the log, and must get the state that the next peer has.
+/// These peers lose their data, which stops the log, and must get the state that the next peer has. The log goes on
+/// once they are vouched for. They may then contradict the votes that they lost, but must not fork it.
 async fn come_back_empty(sim: &Sim, places: Range<Place>) {
     sim.with(|world| (world.outside.oracle.has_lost_a_block, world.outside.tap) = (true, None));
-    places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, false)));
+    sim.with(|world| world.outside.oracle.may_damage_a_quorum = true);
+    places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, true)));
     put_back(sim, places.clone().map(|place| (place, Disks::default())), Restore::Data);
     seconds(5).await;
     places.clone().for_each(|place| start(sim, place));
@@ -509,6 +511,15 @@ async fn come_back_empty(sim: &Sim, places: Range<Place>) {
         |world: &mut World| places.clone().all(|place| window(world, place) == window(world, places.end));
     assert!(!sim.with(has_come));
     assert!(within(sim, 120, has_come).await, "the state has not come");
+    assert!(!moves_within(sim, 30).await, "the log has gone on before anyone was vouched for");
+    for place in places {
+        sim.with(|world| world.hosts[place].trusts_disk = true);
+        restart(sim, place);
+    }
+    assert!(moves_within(sim, 60).await, "the log has not gone on");
+    let office = Office::open(sim, 1, Rc::default(), Duration::from_secs(60));
+    assert_eq!(super::book(&office, &text("dock/door-1/0800")).await, Ok(Booked::Taken));
+    assert_eq!(super::book(&office, &text("dock/door-2/0800")).await, Ok(Booked::Choice(0)));
 }
 
 #[test]
