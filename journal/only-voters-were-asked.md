@@ -18,6 +18,9 @@ A member that was the only voter asks any member at once. Answers are checked as
 - `a_peer_that_alone_signed_the_last_block_and_lost_its_data_gets_its_state_from_the_others`: with no other voter to ask, no question was ever counted.
 - `a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next`: the next pool was never asked.
 
+The last two go on to show that the log stays stuck until the emptied peers are vouched for, and then resumes with its booking and takes another. Those peers hold a quorum, so the simulation
+lets them contradict the votes that they lost, and send a recalled vote without its pieces. It still fails two roots at one height.
+
 **Tried against it.** With the first fix, all four peers were killed under load fifteen times, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
 
 **A liar could take the holder's place.** At first only the last member to send a part was asked again. A liar that sent a little after each of the holder's parts was always that one, so the holder was found by lot

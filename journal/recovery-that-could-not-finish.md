@@ -12,6 +12,10 @@ A `data` that was lost after the salvage failed too.
 **The fix.** Such a `data` stays where it is. Its files move to a `retired-` folder within it, and then the outer `retired-` folder gets a link to that. A missing `data` is taken for an empty one.
 The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveries_with_all_that_it_has`. A tmpfs and a bind mount were tried by hand, since a test may not mount.
 
+**What that broke at first.** The link was all that said that the files had been moved, and it is on the other disk. So when a peer's folder was restored from between its salvage and `accept`, a second `accept` moved the new federation's files
+over the old ones. That peer lost its journal, and its pieces of both logs. Now a file beside the moved ones says that they are all there, and then only the link is made.
+`a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_linked_data_has` fails without that.
+
 **The cost.** To remove such a `data` removes the peer's pieces of the old blocks too, as the loss of that disk would.
 
 ## `dev recover`, cut short

@@ -269,10 +269,15 @@ impl Home {
         let name = retired.file_name().context("it has no name")?;
         let within = data.join(name);
         make_private(&within)?;
-        for file in stored_in(&data)? {
-            fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
+        // The link may be lost to a backup while that disk goes on. What is in `data` is then a later federation's.
+        let whole = within.join("whole");
+        if !whole.try_exists()? {
+            for file in stored_in(&data)? {
+                fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
+            }
+            sync(&within).and_then(|()| sync(&data))?;
+            write_private(&whole, &[])?;
         }
-        sync(&within).and_then(|()| sync(&data))?;
         symlink(Path::new("../data").join(name), aside)?;
         Ok(sync(retired)?)
     }

@@ -490,6 +490,30 @@ fn a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveri
 }
 
 #[test]
+fn a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_linked_data_has() {
+    let mut federation = Federation::start("--peers 4 --shards 1");
+    federation.peers[0].put(json!({"dock/early/key": "work"}));
+    federation.stop(Signal::TERM);
+    fs::rename(federation.path("p0/data"), federation.path("disk")).unwrap();
+    std::os::unix::fs::symlink("../disk", federation.path("p0/data")).unwrap();
+    let retired = federation.path(&salvage(&federation, &federation.peers[0]));
+    let retired = retired.with_extension("").with_extension("");
+    run(Command::new("cp").args(["-a", "p0", "backup"]).current_dir(federation.path(""))).says(0, "");
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    has(&federation.peers[0].book(SLOT, "load L1"), json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    let files = [retired.join("data/blocks-0"), federation.path("p0/data/blocks-0")];
+    let [old, new] = files.each_ref().map(|file| fs::read(file).unwrap());
+
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::rename(federation.path("backup"), federation.path("p0")).unwrap();
+    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+    assert!(fs::read(&files[0]).unwrap() == old, "its old blocks have been written over");
+    assert!(fs::read(&files[1]).unwrap().starts_with(&new), "it has lost its new blocks");
+}
+
+#[test]
 fn a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run() {
     let (mut federation, booked) = crashed_after_a_booking();
     // p0 accepts, p1 fails at its last step, and p2 does not begin.
