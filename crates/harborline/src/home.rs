@@ -13,7 +13,7 @@ use links::{CannotListen, Listener};
 use proofs::{Address, CertifiedHeader, Contact, FederationId, Genesis, PeerKey, SecretKey, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use store::{Directory, Files};
+use store::{Directory, Files, Store};
 
 /// Where commands look when they are not told.
 pub const DIR_DEFAULT: &str = ".harborline";
@@ -253,13 +253,19 @@ impl Home {
     ///
     /// A `data` that is a disk of its own, or a link, stays where it is. Its files then go to a folder in it, to which
     /// `retired` gets a link.
-    pub fn set_data_aside(&self, retired: &Path) -> Result<()> {
+    ///
+    /// The rest of the peer's folder may have gone back to a backup while `data` went on. Files that are already the
+    /// `successor`'s stay where they are, and those of any federation but it and the `old` one are refused.
+    pub fn set_data_aside(&self, old: FederationId, successor: FederationId) -> Result<()> {
+        let retired = &self.retired_from(old);
         let (data, aside) = (self.data(), retired.join("data"));
         let sync = |dir: &Path| Directory(dir.into()).sync_names();
         // It may have been lost since the salvage was given.
         make_private(&data)?;
         let is_linked_to = Directory(data.clone()).names()?.iter().any(|name| name.starts_with(RETIRED));
-        if !data.is_symlink() && !is_linked_to {
+        let owner = Store::federation_of(&Directory(data.clone()))?.unwrap_or(old);
+        ensure!(owner == old || owner == successor, "it holds the data of another federation, {owner}");
+        if owner == old && !data.is_symlink() && !is_linked_to {
             match fs::rename(&data, &aside) {
                 Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) => {
                 }
@@ -269,10 +275,10 @@ impl Home {
         let name = retired.file_name().context("it has no name")?;
         let within = data.join(name);
         make_private(&within)?;
-        // The link may be lost to a backup while that disk goes on. What is in `data` is then a later federation's.
+        // This tells the successor's files from the old ones even if their journal is lost.
         let whole = within.join("whole");
         if !whole.try_exists()? {
-            for file in stored_in(&data)? {
+            for file in stored_in(&data)?.into_iter().filter(|_| owner == old) {
                 fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
             }
             sync(&within).and_then(|()| sync(&data))?;

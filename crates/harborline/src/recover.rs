@@ -297,7 +297,8 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -
     salvage(home)?;
     if retired.join("data").symlink_metadata().is_err() {
         home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
-        home.set_data_aside(&retired).with_context(|| format!("cannot move {}", home.data().display()))?;
+        home.set_data_aside(old.id(), genesis.id())
+            .with_context(|| format!("cannot move {}", home.data().display()))?;
     }
     home.make_data(genesis.id(), |data| {
         let has_never_voted = age == Age::JustMade || crate::found::has_never_voted(home, genesis)?;

@@ -61,6 +61,10 @@ fn mark(len: u64) -> Vec<u8> {
     seal(b"mark", len.to_le_bytes().into())
 }
 
+fn read_label(journal: &[u8]) -> Option<([u8; MAGIC.len()], u16, FederationId)> {
+    codec::decode(unseal(b"label", journal.get(..LABEL_BYTES)?)?).ok()
+}
+
 fn read_mark(journal: &[u8], which: usize) -> Option<u64> {
     codec::decode(unseal(b"mark", journal.get(LABEL_BYTES..ENTRIES_AT)?.chunks(MARK_BYTES).nth(which)?)?).ok()
 }
@@ -68,6 +72,14 @@ fn read_mark(journal: &[u8], which: usize) -> Option<u64> {
 impl Journal {
     pub fn exists(files: &dyn Files) -> io::Result<bool> {
         Ok(files.len(NAME)? > 0)
+    }
+
+    /// Whose journal is there, if one of this version is and its label is undamaged.
+    pub fn federation_of(files: &dyn Files) -> io::Result<Option<FederationId>> {
+        Ok(match read_label(&files.read(NAME, 0, LABEL_BYTES as u64)?) {
+            Some((MAGIC, VERSION, found)) => Some(found),
+            _ => None,
+        })
     }
 
     /// Returns the entries too: none if the journal was missing or damaged, or if `decode` refuses one.
@@ -100,8 +112,7 @@ impl Journal {
 
     /// Says whether the label is undamaged.
     fn check_label(&self, bytes: &[u8]) -> Result<bool, CannotOpen> {
-        let label = bytes.get(..LABEL_BYTES).and_then(|label| codec::decode(unseal(b"label", label)?).ok());
-        match label {
+        match read_label(bytes) {
             Some((MAGIC, VERSION, found)) if self.federation == found => Ok(true),
             Some((MAGIC, VERSION, _)) => Err(CannotOpen::OtherFederation),
             Some((MAGIC, version, _)) if version > VERSION => Err(CannotOpen::TooNew(version)),

@@ -76,6 +76,11 @@ impl Store {
         Ok(writes.try_for_each(|write| store.apply(write))?)
     }
 
+    /// The federation that its journal names, if that can be read. This writes nothing.
+    pub fn federation_of(files: &dyn Files) -> io::Result<Option<FederationId>> {
+        Journal::federation_of(files)
+    }
+
     /// Whether there is a note, and it is not the file that was written. [`Self::open`] writes a new one then.
     pub fn has_copied_note(files: &dyn Files, federation: FederationId) -> io::Result<bool> {
         let found = Found::read(files.beside()?, federation)?;

@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use self::code::Rights;
 use self::root::{Root, Signer};
+use crate::Unfinished;
 use crate::home::{self, Home};
 
 /// How long `peers` waits for the log to prove its list fresh.
@@ -158,6 +159,9 @@ pub async fn run(command: Command) -> Result<()> {
             let height = if force { root.order(Order::Revoke(id)).await? } else { root.retire(id).await? };
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
             own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
+            root.check_none_is_named(&peer)
+                .await
+                .context(Unfinished("another of that name may be enrolled"))?;
         }
         Command::Peers { json, signer } => {
             let root = signer.open().await?;
@@ -250,16 +254,28 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 }
 
 impl Root {
-    pub async fn peer(&self, name: &str) -> Result<PeerId> {
+    fn peers_named(&self, name: &str, registry: &Registry) -> Vec<PeerId> {
         // A peer chooses its own name, which may be another's number. So one form never means a name.
         let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {
             Some(number) => id.to_string() == number,
             None => *peer.name == *name || id.to_string() == name,
         };
-        let named = |registry: &Registry| {
-            let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
-            Vec::from_iter(meant.map(|(id, _)| id))
-        };
+        let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
+        meant.map(|(id, _)| id).collect()
+    }
+
+    /// A name may have been looked up in an old registry. Once an order is saved, no member can show one from before it.
+    async fn check_none_is_named(&self, name: &str) -> Result<()> {
+        match self.peers_named(name, &self.client.known_registry(Topic::Broker(self.broker)).await?)[..] {
+            [] => Ok(()),
+            [id, ..] => bail!(
+                "id:{id} is named {name} too, and is not revoked. `harborline peers` lists those that are left"
+            ),
+        }
+    }
+
+    pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        let named = |registry: &Registry| self.peers_named(name, registry);
         let registry =
             self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
         let mut found = named(&registry).into_iter();

@@ -506,11 +506,22 @@ fn a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_link
     let files = [retired.join("data/blocks-0"), federation.path("p0/data/blocks-0")];
     let [old, new] = files.each_ref().map(|file| fs::read(file).unwrap());
 
-    fs::remove_dir_all(federation.path("p0")).unwrap();
-    fs::rename(federation.path("backup"), federation.path("p0")).unwrap();
-    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
-    assert!(fs::read(&files[0]).unwrap() == old, "its old blocks have been written over");
-    assert!(fs::read(&files[1]).unwrap().starts_with(&new), "it has lost its new blocks");
+    let restore_and_accept = || {
+        fs::remove_dir_all(federation.path("p0")).unwrap();
+        run(Command::new("cp").args(["-a", "backup", "p0"]).current_dir(federation.path(""))).says(0, "");
+        federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+        assert!(fs::read(&files[1]).unwrap().starts_with(&new), "it has lost its new blocks");
+    };
+    let within = fs::canonicalize(retired.join("data")).unwrap();
+    // A journal may be lost, and an earlier release left no word that the files were all moved.
+    for lacking in [None, Some(within.join("whole")), Some(federation.path("disk/journal"))] {
+        lacking.iter().for_each(|file| fs::remove_file(file).unwrap());
+        restore_and_accept();
+        assert!(fs::read(&files[0]).unwrap() == old, "its old blocks have been written over");
+    }
+    // The disk may also have been replaced since, or cleared of the old blocks.
+    fs::remove_dir_all(within).unwrap();
+    restore_and_accept();
 }
 
 #[test]

@@ -241,6 +241,32 @@ fn revoke_does_not_stop_the_log_on_the_word_of_a_peer_that_is_behind() {
 }
 
 #[test]
+fn a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_that_name_in_silence() {
+    let federation = Federation::start("--shards 2 --epoch-blocks 10000");
+    let (behind, others) = federation.peers.split_last().unwrap();
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir later --name p0"));
+    behind.kill();
+    federation.out(&format!("enrol {card} --broker b0"));
+    others.iter().for_each(Peer::kill);
+    let _behind = behind.restart();
+    eventually("it is up", || behind.is_up().then_some(()));
+
+    thread::scope(|scope| {
+        let revoke = scope.spawn(|| federation.run("revoke p0 --broker b0 --force"));
+        // The peer that is behind has this long to be believed.
+        thread::sleep(Duration::from_secs(6));
+        let _others = Vec::from_iter(others.iter().map(Peer::restart));
+        let said = revoke.join().unwrap();
+        assert!(federation.out("peers --broker b0").contains("\tp0\t"));
+        assert_ne!(said.code, Some(0), "{said:?}");
+        assert!(!said.out.contains("is revoked") || said.code == Some(6), "{said:?}");
+    });
+}
+
+#[test]
 fn a_peer_is_not_called_revoked_by_stop_on_the_word_of_a_member_that_is_behind() {
     let federation = Federation::start("--shards 2 --epoch-blocks 10000");
     let (behind, others) = federation.peers.split_last().unwrap();

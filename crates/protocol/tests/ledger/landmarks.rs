@@ -271,6 +271,33 @@ fn a_landmark_is_seconded_only_by_a_quorum_of_the_seats_whatever_the_rest_do() {
     assert!(!new.leaps("m0", "m1 m2 m3"));
 }
 
+/// The branches part at each height in turn. The honest show any of their tips, with any proof that their log has.
+#[test]
+fn no_true_tip_seconds_a_block_of_another_branch() {
+    const LAST: u64 = 9;
+    let mut real = Log::default();
+    real.idle(LAST);
+    let own = fixtures::peer(0, 0).contact().unwrap();
+    let is_seconded = |landmark, tip: u64| {
+        (0..=tip).any(|old| {
+            let mut seconding = Seconding::by_own_peer(landmark, Some(&own));
+            let consistency = (old < tip).then(|| (Height(old), real.extends(old, tip)));
+            seconding.hear(own.key, Some(&Advance { header: real.sealed(tip), consistency }));
+            seconding.is_carried()
+        })
+    };
+    for shared in 0..LAST {
+        let mut forged = Log::new(real.genesis.clone());
+        forged.idle(shared);
+        forged.submit(forged.sign(0, "dock/a/0800=forged"));
+        forged.idle(LAST - shared);
+        for (height, tip) in (1..=LAST + 1).flat_map(|height| (1..=LAST).map(move |tip| (height, tip))) {
+            let is_true = height <= shared.min(tip);
+            assert_eq!(is_seconded(forged.block(height).state.id, tip), is_true, "{shared} {height} {tip}");
+        }
+    }
+}
+
 /// A command starts from its invitation's pin, and a gateway from its header file. Neither has that epoch's roster.
 #[test]
 fn no_one_has_a_say_with_a_verifier_that_could_not_ask_its_own_pool() {

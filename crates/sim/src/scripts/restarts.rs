@@ -454,7 +454,7 @@ fn a_peer_that_alone_signed_the_last_block_and_lost_its_data_gets_its_state_from
         assert!(book(sim, 0).await);
         let saved = sim.oracle().saved;
         reach(sim, saved.0 + 2).await;
-        come_back_empty(sim, 0..1).await;
+        come_back_empty(sim, 0..1, false).await;
     });
 }
 
@@ -492,16 +492,15 @@ fn a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer
         assert_eq!(sim.oracle().saved, sim.plan.settings.closing(first.get().unwrap().previous()));
         // The four are all of the first epoch's archivists too.
         sim.with(|world| world.outside.oracle.write_off(Bundle::Epoch(Epoch(1))));
-        come_back_empty(sim, 0..4).await;
+        come_back_empty(sim, 0..4, true).await;
     });
 }
 
 /// These peers lose their data, which stops the log, and must get the state that the next peer has. The log goes on
-/// once they are vouched for. They may then contradict the votes that they lost, but must not fork it.
-async fn come_back_empty(sim: &Sim, places: Range<Place>) {
+/// once they are vouched for. Even if they then `may_contradict` the votes that they lost, they must not fork it.
+async fn come_back_empty(sim: &Sim, places: Range<Place>, may_contradict: bool) {
     sim.with(|world| (world.outside.oracle.has_lost_a_block, world.outside.tap) = (true, None));
-    sim.with(|world| world.outside.oracle.may_damage_a_quorum = true);
-    places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, true)));
+    places.clone().for_each(|place| sim.with(|world| world.outside.oracle.damage(place, may_contradict)));
     put_back(sim, places.clone().map(|place| (place, Disks::default())), Restore::Data);
     seconds(5).await;
     places.clone().for_each(|place| start(sim, place));
@@ -512,6 +511,7 @@ async fn come_back_empty(sim: &Sim, places: Range<Place>) {
     assert!(!sim.with(has_come));
     assert!(within(sim, 120, has_come).await, "the state has not come");
     assert!(!moves_within(sim, 30).await, "the log has gone on before anyone was vouched for");
+    sim.with(|world| world.outside.oracle.may_damage_a_quorum = true);
     for place in places {
         sim.with(|world| world.hosts[place].trusts_disk = true);
         restart(sim, place);
