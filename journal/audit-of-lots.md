@@ -9,3 +9,5 @@
 **Test.** `proofs`: `an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do`.
 
 **What it costs.** Those headers, once for each audit.
+
+**What was tried against it.** On five real peers of which one was stopped, with epochs of 40 blocks, short audits from every second block of the first 90 all passed, so the rule refused no true leader. No false lot was tried there.

@@ -8,3 +8,5 @@
 
 **What it costs.** Nothing below half a million peers. Shares shrink as brokers are admitted, and no peer is taken away, so room could still run out if their number grew severalfold while nearly all took all that they might.
 Each of those takes a resolution.
+
+**What was tried against it,** by reading. Orders and invitations both enrol through the one check, new keys take no more room, and a revocation gives its room back. A peer's number is never given out again, but there are four billion.

@@ -7,7 +7,8 @@ The test is `an_import_that_gives_one_held_key_to_two_brokers_is_refused`. It co
 `export` synced its file and then named it, but did not sync the folder. A power cut could so take a file that it had called verified.
 It now does, at the cost of one more sync. `an_export_syncs_its_folder_once_the_file_has_its_name` watches its system calls, where there is `strace`.
 
-By reading, a repeated key cannot hide in another shard or in a snapshot, since both kinds of import are dealt out by key and checked in one place.
+By reading, a repeated key cannot hide in another shard or in a snapshot, since both kinds of import are dealt out by key and checked in one place. One that was spelled with JSON's escapes, 3,000 lines after the first,
+was refused, from a file and through a pipe.
 
 ## An export left out a confirmed booking
 

@@ -13,3 +13,6 @@ Dropped folders now go into one that is named after the recovery.
 `a_recovery_drops_a_peer_whose_number_was_dropped_before`.
 
 **What it costs.** A peer that was cut short between its secrets and its journal starts as one that has lost its data, and votes once it has seen the log move.
+
+**What was tried against it.** `apply` was killed at each of its 48 renames, syncs, removals and new folders, and `join` at each of its seven renames. The same command then succeeded each time.
+`apply` kept any keys that it had written, and each `join` enrolled one peer.

@@ -13,3 +13,5 @@ and would have freed it on the word of a liar that it had filled.
 
 **What is left.** Until an epoch is overdue, the log cannot tell it from one that is on its way. Nor does it look for a safe epoch that has been lost since, or at how far a snapshot's tree is folded.
 Each of those needs more disks to be lost than the promises allow for.
+
+**What was tried against it,** by reading. The lost epoch may be another vault's, and the rule goes by the whole archive's list. Past 16 gaps that list forgets old stretches and never the newest, which only keeps keepers longer.

@@ -10,3 +10,6 @@ To refuse such keys would change which blocks are valid.
 **The test.** `a_rivals_key_cannot_command_a_terminal`, over eight commands.
 
 **The cost.** `book-csv` prints such a key escaped, and so not as it was in the file.
+
+**What was tried against it.** A key with U+009B and U+202E went through `history`, `book`, `release`, `receipt` and `list`, and through an audit, an export and its `verify`. None printed either, and no `peer.log` had the first.
+By reading, only the two macros, the answers of the desk and `book-csv` write to the terminal, and names and addresses can hold no control. A line feed in a value is left as it is.

@@ -32,3 +32,6 @@ in 9.5 s more, and its order was saved a second later. A faster walk would only 
 Seed 884 is alike, with one founder of 47% gone and slower links: the client that was kept reached the tip in 75 s more, and enrolled its peer. Each seed takes over five minutes, so neither is among the tests.
 
 **Weighed and dropped.** With 67 seats one is honest, but only while no retired key counts. To need every contact is no help to one who has a single contact.
+
+**What was tried against it.** `no_true_tip_seconds_a_block_of_another_branch` parts two logs at each of nine heights, and shows every true tip, with every proof that it has, for every block of the other.
+Only the blocks that they share are seconded. By reading, each member counts once, a peer does not count its own seats, the pool after a leap is the one that the seconded header names, and both clients and peers still need the tie to their own tip.

@@ -18,6 +18,8 @@ a resolution that it had signed and that had not passed.
 
 **Weighed and dropped.** A queue for each key would give a broker a turn for each key that it enrols, or need a second level of turns on every booking's path.
 
+**Tried against the rule for resolutions,** by reading. One that is sent under many signers is one key, one that has passed or is out of turn is a stranger's, and no resolution is charged to a broker.
+
 ## Several keys
 
 **How it showed.** Two stolen keys that flooded together had a third key's bookings refused, since neither had three-quarters of the queue.

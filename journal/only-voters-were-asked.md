@@ -19,7 +19,9 @@ A member that was the only voter asks any member at once. Answers are checked as
 - `a_pool_that_closed_its_epoch_and_lost_its_data_gets_the_state_from_a_newcomer_to_the_next`: the next pool was never asked.
 
 The last two go on to show that the log stays stuck until the emptied peers are vouched for, and then resumes with its booking and takes another. Those peers hold a quorum, so the simulation
-lets them contradict the votes that they lost, and send a recalled vote without its pieces. It still fails two roots at one height.
+lets them have over 66 faulty seats, and send a recalled vote without its pieces. It still fails two roots at one height.
+A second reading took each excuse away in turn. Both tests need the one for the seats, which now begins only when the peers are vouched for. Only the last needs leave to contradict a lost vote, a skip
+in the round that then certifies, so the other no longer has that. No other test sets `may_damage_a_quorum`.
 
 **Tried against it.** With the first fix, all four peers were killed under load fifteen times, and three came back on trust with empty or old disks. The log went on each time, with every confirmed booking.
 

@@ -8,3 +8,5 @@ all of the newcomer's stake until a `rekey`, since the log replaces only a witne
 **The fix.** `keygen` makes no witness key, so every `resolution` command refuses a card that has one. Over two-thirds of the stake must sign, so no rule of the log has changed. It costs nothing.
 
 **The test.** `no_broker_signs_a_resolution_that_gives_a_newcomers_stake_to_anothers_witness`.
+
+**What was tried against it,** by reading. `show`, `sign` and `submit` all load a file through that check. A card with another root key is shown with that key, and one with another name or sealing key is refused by the log.

@@ -16,6 +16,11 @@ The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_tw
 over the old ones. That peer lost its journal, and its pieces of both logs. Now a file beside the moved ones says that they are all there, and then only the link is made.
 `a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_linked_data_has` fails without that.
 
+**What was tried against that.** `accept` was killed at each of its 90 renames, syncs, removals and new folders or links, and a second run always left the same files. It was also given four ages of the folder
+beside six states of the disk, with the genesis of either of two recoveries. Two of those 48 did harm, since the disk had no such file. If an earlier release had moved the files, the old ones were written over as before.
+If the disk had been replaced since, or cleared of the old blocks, the new federation's journal and blocks were filed as the old one's. So `accept` now also reads whose journal is there. It leaves the new federation's files
+where they are, and refuses those of a third. The same test has both cases. A disk that has neither that file nor a journal is still taken for the old federation's.
+
 **The cost.** To remove such a `data` removes the peer's pieces of the old blocks too, as the loss of that disk would.
 
 ## `dev recover`, cut short

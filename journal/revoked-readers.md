@@ -12,3 +12,6 @@
 This was not measured. A proof of a header that the keeper already has needs no pairing.
 
 **Also considered.** The height of the last revocation in each header would allow long leases. But any broker could then end them all in every block, by revoking its own keys.
+
+**What was tried against it,** by reading. A lease counts from the height of its proof, and not from when that came. So a member that shows an old registry cannot lengthen it, nor can a renewal that no one answers.
+A keeper that is cut off keeps its leases, and gets no new rows either.

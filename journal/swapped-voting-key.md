@@ -12,3 +12,5 @@ So the root key now signs the whole card, and `found` refuses one that was chang
 
 **Tests.** `no_founder_makes_a_genesis_from_a_card_that_was_changed_on_its_way` and `a_founders_peer_does_not_accept_a_genesis_in_which_another_has_its_votes`.
 The second, and the test of the sealing key, now sign their forged cards again, to get the genesis that a forger's own program would make. They assert what they did.
+
+**What was tried against it,** by reading. The signature covers the broker, the peer and the relay. `found` takes the stake and the witness from no card, and refuses one root key under two names.

@@ -8,3 +8,5 @@ The log would not have taken it.
 **The fix.** A broker counts once, and only if its present root key has signed that very resolution. A warning tells of any others. It costs nothing.
 
 **The test.** `a_resolution_is_not_shown_as_signed_by_brokers_that_signed_another`.
+
+**What was tried against it,** by reading: an approval that is repeated, or is under another broker's number, or is of another federation or resolution. None adds to the stake that is shown.

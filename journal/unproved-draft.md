@@ -31,3 +31,8 @@ A log stops only when 67 seats are gone, so most real recoveries need the flag, 
 ## Turned down
 
 Believing a shard that several keepers claim. Twenty keepers among thousands of brokers have far under a third of the stake, and so do the holders of 50 pieces.
+
+## What was tried against it
+
+By reading, and in vain: one salvage given twice, a liar's seats spread over many peers, certificates that do not verify, and a liar that claims rows past the last block. A key counts once, the sum is over every set of
+peers with up to 66 seats, and 67 honest seats share one with any quorum.

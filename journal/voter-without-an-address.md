@@ -21,4 +21,4 @@ assertions and divisions that deciding a block can reach were read for an input 
 Then by experiment. `no_well_signed_action_stops_a_log_or_its_successor` gives the ledger seeded actions of every kind with odd values, through one or two recoveries.
 A follower applies each block from its encoding, and goes on from a decoded snapshot. Without the fix 27 of the first 60 seeds panic in the draw. With it 2,220 seeds passed.
 `bookings_go_on_and_no_peer_panics_whatever_one_broker_says_of_itself` has one broker do much the same to simulated peers and a client, and 600 seeds passed.
-The oracle lets only that broker enrol by order or move a peer, and fails any other that does. CI runs a few of each, and `HARBORLINE_ODD_SEEDS=FIRST..END` names others. Neither has more than a few dozen peers, so no list is ever full.
+The oracle lets only that broker enrol by order or move a peer, and fails any other that does. A second reading found it as strict as before for every other test. CI runs a few of each, and `HARBORLINE_ODD_SEEDS=FIRST..END` names others. Neither has more than a few dozen peers, so no list is ever full.

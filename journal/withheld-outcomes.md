@@ -13,3 +13,5 @@ To refuse the delta until three members have been asked would also pass the test
 
 **Test.** `a_liar_that_is_asked_for_a_delta_cannot_withhold_its_outcomes_or_wipe_earlier_ones`. `a_client_whose_outcome_was_withheld_is_sent_elsewhere_and_has_its_receipt_when_it_comes_back` shows the turning back.
 That word is no ending: a client ends only on a receipt, a proof or its deadline.
+
+**What was tried against it,** by reading. Outcomes are taken only under the header that was asked about, and only if they hash to its root. A false answer uses up one of the twelve questions, and the next goes to a voter by lot.
