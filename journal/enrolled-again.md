@@ -11,3 +11,5 @@
 **Test.** `sim`: `a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on`.
 
 Its keeper [had the same fault](stranded-shards.md).
+
+**What was tried against it.** That script, and its keeper's, passed on 20 other seeds each.

@@ -12,4 +12,4 @@ To refuse such keys would change which blocks are valid.
 **The cost.** `book-csv` prints such a key escaped, and so not as it was in the file.
 
 **What was tried against it.** A key with U+009B and U+202E went through `history`, `book`, `release`, `receipt` and `list`, and through an audit, an export and its `verify`. None printed either, and no `peer.log` had the first.
-By reading, only the two macros, the answers of the desk and `book-csv` write to the terminal, and names and addresses can hold no control. A line feed in a value is left as it is.
+By reading, only the two macros, the answers of the desk and `book-csv` print what a rival wrote, and names and addresses can hold no control. A line feed in a value is left as it is.

@@ -34,4 +34,4 @@ Seed 884 is alike, with one founder of 47% gone and slower links: the client tha
 **Weighed and dropped.** With 67 seats one is honest, but only while no retired key counts. To need every contact is no help to one who has a single contact.
 
 **What was tried against it.** `no_true_tip_seconds_a_block_of_another_branch` parts two logs at each of nine heights, and shows every true tip, with every proof that it has, for every block of the other.
-Only the blocks that they share are seconded. By reading, each member counts once, a peer does not count its own seats, the pool after a leap is the one that the seconded header names, and both clients and peers still need the tie to their own tip.
+Only the blocks that they share are seconded. The script in which all the contacts lie passed on 20 other seeds. By reading, each member counts once, a peer does not count its own seats, the pool after a leap is the one that the seconded header names, and both clients and peers still need the tie to their own tip.

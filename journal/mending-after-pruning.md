@@ -10,3 +10,5 @@ Peers looked for it in block 2,047, which all had dropped, and not on the edge o
 **Test.** `an_empty_disk_is_mended_after_the_others_have_pruned_their_shelves`, which ended with `peer 0 is mending height 3001`.
 
 **The cost.** Up to three more reads of a header, for a hash that was not found before.
+
+**What was tried against it.** The script passed on five other seeds. Other heights of the floor were not tried.

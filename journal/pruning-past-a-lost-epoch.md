@@ -17,3 +17,5 @@ At the end of a story, the oracle rebuilds from the archive every epoch that any
 waiting for them. It now asks that all forty epochs but the lost one are listed as safe, that `archived` does not pass it, and that it does once the epoch is found.
 
 **What it does not do.** A run of over 63 lost epochs in one vault still holds that vault up.
+
+**What was tried against it.** The script passed on 19 other seeds. By reading, the list of safe epochs never forgets its newest stretch, so pruning goes on past any number of gaps.

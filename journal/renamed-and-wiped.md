@@ -9,3 +9,5 @@
 **The cost.** Five bytes for each member of a roster.
 
 **Test.** `sim`: `an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name`.
+
+**What was tried against it.** The script passed on 19 other seeds.

@@ -11,3 +11,5 @@ nor a snapshot inspected.
 **The cost.** One question for each such header, repeated every 400 ms until it comes. A snapshot that names a height that never comes is given up after 30 s, as one that is withheld is.
 
 **Tests.** `sim`: `an_only_keeper_that_skips_ahead_serves_again_before_its_epoch_ends` and `an_archivist_inspects_a_snapshot_whose_header_it_skipped`.
+
+**What was tried against it.** Both scripts passed on 20 other seeds each, which give other keys, lots and delays.

@@ -22,3 +22,5 @@ Its last newcomer, which was now called during its [walk through every epoch](le
 By reading, the walk would be quicker if it did not ask a silent archivist again for each epoch.
 
 **Wrong guess.** That the archive had lost the epoch after block 60. The peer never reached anyone who could be asked for it.
+
+**What was tried against it.** The first script passed on 20 other seeds.

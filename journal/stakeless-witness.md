@@ -17,3 +17,5 @@ A peer outside the pool is shown only its broker's present card, so it cannot te
 
 **Wrong guesses.** That this was [the route that no one had signed](route-never-signed.md). There no signature could ever help, and here an honest peer withheld one that would.
 That issue stays open, and a broker that is removed has no witness, so it signs nothing. That the server's halving had missed a hop: there was none to find.
+
+**What was tried against it.** The script passed on 19 other seeds.
