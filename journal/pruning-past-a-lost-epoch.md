@@ -18,4 +18,4 @@ waiting for them. It now asks that all forty epochs but the lost one are listed 
 
 **What it does not do.** A run of over 63 lost epochs in one vault still holds that vault up.
 
-**What was tried against it.** The script passed on 19 other seeds. By reading, the list of safe epochs never forgets its newest stretch, so pruning goes on past any number of gaps.
+**What was tried against it.** The script passed on 20 other seeds. By reading, the list of safe epochs never forgets its newest stretch, so pruning goes on past any number of gaps.
