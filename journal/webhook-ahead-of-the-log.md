@@ -38,3 +38,19 @@ That is likeliest while a webhook catches up on old blocks, whose headers must b
 With that minute cut to 2 s and the look-up held for 5 s, a webhook stopped at its next restart in two runs of two. With the fix, it went on in the one run that was made.
 
 **Its siblings.** By reading, a watch's and a facility's events take their height and their id from one reading of the place, and so does a feed of appointments.
+
+## A webhook said nothing of a lost change that it had posted
+
+**How it showed.** In a reading of the sender. A booking was posted, and the federation stopped before the receiver's answer came. A recovery lost that block. The webhook then went on with no error, so its receiver
+believed in an appointment whose door was free for a rival. The same went for a change that had been answered, if a later one of its batch had not been, or if the peer died before it stored its place.
+
+**The cause.** A webhook's place was stored only once a whole batch had been answered, and only that place was held to the new log.
+
+**The fix.** Before it posts a batch, a webhook stores the height and the root of the batch's last change, as `posted`. It goes on only in a log that has the further of its two blocks.
+
+**The test.** `a_webhook_that_has_posted_a_change_that_a_recovery_lost_says_so_though_it_had_no_answer`.
+
+**The cost.** One more header and one more sync of `webhooks.toml` for each batch. While that file cannot be written, nothing is posted, and `webhook list` says why. A webhook also stops if a lost change was only due to be posted in its batch,
+or if its receiver was down and heard nothing. A file without `posted` is read as before.
+
+**Its siblings.** By reading, a stream's event carries its own id, and a library's feed returns its changes with their place, so neither can tell of a block that its cursor is short of.

@@ -1,7 +1,8 @@
 //! Webhooks: every change to the broker's appointments is posted to each receiver, in order and at least once.
 //!
-//! The log is the queue. Each webhook stores only the block up to which its receiver has taken everything, and stores
-//! that block only after the receiver has answered. Requests are signed as <https://www.standardwebhooks.com> says.
+//! The log is the queue. Each webhook stores the block up to which its receiver has taken everything, and stores that
+//! block only after the receiver has answered. Before it posts, it stores the last block that the receiver may hear of,
+//! which a recovery may lose. Requests are signed as <https://www.standardwebhooks.com> says.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -78,6 +79,8 @@ pub struct Subscription {
     delivered_through: u64,
     /// The log's root at that height, which a log that was recovered or restored may not share. Older files have none.
     root: Option<String>,
+    /// The height and the root of the last block whose changes may have been posted, whether or not that was answered.
+    posted: Option<(u64, String)>,
     /// The name of the token that added it.
     #[serde(default)]
     made_by: String,
@@ -162,18 +165,21 @@ impl Sender {
 
     async fn follow(&mut self) -> Result<std::convert::Infallible, String> {
         let freight = self.gateway.known_freight().await.map_err(|Refusal(_, why)| why)?;
-        if !self.is_in_this_log().await.map_err(|Refusal(_, why)| why)? {
+        if let Some(lost) = self.lost_block().await.map_err(|Refusal(_, why)| why)? {
             return Err(format!(
-                "it lacks block {}, which this webhook had got to, since a recovery or a restore has left that out: list \
-                 the appointments, and add the webhook again",
-                self.to.delivered_through
+                "it lacks block {lost}, which this webhook had got to, since a recovery or a restore has left that out: \
+                 list the appointments, and add the webhook again"
             ));
         }
         let client = self.gateway.client().await.map_err(|Refusal(_, why)| why)?;
         let mut feed = freight.changes(client.vouched_place(Height(self.to.delivered_through)));
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
-                for change in batch.map_err(|why| why.to_string())?.changes {
+                let changes = batch.map_err(|why| why.to_string())?.changes;
+                if let Some(last) = changes.last() {
+                    self.note_posted(Height(last.height)).await.map_err(|Refusal(_, why)| why)?;
+                }
+                for change in changes {
                     while let Err(why) = self.post(&change).await {
                         self.gateway.metrics.webhooks.get_or_create(&[("result", "failed")]).inc();
                         self.rest(why).await;
@@ -188,29 +194,50 @@ impl Sender {
                 continue;
             }
             self.pause = PAUSE_MIN;
-            let stored = self.gateway.webhooks.change(|all| {
-                if let Some(own) = self.own(all) {
-                    (own.delivered_through, own.error) = (self.to.delivered_through, None);
-                    own.root.clone_from(&self.to.root);
-                }
-                Ok(())
+            let stored = self.store(|own| {
+                (own.delivered_through, own.error) = (self.to.delivered_through, None);
+                own.root.clone_from(&self.to.root);
             });
-            // A full disk only means that more is sent again after a restart.
+            // That only means that more is sent again after a restart.
             if let Err(Refusal(_, why)) = stored {
                 tracing::warn!(webhook = self.name, "{why}");
             }
         }
     }
 
-    async fn is_in_this_log(&self) -> Result<bool, Refusal> {
-        let (height, genesis) = (Height(self.to.delivered_through), &self.gateway.config.genesis);
-        Ok(match &self.to.root {
+    /// Returns once it is on disk that the receiver may have heard of the block at `height`.
+    async fn note_posted(&mut self, height: Height) -> Result<(), Refusal> {
+        if self.to.posted.as_ref().is_some_and(|(posted, _)| height.0 <= *posted) {
+            return Ok(());
+        }
+        let posted = Some((height.0, block_at(&self.gateway, height).await?.root.to_string()));
+        while let Err(Refusal(_, why)) = self.store(|own| own.posted.clone_from(&posted)) {
+            self.rest(format!("cannot store how far it has got: {why}")).await;
+        }
+        self.to.posted = posted;
+        Ok(())
+    }
+
+    /// The furthest block that this webhook has got to, unless this log has that.
+    async fn lost_block(&self) -> Result<Option<Height>, Refusal> {
+        let (Subscription { delivered_through, root, posted, .. }, gateway) = (&self.to, &self.gateway);
+        // A block's root stands for all the blocks before it too.
+        let (height, root) = match posted {
+            Some((posted, root)) if posted > delivered_through => (Height(*posted), Some(root)),
+            _ => (Height(*delivered_through), root.as_ref()),
+        };
+        let is_kept = match root {
             Some(root) => {
-                self.gateway.has_reached(height).await?
-                    && block_at(&self.gateway, height).await?.root.to_string() == *root
+                gateway.has_reached(height).await?
+                    && block_at(gateway, height).await?.root.to_string() == *root
             }
-            None => tag(genesis, genesis.id()).is_empty(),
-        })
+            None => tag(&gateway.config.genesis, gateway.config.genesis.id()).is_empty(),
+        };
+        Ok((!is_kept).then_some(height))
+    }
+
+    fn store(&self, change: impl FnOnce(&mut Subscription)) -> Result<(), Refusal> {
+        self.gateway.webhooks.change(|all| Ok(self.own(all).map(change))).map(drop)
     }
 
     /// This webhook's entry, and not that of a newer one with the same name.
@@ -282,7 +309,8 @@ pub async fn add_webhook(
     let (latest, secret) = (gateway.client().await?.latest().await?.id(), rand::random());
     let (delivered_through, root) = (latest.height.0, Some(latest.root.to_string()));
     let (made_by, removed) = (by.token.name.clone(), CancellationToken::new());
-    let to = Subscription { url, secret, delivered_through, root, made_by, error: None, removed };
+    let to =
+        Subscription { url, secret, delivered_through, root, posted: None, made_by, error: None, removed };
     gateway.webhooks.change(|all| {
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());

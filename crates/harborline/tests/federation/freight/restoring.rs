@@ -116,6 +116,28 @@ fn a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks(
     }
 }
 
+/// The receiver believes in a booking that is no more, and its door can go to a rival.
+#[test]
+fn a_webhook_that_has_posted_a_change_that_a_recovery_lost_says_so_though_it_had_no_answer() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let (receiver, _) = add_webhook(&peer, "tms");
+    let id = recover_without(&mut federation, || {
+        let id = peer.appoint(wish("F", "10:00", 30, "lost"));
+        eventually("the webhook calls", || receiver.accept().ok());
+        id
+    });
+    drop(receiver);
+    peer.expect(404, &format!("GET /v1/appointments/{id}"), json!(null));
+    peer.appoint(wish("F", "11:00", 30, "later"));
+    eventually("the webhook says why it has stopped", || {
+        let why = peer.get("/v1/webhooks")["webhooks"][0]["error"].to_string();
+        assert!(!why.contains("the receiver"), "it goes on, and no one is told that {id} is lost");
+        why.contains("add the webhook again").then_some(())
+    });
+}
+
 /// Takes a webhook's requests until one has `load`, and returns that one's id.
 fn hear_of(receiver: &TcpListener, load: &str) -> String {
     let call = || Some(take(receiver.accept().ok()?.0)).filter(|call| call.contains(&format!("\"{load}\"")));
