@@ -71,6 +71,18 @@ The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back
 
 **The cost.** A day reads the record of each appointment that has begun and was booked before the plan's last edit.
 
+## An appointment that was moved while its day was read was left out
+
+**How it showed.** In a reading of the listing. An appointment of five minutes was stranded at a door that was gone, and the slots had since become 30 minutes. It was moved while the facility's day was being read. The day had it at neither place.
+
+**The cause.** The cells were of one height, and the record that tells their length was of a later one, with the length of the new cells. The old cell was off that grid, and was dropped.
+
+**The fix.** A record that is later than the cells is read again at their height. If keepers no longer hold that, the cell is kept, and its holding is marked `disputed`. To fail instead would let a rival that keeps rewriting its records end every slow listing.
+
+**The test.** `a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_while_the_day_is_read`, for both changes of length and for a height that is gone.
+
+**The cost.** One more round trip for each 256 such records that change during a listing.
+
 ## A rival's records kept a day from a slow link
 
 **How it showed.** A rival wrote 1,000 cells at doors that the plan lacks, each with an id of its own. On a link that was as slow as if each had a record of 16 KiB, `free` failed, and so by the same read would `day`.

@@ -31,7 +31,8 @@ class Holding:
     stranded: str | None
     """Why the facility's present plan no longer allows it."""
     disputed: bool = False
-    """Whether another holding claims some of this time, and it cannot be told which is true."""
+    """Whether another holding claims some of this time, and it cannot be told which is true.
+    Also if its length is unknown, since it changed during a slow listing."""
 
 
 @dataclass(frozen=True)

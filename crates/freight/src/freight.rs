@@ -62,7 +62,7 @@ impl<T> Saved<T> {
 impl Freight {
     const PLANS_MAX: usize = 1024;
     const OWNERS_MAX: usize = 32_768;
-    const PART_KEYS_MAX: usize = 256;
+    pub(crate) const PART_KEYS_MAX: usize = 256;
 
     /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use client::{At, Tx};
 use parking_lot::Mutex;
 use proofs::row::Row;
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BrokerId, Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -39,7 +40,7 @@ pub struct Holding {
     /// Why the facility's present plan no longer allows the appointment.
     pub stranded: Option<String>,
     /// Present, as true, if another holding claims some of this time, and the old plan that would tell which of them is
-    /// true cannot be had.
+    /// true cannot be had. Also if its length is unknown, since it was changed during a listing that took over 64 blocks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disputed: bool,
 }
@@ -162,11 +163,17 @@ impl Freight {
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
-        let booking = |row| Placed::parse(&row).map(|placed| (placed.record.cell_minutes, placed.written));
-        let bookings = self.rows_in_parts(&records, height, booking).await?;
-        let bookings = BTreeMap::from_iter(appointments.into_iter().zip(bookings));
+        let bookings =
+            BTreeMap::from_iter(appointments.into_iter().zip(self.bookings_at(&records, height).await?));
         for cell in &mut cells {
-            let Some((minutes, booked)) = in_doubt(cell).and_then(|its| bookings[&its]) else { continue };
+            let Some((mut minutes, booked)) = in_doubt(cell).and_then(|its| bookings[&its]) else { continue };
+            // It may have been moved to cells of another length since, and this one must not drop out for that.
+            if booked > height {
+                cell.is_disputed = true;
+                if cell.start.floor(minutes) != cell.start {
+                    minutes = 5;
+                }
+            }
             // A move that fails may have written the cell again.
             cell.written = cell.written.min(booked);
             // A record is only its holder's word. So at the plan's doors it cannot claim time to come.
@@ -178,6 +185,29 @@ impl Freight {
         cells.retain(|cell| cell.start.floor(cell.minutes) == cell.start);
         self.settle_overlaps(&schedule.id, &mut cells, height).await;
         Ok(join(schedule, cells))
+    }
+
+    /// The length of cell that each of `records` had at `height`, and where it was written. If keepers no longer hold that
+    /// height, a record that has changed since is given as it is now.
+    async fn bookings_at(
+        &self,
+        records: &[Key],
+        height: Height,
+    ) -> Result<Vec<Option<(u32, Height)>>, Error> {
+        let booking = |row| Placed::parse(&row).map(|placed| (placed.record.cell_minutes, placed.written));
+        let mut bookings = self.rows_in_parts(records, height, booking).await?;
+        let is_later = |place: &usize| bookings[*place].is_some_and(|(_, written)| written > height);
+        for part in Vec::from_iter((0..records.len()).filter(is_later)).chunks(Self::PART_KEYS_MAX) {
+            let keys = Vec::from_iter(part.iter().map(|place| records[*place].clone()));
+            let read = match self.client().get_at(&keys, height).await {
+                Err(_) if self.client().tip().height.since(height) > WINDOW_BLOCKS => break,
+                read => read?,
+            };
+            for (place, proven) in part.iter().zip(read.rows) {
+                bookings[*place] = proven.row().cloned().and_then(booking);
+            }
+        }
+        Ok(bookings)
     }
 
     async fn cells_in(&self, facility: &Name, span: Span, at: At) -> Result<(Vec<Row>, Height), Error> {

@@ -154,8 +154,11 @@ pub fn run(command: Command) -> ExitCode {
 fn holding_in_words(holding: &Holding) -> String {
     let Holding { door, start, minutes, holder, load, details, stranded, disputed, .. } = holding;
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
-    let disputed =
-        if *disputed { "  DISPUTED: another claims this time, and it is unknown which is true" } else { "" };
+    let disputed = if *disputed {
+        "  DISPUTED: another claims this time, or it changed while it was listed"
+    } else {
+        ""
+    };
     let load = load_in_words(load.as_deref(), details.as_ref());
     format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}")
 }

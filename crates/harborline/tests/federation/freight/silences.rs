@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use client::{Client, Config, Transport};
 use freight::{Error, Stranding};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Contact, Time};
 use protocol::keeper;
 use protocol::message::{Message, Question};
@@ -122,6 +123,67 @@ fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door(
     let listed = listing.join().unwrap().unwrap();
     let shown = listed.appointments.into_iter().map(|each| (each.id, each.stranded));
     assert_eq!(Vec::from_iter(shown), [(id, None)]);
+}
+
+/// A [`Slow`] network, which holds up only a read of appointments' records.
+struct SlowRecords(Slow);
+
+impl Transport for SlowRecords {
+    fn send(&self, to: &Contact, message: Message) {
+        match &message {
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. }
+                if keys.iter().any(|key| key.as_str().contains("/.freight/appointments/")) =>
+            {
+                self.0.send(to, message)
+            }
+            _ => self.0.0.send(to, message),
+        }
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
+}
+
+#[test]
+fn a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_while_the_day_is_read() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
+    let (_, freight) = runtime.block_on(async {
+        let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
+        let slow = |network| SlowRecords(Slow(network, hold.clone()));
+        federation.program(&Client::connect_through(config, slow).unwrap(), 0).await
+    });
+    for (facility, clock, old, new, blocks) in
+        [("f", "08:05", 5, 30, 0), ("g", "08:00", 30, 5, 0), ("h", "08:05", 5, 30, 80)]
+    {
+        let edit = |door: &str, slot_minutes| {
+            let plan = with(always_open("UTC", slot_minutes), json!({"doors": [door]}));
+            acme.expect(200, &format!("PUT /v1/facilities/{facility}?strand=true"), plan);
+        };
+        edit("A", old);
+        let id = acme.appoint(wish(facility, clock, old, "L1"));
+        edit("B", old);
+        edit("B", new);
+        hold.0.store(true, Relaxed);
+        let (handle, freight) = (runtime.handle().clone(), freight.clone());
+        let day = std::thread::spawn(move || handle.block_on(freight.day(facility, DAY)));
+        hold.1.wait();
+        let to = json!({"start": super::at("10:00"), "minutes": 30});
+        let moved = acme.post(&format!("/v1/appointments/{id}/move"), to);
+        (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        hold.1.wait();
+        assert_eq!(moved["result"], "booked", "{moved}");
+        let day = day.join().unwrap().unwrap();
+        // Keepers may no longer hold the day's height, and the answer must then say that it is in doubt.
+        let is_recent = acme.height() <= day.height + WINDOW_BLOCKS;
+        assert!(!day.holdings.is_empty(), "the appointment at {facility} has vanished");
+        for shown in &day.holdings {
+            assert_eq!((shown.id.as_ref(), &*shown.door), (Some(&id), "a"));
+            assert!(if shown.disputed { !is_recent } else { shown.minutes == old }, "{shown:?}");
+        }
+    }
 }
 
 #[test]
