@@ -75,7 +75,7 @@ impl Keyring {
         &self.keys
     }
 
-    pub(crate) fn find(&self, public: PeerKey) -> Option<SealingKey> {
+    pub fn find(&self, public: PeerKey) -> Option<SealingKey> {
         self.keys.iter().find(|key| key.public() == public).cloned()
     }
 

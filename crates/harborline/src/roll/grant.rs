@@ -8,7 +8,7 @@ use proofs::transaction::WRITES_MAX;
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
-use super::root::{Keys, Root};
+use super::root::{Keys, NO_ROOT, Root};
 use crate::Unfinished;
 
 /// How often a command starts over, because another that was run beside it has finished first.
@@ -45,8 +45,10 @@ impl Root {
     }
 
     /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now
-    /// get the new sealing key, and revoked ones do not. Returns the height that replaced the root key.
-    pub async fn rekey(&self, keys: Keys) -> Result<Height> {
+    /// get the new sealing key, and revoked ones do not. Returns a height by which the root key was replaced.
+    ///
+    /// If a run that was cut short has replaced `old` already, this root is `keys`, and does every step again.
+    pub async fn rekey(&self, old: Keys, keys: Keys) -> Result<Height> {
         // The keyring is granted before the order could be refused, and that broker's peers would open the grant.
         let (root, sealing) = (keys.root().peer_key(), keys.sealing().public());
         let brokers = self.client.registry(Topic::Brokers).await?;
@@ -56,6 +58,8 @@ impl Root {
         );
         let hand_over = async |writer: &Broker| {
             let (name, mut keyring) = self.keyring(writer).await?;
+            // Otherwise `old` never was this broker's, as when the two files are given the wrong way round.
+            ensure!(keyring.find(old.sealing().public()).is_some(), NO_ROOT);
             keyring.add(keys.sealing());
             // The new root can open old loads before the old root is gone, however this ends.
             write(writer, &[keyring.grant(&name, sealing)?]).await.map(|()| (name, keyring))
@@ -75,8 +79,7 @@ impl Root {
             Self { keys, ..self.clone() }.as_writer(async |writer| write(writer, &rows).await).await
         };
         announce.await.map(|()| height).context(Unfinished(
-            "the root key is replaced, but loads may still be sealed to the old key. Run this again, with the new \
-             file as --root too",
+            "the root key is replaced, but loads may still be sealed to the old key. Run this again",
         ))
     }
 

@@ -187,8 +187,9 @@ pub async fn run(command: Command) -> Result<()> {
             say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));
         }
         Command::Rekey { file, signer } => {
-            let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
-            say!("the keys are replaced, at height {}", root.rekey(keys).await?);
+            let keys = root::Keys::read(&file)?;
+            let (root, old) = signer.open_or_as(Some(keys)).await?;
+            say!("the keys are replaced, at height {}", root.rekey(old, keys).await?);
         }
         Command::Resolution(command) => resolve::run(command).await?,
     }

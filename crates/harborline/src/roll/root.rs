@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use proofs::registry::{Broker, Name, Order, Registry, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
@@ -12,6 +12,8 @@ use crate::home;
 
 /// In a test federation's folder: a line for each broker, like a root file's one.
 pub const ROOTS: &str = "roots";
+
+pub const NO_ROOT: &str = "that is no broker's root key here: it may have been replaced, or not yet admitted";
 
 /// Which federation, and as which broker.
 #[derive(Debug, clap::Args)]
@@ -111,9 +113,14 @@ impl Signer {
     }
 
     pub async fn open(&self) -> Result<Root> {
+        Ok(self.open_or_as(None).await?.0)
+    }
+
+    /// Signs as `successor` if the signer's own keys, which it returns too, are no broker's.
+    pub async fn open_or_as(&self, successor: Option<Keys>) -> Result<(Root, Keys)> {
         let (client, contacts) = super::caught_up(&self.dir).await?;
         let keys = self.keys(&client.known_registry(Topic::Brokers).await?)?;
-        Root::find(client, contacts, keys).await
+        Ok((Root::find(client, contacts, [keys].into_iter().chain(successor)).await?, keys))
     }
 
     /// Its links show the root key's pass, so they wait neither among strangers nor among those of a stolen key, which
@@ -126,19 +133,26 @@ impl Signer {
         let config = client::Config { reader: Some(keys.root()), ..super::client_config(&self.dir)? };
         let (contacts, client) = (config.contacts.clone(), Client::connect(config)?);
         client.catch_up().await?;
-        Root::find(client, contacts, keys).await
+        Root::find(client, contacts, [keys]).await
     }
 }
 
 impl Root {
-    async fn find(client: Client, contacts: Vec<Contact>, keys: Keys) -> Result<Self> {
-        let root = keys.root().peer_key();
-        let has_root = |registry: &Registry| registry.brokers().any(|(_, broker)| broker.root == root);
-        let registry = client.registry_showing(Topic::Brokers, has_root).await?;
-        let found = registry.brokers().find(|(_, broker)| broker.root == root);
-        let (broker, _) = found
-            .context("that is no broker's root key here: it may have been replaced, or not yet admitted")?;
-        Ok(Self { client, contacts, broker, keys })
+    /// The first of `candidates` that is a broker's.
+    async fn find(
+        client: Client,
+        contacts: Vec<Contact>,
+        candidates: impl IntoIterator<Item = Keys>,
+    ) -> Result<Self> {
+        for keys in candidates {
+            let root = keys.root().peer_key();
+            let has_root = |registry: &Registry| registry.brokers().any(|(_, broker)| broker.root == root);
+            let registry = client.registry_showing(Topic::Brokers, has_root).await?;
+            if let Some((broker, _)) = registry.brokers().find(|(_, broker)| broker.root == root) {
+                return Ok(Self { client, contacts, broker, keys });
+            }
+        }
+        bail!(NO_ROOT)
     }
 
     /// Returns the height that saved it.

@@ -312,6 +312,23 @@ fn a_rekey_whose_grants_fail_does_not_say_that_it_saved_nothing() {
 }
 
 #[test]
+fn a_rekey_that_was_cut_short_after_its_order_is_finished_by_the_same_command() {
+    let federation = Federation::start("--peers 2");
+    federation.out("keygen new.root --name b1");
+    let new = line(&federation, "new.root", 0);
+    enrol_with_b0(&federation, &SecretKey::from_seed(Hash::of("root", &new).0));
+    federation.run("rekey new.root --broker b1").says(6, "the root key is replaced, but");
+    federation.out("revoke stray --broker b0");
+    federation.run("rekey new.root --broker b1").says(0, "the keys are replaced");
+    let announced = federation.peers[0].expect(200, "GET /v1/keys/@b1/.keys/seal-to", Value::Null);
+    assert_eq!(announced["value"], SealingKey::of_root(&new).public().to_string());
+
+    // The two files the wrong way round replace nothing.
+    federation.out("keygen next.root --name b1");
+    federation.run("rekey new.root --root next.root").says(1, "no broker's root key");
+}
+
+#[test]
 fn a_join_whose_peer_cannot_start_does_not_say_that_it_saved_nothing() {
     let federation = Federation::start("--peers 2");
     let (taken, code) = (TcpListener::bind("127.0.0.1:0").unwrap(), federation.out("invite"));
