@@ -83,6 +83,10 @@ The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back
 
 **The cost.** One more round trip for each 256 such records that change during a listing.
 
+**What was tried against it.** Its test fails without it. A record that was *deleted* or spoilt during the listing still took the appointment out of the day, since only a sound record was seen to be later. Any row that is later
+now counts: `a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_read`. By reading, `free` reads no record, and a rival that rewrites its records can make only its own holdings `disputed`, and at most doubles the read.
+Its siblings were in [a broker's own list, and in an edit's](stranded-unnamed.md#answers-that-joined-two-heights).
+
 ## A rival's records kept a day from a slow link
 
 **How it showed.** A rival wrote 1,000 cells at doors that the plan lacks, each with an id of its own. On a link that was as slow as if each had a record of 16 KiB, `free` failed, and so by the same read would `day`.

@@ -24,3 +24,19 @@ it had not before. Each record is now read again with its cells, at any later he
 
 **Its sibling.** An edit named such an appointment by the present quarter of an hour, and by the minutes that were left. If it strands one that has begun, it now lists the last day's cells too, and gives the true start
 and length: `an_edit_names_an_appointment_that_has_begun_by_its_own_start`.
+
+## Answers that joined two heights
+
+These were found by reading, and each test failed before its fix.
+
+| how it showed | the cause | the fix | the test |
+| --- | --- | --- | --- |
+| An appointment was moved to another door, and its old door was then left out. A list that was being read showed it as stranded, which it never was. A change of time zone could likewise move it out of a list that was "proved complete" | The records were of the list's height, and the plans of a later one | A plan that has been written since is read again at that height | `a_list_of_appointments_is_held_to_the_plans_of_its_own_height` |
+| A list called a door lost that was held at its height, and could miss one that was lost then | So were the cells | The same | `an_appointment_is_held_to_the_cells_of_its_own_height` |
+| An edit with `strand`, sent again under its key, named as stranded a booking that a later plan had allowed | The present cells were held to the edit's own plan | The cells are read with the plan of their height, and what that allows is left out | `an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows` |
+
+**The cost.** One more round trip if a plan or a cell changes during a list or a look-up, and one more for an edit with `strand`. A list, a look-up or a calendar that takes over 64 blocks is refused if one of its own facilities'
+plans was written meanwhile, which that facility's owner can bring about. If only cells or records were, it is answered as before, by the cells of a later height. An edit that is sent again once its facility has no usable plan is "unknown".
+
+**What was read and found sound.** A day's and `free`'s plan and cells, a run and its pallets, the lists of facilities and runs, an appointment's history, the holders in a "taken", and the command line's pages of a list and of a history.
+Loads and brokers' names are read at later heights, but do not change.

@@ -54,3 +54,7 @@ believed in an appointment whose door was free for a rival. The same went for a 
 or if its receiver was down and heard nothing. A file without `posted` is read as before.
 
 **Its siblings.** By reading, a stream's event carries its own id, and a library's feed returns its changes with their place, so neither can tell of a block that its cursor is short of.
+
+**What was tried against it.** Its test fails without it. A change that was never answered was carried through two recoveries that lost nothing, each followed by 200 blocks in epochs of 64, and was then delivered with the later ones.
+One that was lost still stopped the webhook after a second recovery, when the log had passed its height. By reading, an imported row is never a change, so `posted` is never of height 0. A header that cannot be had is an error
+that `webhook list` shows, and is asked for again.

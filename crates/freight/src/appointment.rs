@@ -17,7 +17,7 @@ use utoipa::ToSchema;
 
 use crate::error::quoted;
 use crate::facility::Published;
-use crate::freight::from_row;
+use crate::freight::{AsOf, from_row};
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
@@ -282,12 +282,16 @@ impl Freight {
         Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
     }
 
-    async fn plans_of(&self, placed: &[Placed], since: Height) -> Result<Plans, Error> {
+    /// The plans as they were at `height`. A later one may strand what has been moved since, or have other clocks.
+    async fn plans_of(&self, placed: &[Placed], height: Height) -> Result<Plans, Error> {
         let facilities: BTreeMap<_, _> =
             placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
-        let rows = self.rows(&Vec::from_iter(facilities.keys().cloned()), since).await?;
+        let rows = self.rows_at(&Vec::from_iter(facilities.keys().cloned()), height).await?;
+        if rows.iter().any(|plan| plan.is_later) {
+            return Err(client::Error::NotHeld.into());
+        }
         Ok((facilities.values().zip(rows))
-            .filter_map(|(id, row)| Some((id.folded().to_owned(), Published::parse(id, row?)?)))
+            .filter_map(|(id, plan)| Some((id.folded().to_owned(), Published::parse(id, plan.row?)?)))
             .collect())
     }
 
@@ -296,12 +300,12 @@ impl Freight {
         &self,
         placed: &[Placed],
         plans: &Plans,
-        since: Height,
+        height: Height,
     ) -> Result<Vec<Appointment>, Error> {
         let now = self.now();
         let is_to_come = |each: &&Placed| each.record.state == State::Booked && each.span.end > now;
-        let lost = self.lost(placed.iter().filter(is_to_come), since).await?;
-        let mut appointments = self.open_all(placed, since).await?;
+        let lost = self.lost(placed.iter().filter(is_to_come), height).await?;
+        let mut appointments = self.open_all(placed, height).await?;
         for (appointment, each) in appointments.iter_mut().zip(placed) {
             let plan = plans.get(each.facility.folded());
             if let Some(published) = plan {
@@ -320,20 +324,20 @@ impl Freight {
         Ok(appointments)
     }
 
-    /// Those of `placed` that lack a cell. A raw write of this broker's, or of a steward's, can take one.
+    /// Those of `placed` that lack a cell at `height`. A raw write of this broker's, or of a steward's, can take one.
     ///
-    /// Keepers may no longer hold the height at which the records were read, so each record is read again with its
-    /// cells. One that has changed has given up its cells by a move or a cancellation.
-    async fn lost(&self, placed: impl Iterator<Item = &Placed>, since: Height) -> Result<Vec<Id>, Error> {
+    /// Keepers may no longer hold that height, so each record is read again with its cells. One that has changed has
+    /// given up its cells by a move or a cancellation.
+    async fn lost(&self, placed: impl Iterator<Item = &Placed>, height: Height) -> Result<Vec<Id>, Error> {
         let places =
             |each: &Placed| [vec![keys::appointment(self.broker_name(), each.id)], each.cells()].concat();
         let (placed, places): (Vec<_>, Vec<_>) = placed.map(|each| (each, places(each))).unzip();
-        let (mut rows, mut lost) = (self.rows(&places.concat(), since).await?.into_iter(), Vec::new());
+        let (mut rows, mut lost) = (self.rows_at(&places.concat(), height).await?.into_iter(), Vec::new());
         for (each, places) in placed.into_iter().zip(places) {
             let own = Vec::from_iter(rows.by_ref().take(places.len()));
-            let present = own[0].as_ref().and_then(Placed::parse);
+            let present = own[0].row.as_ref().and_then(Placed::parse);
             let has_changed = present.is_some_and(|present| present.record.sequence != each.record.sequence);
-            let is_held = |cell: &Option<Row>| cell.as_ref().is_some_and(|row| self.holds(row, each.id));
+            let is_held = |cell: &AsOf| cell.row.as_ref().is_some_and(|row| self.holds(row, each.id));
             if !has_changed && !own[1..].iter().all(is_held) {
                 lost.push(each.id);
             }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use client::{Broker, Client, Evidence, Tx};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use proofs::read::ProvenRow;
 use proofs::registry::{Namespace, Registry, Sharing, Topic};
 use proofs::row::Row;
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BrokerId, Height, Key, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -51,6 +53,14 @@ pub struct Saved<T> {
     pub height: Option<Height>,
     /// Whether an earlier call with the same request key had made the write.
     pub is_repeat: bool,
+}
+
+/// What a key held at the height that was asked for.
+pub(crate) struct AsOf {
+    /// Its row, if that has a value.
+    pub row: Option<Row>,
+    /// Whether `row` is of a later height, since the key has been written and keepers no longer hold that one.
+    pub is_later: bool,
 }
 
 impl<T> Saved<T> {
@@ -219,19 +229,39 @@ impl Freight {
         Ok(read.rows.iter().map(|proven| proven.value().and(proven.row().cloned())).collect())
     }
 
-    /// What `keep` makes of each such row, where a rival decides how many `keys` there are and how large their values.
-    /// They are read a few at a time, so that no one deadline covers them all. So they may be of several heights.
-    pub(crate) async fn rows_in_parts<T>(
-        &self,
-        keys: &[Key],
-        since: Height,
-        keep: fn(Row) -> Option<T>,
-    ) -> Result<Vec<Option<T>>, Error> {
-        let mut kept = Vec::new();
-        for part in keys.chunks(Self::PART_KEYS_MAX) {
-            kept.extend(self.rows(part, since).await?.into_iter().map(|row| row.and_then(keep)));
+    /// The same at exactly `height`. Only the keys that have been written since need keepers to hold that height still.
+    /// If they do not, all of the rows are of one later height.
+    pub(crate) async fn rows_at(&self, keys: &[Key], height: Height) -> Result<Vec<AsOf>, Error> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(kept)
+        let as_of = |proven: &ProvenRow| AsOf {
+            row: proven.value().and(proven.row().cloned()),
+            is_later: proven.row().is_some_and(|row| row.position.height > height),
+        };
+        let mut rows =
+            Vec::from_iter(self.client().get(keys, self.floor.max(height)).await?.rows.iter().map(as_of));
+        let later = Vec::from_iter((0..keys.len()).filter(|place| rows[*place].is_later));
+        if !later.is_empty() {
+            let keys = Vec::from_iter(later.iter().map(|place| keys[*place].clone()));
+            match Box::pin(self.client().get_at(&keys, height)).await {
+                Err(_) if self.client().tip().height.since(height) > WINDOW_BLOCKS => {}
+                read => {
+                    later.into_iter().zip(read?.rows).for_each(|(place, then)| rows[place] = as_of(&then))
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// As [`Self::rows`], where a rival decides how many `keys` there are and how large their values. They are read a few
+    /// at a time, so that no one deadline covers them all. So they may be of several heights.
+    pub(crate) async fn rows_in_parts(&self, keys: &[Key], since: Height) -> Result<Vec<Option<Row>>, Error> {
+        let mut rows = Vec::new();
+        for part in keys.chunks(Self::PART_KEYS_MAX) {
+            rows.extend(self.rows(part, since).await?);
+        }
+        Ok(rows)
     }
 
     /// One key's row, and the height read.

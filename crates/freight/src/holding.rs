@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use client::{At, Tx};
 use parking_lot::Mutex;
 use proofs::row::Row;
-use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BrokerId, Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::appointment::Placed;
 use crate::facility::Published;
+use crate::freight::AsOf;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
 use crate::time::{Minute, Span};
@@ -163,12 +163,19 @@ impl Freight {
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
-        let bookings =
-            BTreeMap::from_iter(appointments.into_iter().zip(self.bookings_at(&records, height).await?));
+        let mut bookings = Vec::new();
+        for part in records.chunks(Self::PART_KEYS_MAX) {
+            bookings.extend(self.rows_at(part, height).await?.into_iter().map(|AsOf { row, is_later }| {
+                let placed = row.as_ref().and_then(Placed::parse);
+                (placed.map(|placed| (placed.record.cell_minutes, placed.written)), is_later)
+            }));
+        }
+        let bookings = BTreeMap::from_iter(appointments.into_iter().zip(bookings));
         for cell in &mut cells {
-            let Some((mut minutes, booked)) = in_doubt(cell).and_then(|its| bookings[&its]) else { continue };
-            // It may have been moved to cells of another length since, and this one must not drop out for that.
-            if booked > height {
+            let Some((booking, is_later)) = in_doubt(cell).map(|its| bookings[&its]) else { continue };
+            let (mut minutes, booked) = booking.unwrap_or((cell.minutes, cell.written));
+            // Its record may have had another length then, and this cell must not drop out for that.
+            if is_later {
                 cell.is_disputed = true;
                 if cell.start.floor(minutes) != cell.start {
                     minutes = 5;
@@ -185,29 +192,6 @@ impl Freight {
         cells.retain(|cell| cell.start.floor(cell.minutes) == cell.start);
         self.settle_overlaps(&schedule.id, &mut cells, height).await;
         Ok(join(schedule, cells))
-    }
-
-    /// The length of cell that each of `records` had at `height`, and where it was written. If keepers no longer hold that
-    /// height, a record that has changed since is given as it is now.
-    async fn bookings_at(
-        &self,
-        records: &[Key],
-        height: Height,
-    ) -> Result<Vec<Option<(u32, Height)>>, Error> {
-        let booking = |row| Placed::parse(&row).map(|placed| (placed.record.cell_minutes, placed.written));
-        let mut bookings = self.rows_in_parts(records, height, booking).await?;
-        let is_later = |place: &usize| bookings[*place].is_some_and(|(_, written)| written > height);
-        for part in Vec::from_iter((0..records.len()).filter(is_later)).chunks(Self::PART_KEYS_MAX) {
-            let keys = Vec::from_iter(part.iter().map(|place| records[*place].clone()));
-            let read = match self.client().get_at(&keys, height).await {
-                Err(_) if self.client().tip().height.since(height) > WINDOW_BLOCKS => break,
-                read => read?,
-            };
-            for (place, proven) in part.iter().zip(read.rows) {
-                bookings[*place] = proven.row().cloned().and_then(booking);
-            }
-        }
-        Ok(bookings)
     }
 
     async fn cells_in(&self, facility: &Name, span: Span, at: At) -> Result<(Vec<Row>, Height), Error> {

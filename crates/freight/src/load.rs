@@ -114,7 +114,7 @@ impl Freight {
         since: Height,
     ) -> Result<Vec<Option<Load>>, Error> {
         let keys: Vec<_> = places.iter().flatten().cloned().collect();
-        let rows = self.rows_in_parts(&keys, since, Some).await?;
+        let rows = self.rows_in_parts(&keys, since).await?;
         let open_all = || {
             let keyring = self.keyring();
             let open = |row: &Row| Load::parse(&keyring.open(&row.key, row.value.as_ref()?)?);

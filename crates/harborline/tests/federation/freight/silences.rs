@@ -1,11 +1,12 @@
 //! An answer leaves out nothing that is so.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use client::{Client, Config, Transport};
-use freight::{Error, Stranding};
+use freight::{Error, Freight, Stranding};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Contact, Time};
 use protocol::keeper;
@@ -125,14 +126,14 @@ fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door(
     assert_eq!(Vec::from_iter(shown), [(id, None)]);
 }
 
-/// A [`Slow`] network, which holds up only a read of appointments' records.
-struct SlowRecords(Slow);
+/// A [`Slow`] network, which holds up only a read of the keys that it picks.
+struct SlowKeys(Slow, fn(&str) -> bool);
 
-impl Transport for SlowRecords {
+impl Transport for SlowKeys {
     fn send(&self, to: &Contact, message: Message) {
         match &message {
             Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. }
-                if keys.iter().any(|key| key.as_str().contains("/.freight/appointments/")) =>
+                if keys.iter().any(|key| self.1(key.as_str())) =>
             {
                 self.0.send(to, message)
             }
@@ -152,7 +153,7 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_w
     let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
     let (_, freight) = runtime.block_on(async {
         let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
-        let slow = |network| SlowRecords(Slow(network, hold.clone()));
+        let slow = |network| SlowKeys(Slow(network, hold.clone()), is_record);
         federation.program(&Client::connect_through(config, slow).unwrap(), 0).await
     });
     for (facility, clock, old, new, blocks) in
@@ -184,6 +185,127 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_w
             assert!(if shown.disputed { !is_recent } else { shown.minutes == old }, "{shown:?}");
         }
     }
+}
+
+/// What `read` gives to the first broker's program, if `meanwhile` happens just before its first read of keys that
+/// `is_late` picks.
+fn read_across<T: Send + 'static>(
+    federation: &Federation,
+    is_late: fn(&str) -> bool,
+    read: impl AsyncFnOnce(Freight) -> T + Send + 'static,
+    meanwhile: impl FnOnce(),
+) -> T {
+    let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
+    let (_, freight) = runtime.block_on(async {
+        let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
+        let slow = |network| SlowKeys(Slow(network, hold.clone()), is_late);
+        federation.program(&Client::connect_through(config, slow).unwrap(), 0).await
+    });
+    hold.0.store(true, Relaxed);
+    let handle = runtime.handle().clone();
+    let reading = std::thread::spawn(move || handle.block_on(read(freight)));
+    hold.1.wait();
+    let done = catch_unwind(AssertUnwindSafe(meanwhile));
+    hold.1.wait();
+    done.unwrap();
+    reading.join().unwrap()
+}
+
+fn is_record(key: &str) -> bool {
+    key.contains("/.freight/appointments/")
+}
+
+fn is_plan(key: &str) -> bool {
+    key.ends_with("/plan")
+}
+
+#[test]
+fn a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_read() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    for (facility, blocks) in [("f", 0), ("g", 80)] {
+        let edit = |door: &str, slot_minutes| {
+            let plan = with(always_open("UTC", slot_minutes), json!({"doors": [door]}));
+            acme.expect(200, &format!("PUT /v1/facilities/{facility}?strand=true"), plan);
+        };
+        edit("A", 5);
+        let id = acme.appoint(wish(facility, "08:05", 5, "L1"));
+        edit("B", 5);
+        edit("B", 30);
+        let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
+        let day = read_across(&federation, is_record, read, || {
+            acme.put(json!({format!("@b0/.freight/appointments/{id}"): null}));
+            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        });
+        let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
+        assert_eq!(shown.minutes, 5);
+        assert!(!shown.disputed || acme.height() > day.height + WINDOW_BLOCKS);
+    }
+}
+
+/// A listing may be refused only if its height is gone.
+#[test]
+fn a_list_of_appointments_is_held_to_the_plans_of_its_own_height() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    // The appointment is never stranded. By the clocks of Auckland it is on the next day.
+    for (facility, zone, blocks) in [("f", "UTC", 0), ("g", "Pacific/Auckland", 0), ("h", "UTC", 80)] {
+        let put = format!("PUT /v1/facilities/{facility}");
+        acme.expect(200, &put, with(always_open("UTC", 30), json!({"doors": ["A", "B"]})));
+        let id = acme.appoint(with(wish(facility, "08:00", 30, "L1"), json!({"door": "A"})));
+        let before = acme.height();
+        let read = async |freight: Freight| freight.appointments(DAY).await;
+        let listed = read_across(&federation, is_plan, read, || {
+            acme.post(
+                &format!("/v1/appointments/{id}/move"),
+                json!({"start": super::at("08:00"), "door": "B"}),
+            );
+            acme.expect(200, &put, with(always_open(zone, 30), json!({"doors": ["B"]})));
+            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        });
+        if listed.is_ok() || acme.height() <= before + WINDOW_BLOCKS {
+            let shown = listed.unwrap().appointments.into_iter().find(|each| each.id == id);
+            assert_eq!(shown.map(|it| (it.door, it.stranded)), Some(("A".into(), None)), "at {facility}");
+        }
+    }
+}
+
+#[test]
+fn an_appointment_is_held_to_the_cells_of_its_own_height() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/f", always_open("UTC", 15));
+    let id = acme.appoint(wish("f", "08:00", 15, "L1"));
+    let cells = acme.get("/v1/folders/facility/f/");
+    let mut keys = cells["rows"].as_array().unwrap().iter().map(|row| row["key"].as_str().unwrap());
+    let cell = keys.find(|key| key.contains("2100")).unwrap();
+    let read = async |freight: Freight| freight.appointments(DAY).await.unwrap();
+
+    let listed = read_across(&federation, is_plan, read, || _ = acme.put(json!({cell: null})));
+    let is_gone = || acme.height() > listed.height + WINDOW_BLOCKS;
+    assert!(listed.appointments[0].stranded.is_none() || is_gone(), "it had its door then");
+
+    let to = json!({"start": super::at("10:00")});
+    let path = format!("/v1/appointments/{id}/move");
+    let listed = read_across(&federation, is_plan, read, || _ = acme.post(&path, to));
+    let is_gone = || acme.height() > listed.height + WINDOW_BLOCKS;
+    assert!(listed.appointments[0].stranded.is_some() || is_gone(), "it had lost its door then");
+}
+
+#[test]
+fn an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B", "C"]));
+    let stranded = acme.appoint(with(wish("F", "08:00", 30, "L1"), json!({"door": "C"})));
+    let edit = || {
+        let (request, key) = ("PUT /v1/facilities/F?strand=true", [("Idempotency-Key", "only B")]);
+        super::columns(&acme.ask(request, &key, &plan(&["B"]).to_string()).1["stranded"], &["id"])
+    };
+    assert_eq!(edit(), json!([[stranded]]));
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    acme.appoint(with(wish("F", "08:00", 30, "L2"), json!({"door": "A"})));
+    assert_eq!(edit(), json!([[stranded]]));
 }
 
 #[test]
