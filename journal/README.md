@@ -134,6 +134,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A draft left out confirmed blocks, in silence or with only a warning](silent-draft.md)
 - [`accept` took a file of last blocks that lacked them](last-blocks-withheld.md)
 - [A second recovery dropped the blocks that the first had handed on](second-recovery.md)
+- [A recovery's last blocks were sought only where `accept` had put them](last-blocks-after-a-wipe.md)
 - [A peer that had given its salvage could vote again](retired-peer-voted-again.md)
 - [`accept` erased the data of a peer that had lost its genesis file](accept-erased-data.md)
 - [A shard that was quiet across a recovery could not be refilled from its snapshot](quiet-across-a-recovery.md)

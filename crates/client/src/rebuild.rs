@@ -21,7 +21,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::ask::{Pace, next_by};
-use crate::client::Core;
+use crate::client::{Core, persist};
 use crate::fate::Doubt;
 use crate::remote::Remote;
 use crate::{Error, Trouble};
@@ -48,6 +48,10 @@ impl Rebuilt {
         blocks.push_front((height, once.clone()));
         once
     }
+}
+
+fn body_from(pieces: &Gathered) -> Option<Body> {
+    codec::decode(&pieces.rebuild()?).ok()
 }
 
 impl Core {
@@ -86,7 +90,7 @@ impl Core {
             true => Box::pin(self.former(header.height, Part::Body, deadline)).await?.1,
             false => self.pool_or_archive(header.height, deadline, from_seats, from_archive).await?,
         };
-        pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)
+        body_from(&pieces).ok_or(Error::NotHeld)
     }
 
     /// The block at `height`, with the federation that made it, if a recovery handed it on and it has any transaction.
@@ -111,7 +115,15 @@ impl Core {
             Ok(open_inherited(block, (*leaf, share))
                 .ok_or(BadProof("that is not the block that was handed on"))?)
         };
-        let (header, body) = self.ask_members(Pace::Slow, deadline, ask).await?;
+        // Only a peer that accepted the recovery was given the whole block, and it may have lost its disk since.
+        let from_anyone = || async {
+            let pieces = Box::pin(self.former(height, Part::Body, deadline)).await.ok();
+            match pieces.and_then(|(header, pieces)| Some((header, body_from(&pieces)?))) {
+                Some(block) => Ok(block),
+                None => self.ask_members(Pace::Slow, deadline, ask).await,
+            }
+        };
+        let (header, body) = persist(deadline, from_anyone).await?;
         Ok(Some((header, federation, body)))
     }
 

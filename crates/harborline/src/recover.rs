@@ -121,7 +121,7 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
         write(&file, &salvage)?;
     }
     fs::create_dir_all(home.retired()?)?;
-    read_salvage(&file, &home::read_front(home.dir())?)
+    check_salvage(read(&file)?, &file, &home::read_front(home.dir())?)
 }
 
 fn gather(home: &Home, genesis: &Genesis) -> Result<Salvage> {
@@ -129,8 +129,7 @@ fn gather(home: &Home, genesis: &Genesis) -> Result<Salvage> {
     Ok(peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?)
 }
 
-fn read_salvage(file: &Path, old: &Genesis) -> Result<Salvage> {
-    let salvage: Salvage = read(file)?;
+fn check_salvage(salvage: Salvage, file: &Path, old: &Genesis) -> Result<Salvage> {
     ensure!(
         salvage.is_of(old.id()),
         "{} has been changed since its peer signed it, or is not from federation {}: get it again",
@@ -155,12 +154,19 @@ pub fn draft(
         "nothing changed: run `harborline recover salvage` for this peer first"
     );
     let (old, own) = (home::read_front(home.dir())?, salvage(home)?);
-    let mut salvages = vec![own];
+    let (mut salvages, mut used) = (vec![own], Vec::new());
     for file in files {
-        salvages.push(read_salvage(file, &old)?);
+        let salvage: Salvage = read(file)?;
+        // A peer's folder keeps the salvage that it gave for each earlier recovery.
+        if !salvage.is_of(old.id()) && old.lineage().any(|(earlier, _)| salvage.is_of(earlier)) {
+            warn!("{} is left out, since it was given for an earlier recovery", file.display());
+            continue;
+        }
+        salvages.push(check_salvage(salvage, file, &old)?);
+        used.push(file);
     }
     let mut remains = Remains::of(&old, &salvages[0], &salvages).map_err(|why| {
-        let mut sent = files.iter().zip(&salvages[1..]);
+        let mut sent = used.iter().zip(&salvages[1..]);
         match sent.find(|(_, it)| matches!(why, CannotRecover::Unreached { peer, .. } if peer == it.peer)) {
             Some((file, _)) => anyhow!("nothing was drafted, because of {}: {why}", file.display()),
             None => why.into(),

@@ -149,8 +149,9 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         return Ok(Json(Answer::unknown(words.into())));
     }
     let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
-    let fate = if is_inherited {
-        inherited_fate(&gateway, ticket).await
+    let shelved = if is_inherited { shelved_fate(&gateway, ticket).await } else { None };
+    let fate = if let Some(fate) = shelved {
+        fate
     } else {
         match gateway.writer().await {
             Ok(writer) => match writer.client().look_up(ticket).await {
@@ -180,7 +181,7 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         Outcome::Committed => return Ok(Json(answer.says(Ending::Done, "Saved".into()))),
         Outcome::Unknown if is_inherited => {
             let words =
-                "Not known: it is from before the recovery, and this peer lacks those blocks. Read the key.";
+                "Not known: it is from before the recovery, and those blocks cannot be had. Read the key.";
             (Ending::Unknown, words.into())
         }
         Outcome::Unknown | Outcome::Read => (Ending::Unknown, Error::Undecided { ticket }.to_string()),
@@ -195,24 +196,26 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
 
 /// There is no answer if the block cannot be had.
 async fn changed_anything(gateway: &Gateway, position: Position, is_inherited: bool) -> Option<bool> {
-    if !is_inherited {
-        return gateway.writer().await.ok()?.client().changed_anything(position).await.ok();
+    if is_inherited {
+        let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
+        let read = move || inherited(&genesis, &*shelf, position.height);
+        if let Ok(Some((_, body))) = tokio::task::spawn_blocking(read).await {
+            return Some(client::changed_anything(&body, position));
+        }
     }
-    let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
-    let read = move || inherited(&genesis, &*shelf, position.height);
-    Some(client::changed_anything(&tokio::task::spawn_blocking(read).await.ok()??.1, position))
+    gateway.writer().await.ok()?.client().changed_anything(position).await.ok()
 }
 
-/// What was undecided when the old log stopped is settled by the blocks that the recovery kept.
-async fn inherited_fate(gateway: &Gateway, ticket: Ticket) -> Fate {
+/// What was undecided when the old log stopped is settled by the blocks that the recovery kept. A peer has those on its
+/// own shelf only if it accepted the recovery, and has kept its disk since.
+async fn shelved_fate(gateway: &Gateway, ticket: Ticket) -> Option<Fate> {
     let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
     let search =
         move || search_inherited(&genesis, &*shelf, ticket.id, ticket.read_height, ticket.last_height());
-    match tokio::task::spawn_blocking(search).await {
-        Ok(Some(Searched::Found(receipt))) => Fate::Included(receipt),
-        Ok(Some(Searched::AbsentThrough(_))) => Fate::NeverIncluded,
-        _ => Fate::Undecided,
-    }
+    Some(match tokio::task::spawn_blocking(search).await.ok()?? {
+        Searched::Found(receipt) => Fate::Included(receipt),
+        Searched::AbsentThrough(_) => Fate::NeverIncluded,
+    })
 }
 
 fn lost(height: Height, is_keyed: bool) -> Refusal {

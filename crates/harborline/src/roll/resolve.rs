@@ -119,8 +119,19 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Submit { file, at } => {
             let ((resolution, approvals), (client, _)) = (load(&file)?, super::caught_up(&at.dir).await?);
+            // No peer lets in a transaction with a signature that is wrong, and none can prove that it has not.
+            let (good, wrong): (Vec<_>, Vec<_>) =
+                approvals.into_iter().partition(|approval| resolution.has(client.genesis().id(), approval));
+            if !wrong.is_empty() {
+                let why = "are from before a recovery, of another federation, or forged";
+                ensure!(
+                    !good.is_empty(),
+                    "nothing changed: its signatures {why}. Have the brokers sign it again"
+                );
+                warn!("some of its signatures are left out: they {why}");
+            }
             let anyone = client.broker(SecretKey::from_seed(rand::random()));
-            let receipt = anyone.act(Action::Resolve(resolution, approvals)).await?;
+            let receipt = anyone.act(Action::Resolve(resolution, List::new(good)?)).await?;
             say!("it is in effect after height {}", receipt.position().height);
             Ok(())
         }
@@ -185,7 +196,7 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
     say!("signed by {} brokers, with stake {signed}. It needs {needed}", signers.len());
     if signers.len() < approvals.len() {
         warn!(
-            "its other signatures do not count: they are forged, repeated, or by root keys that have been replaced"
+            "its other signatures do not count: they are forged, repeated, from before a recovery, or by root keys that have been replaced"
         );
     }
     Ok(())

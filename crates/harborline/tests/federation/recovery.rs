@@ -320,6 +320,33 @@ fn the_last_booking_outlives_a_second_recovery_that_follows_at_once() {
 }
 
 #[test]
+fn a_draft_leaves_out_the_salvages_of_an_earlier_recovery() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let earlier = salvages(&federation, &federation.peers);
+    federation.run("dev recover").says(0, "resumes it");
+    let all = format!("{earlier} {}", salvages(&federation, &federation.peers));
+    let draft = |salvages: &str| {
+        federation.run(&format!("recover draft {salvages} --accept-loss unproved --dir p0 --out new"))
+    };
+    draft(&earlier).says(1, "for an earlier recovery");
+    draft(&all).says(0, "kept");
+}
+
+#[test]
+fn a_resolution_that_was_signed_before_a_recovery_is_refused_until_it_is_signed_again() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.out("resolution propose change --declare gate");
+    (0..4).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    federation.run("resolution submit change").says(1, "sign it again");
+    (0..3).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
+    federation.run("resolution submit change").says(0, "in effect");
+}
+
+#[test]
 fn a_peer_whose_salvage_is_taken_from_its_folder_stays_retired() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.stop(Signal::TERM);

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use client::{Client, Config};
 use proofs::bundle::Bundle;
+use proofs::certificate::BlockId;
 use proofs::codec::encode;
 use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
 use proofs::registry::{Missing, Post, Topic, Vault};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Genesis, Height, Key, PeerId, SecretKey, Shard, Shards};
+use proofs::{Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
 use protocol::Stored;
 use protocol::archive::{Disk, Page, Volume};
 use rustix::process::Signal;
@@ -760,4 +761,53 @@ fn a_recovered_federation_with_short_epochs_archives_its_first() {
     let peer = &federation.peers[0];
     hurry_until(peer, "25 epochs have passed", |status| status["height"].as_u64().unwrap() > last + 200);
     assert_ne!(archived(&peer.get("/v1/status")), 0, "no epoch is archived");
+}
+
+/// Takes the pieces of `blocks` off a stopped peer's shelf, which leaves it as if it had lost its disk and mended.
+fn unshelve(peer: &Peer, genesis: &Genesis, blocks: &[BlockId]) {
+    let index = peer.data.join("blocks-0.index");
+    let titles = Vec::from_iter(blocks.iter().map(|it| Hash::of("shelved", &(genesis.id(), 2_u8, it))));
+    let mut lines = fs::read(&index).unwrap();
+    let named = lines.chunks_mut(16).filter(|line| titles.iter().any(|it| line.starts_with(&it.0[..4])));
+    assert!(named.map(|line| line.fill(0)).count() > 0, "the shelf is laid out otherwise");
+    fs::write(index, lines).unwrap();
+}
+
+#[test]
+fn last_blocks_that_only_the_archive_has_settle_tickets_and_repeats_and_are_handed_on_again() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 6");
+    let peers = federation.peers.clone();
+    let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
+    let book = || peers[0].ask("POST /v1/bookings", &[("idempotency-key", "L1")], &wish).1;
+    let booked = book();
+    // While the slot stands, it bears the request out, and no block is needed.
+    has(&peers[0].post("/v1/releases", json!({"keys": [SLOT], "value": "L1"})), json!({"result": "done"}));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    wait_for_vault(&federation, "p0", "all have the old blocks", |it| {
+        it.posts.iter().all(|post| it.former.lacked_by(post).is_some_and(|lacks| lacks.count == 0))
+    });
+    hurry_until(&peers[0], "an epoch is archived", |it| it["archive"]["archived_epoch"].as_u64() > Some(0));
+    federation.stop(Signal::TERM);
+    let genesis = genesis_of(&federation);
+    let handed = Vec::from_iter(genesis.predecessor().unwrap().last_blocks.iter().map(|(block, _)| *block));
+    for peer in &peers {
+        unshelve(peer, &genesis, &handed);
+        lose_retired_folder(peer);
+    }
+
+    federation.resume();
+    let outcome = peers[1].get(&format!("/v1/outcomes/{}", booked["ticket"].as_str().unwrap()));
+    has(&outcome, json!({"result": "done", "root": booked["root"]}));
+    has(&book(), json!({"result": "booked", "repeat": true, "height": booked["height"]}));
+
+    federation.stop(Signal::TERM);
+    let disk = Store::open_retired(Arc::new(Directory(peers[0].data.clone())), &genesis).unwrap();
+    let origin = genesis.federation().settings.origin;
+    let archived = Vec::from_iter((1..=6).filter_map(|nth| Some(disk.header(origin.plus(nth))?.id())));
+    for peer in &peers {
+        unshelve(peer, &genesis, &archived);
+    }
+    federation.run("dev recover").says(0, "resumes it");
 }

@@ -176,6 +176,13 @@ pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Opti
     Some(Answer::Former(FormerBlock { leaf, shares, is_unsure: is_unsure() }.into()))
 }
 
+/// What this peer's volumes and old disks have of the block at `height`, which may be of any of its federations.
+pub(crate) fn pieces_at(stored: &Stored, height: Height) -> Option<(Leaf, Vec<Share>)> {
+    let (mut found, mut pieces) = (Found::among(stored, height..=height), Vec::new());
+    found.add_pieces(height, &mut pieces);
+    Some((found.leaves.pop()?, pieces.into_iter().map(|(_, share)| share).collect()))
+}
+
 /// A former epoch's contents, if this peer's disks have all of its headers.
 pub(super) fn contents(stored: &Stored, number: u32) -> Option<Contents> {
     disks(stored).find_map(|disk| kept_contents(disk, Bundle::Former(number))).or_else(|| {

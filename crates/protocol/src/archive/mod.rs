@@ -37,6 +37,7 @@ use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
 pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
+pub(crate) use self::former::pieces_at;
 pub use self::former::{
     ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, has_more_than_heirs, survivors,
 };

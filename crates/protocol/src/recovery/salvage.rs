@@ -13,7 +13,7 @@ use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };
 
-use crate::archive::Inventory;
+use crate::archive::{Inventory, pieces_at};
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
 use crate::resume::Doubt;
@@ -34,7 +34,7 @@ pub struct Salvage {
     pub(super) snapshot: Snapshot,
     pub(super) steps: Vec<Arc<Step>>,
     pub(super) certificates: Vec<Aggregate>,
-    /// Of those blocks, and of any that the last recovery handed on.
+    /// Of those blocks, and of any that the last recovery handed on. One block may have several.
     pub(super) shares: Vec<(Leaf, Share)>,
     /// If not, the peer may have forgotten a block that it voted for.
     pub has_every_vote: bool,
@@ -91,6 +91,14 @@ impl Salvage {
         let inherited = inherited.map(|(block, _)| *block).filter(|block| block.height >= oldest);
         let blocks = headers.iter().map(|header| header.id()).chain(steps.keys().copied());
         let blocks = BTreeSet::from_iter(blocks.chain(inherited));
+        let mut shares = Vec::from_iter(blocks.into_iter().filter_map(|id| stored.shelf.share(id)));
+        // What a peer has lost with its disk comes back to its volumes, and not always to its shelf.
+        let shelved = BTreeSet::from_iter(shares.iter().map(|(leaf, _)| leaf.header.height));
+        let unshelved = oldest.through(tip.height).filter(|height| !shelved.contains(height));
+        for (leaf, pieces) in unshelved.filter_map(|height| pieces_at(stored, height)) {
+            let header_alone = stored.header(leaf.header.height).is_none().then(Share::default);
+            shares.extend(pieces.into_iter().chain(header_alone).map(|share| (leaf.clone(), share)));
+        }
         let unsigned = Self {
             peer: secret.peer_key(),
             signature: Signature([0; 64]),
@@ -100,7 +108,7 @@ impl Salvage {
             snapshot: state.snapshot(),
             steps: steps.into_values().collect(),
             certificates,
-            shares: blocks.into_iter().filter_map(|id| stored.shelf.share(id)).collect(),
+            shares,
             has_every_vote,
             shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
             inventory: Inventory::of(stored),
