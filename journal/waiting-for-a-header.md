@@ -12,7 +12,7 @@ An answer of under 32 KB, or whose header is known, is never turned down.
 
 **The cost.** An honest peer's answers are fetched again if over 32 MB of them wait for one header. No encoding changes. A program with a transport of its own gets the bound through `Inbox::heard_encoded`, and not through `Inbox::heard`.
 
-**Tried against it,** by reading. The room is each peer's own, so a liar uses up no one else's. Each liar that is asked can still have its 32 MB, or one message, kept until another peer answers.
+**Tried against it,** by reading. The room was each peer's own, so a liar used up no one else's. But each liar that was asked had as much, [which is now fixed too](#many-liars).
 The receipts of a full block take under 4 MB. Pieces are checked as they come, and catalogs before they are kept.
 
 ## Answers that no caller had taken yet
@@ -33,11 +33,23 @@ Now only the header or the roster is kept, and both are small. `answers_about_la
 
 Each of these tests now has a process of its own. Side by side, one's peak counted against another, or hid part of it.
 
-## What is left
+## Many liars
 
-Each liar has room of its own: 32 MB of answers that wait for a header, 32 MB that wait for their callers, or one message in either, and 8 MB of receipts. So a client that asks many liars at once holds that much for each, until an honest peer answers.
-`many_liars_answers_take_no_more_of_a_clients_memory_than_ones` is expected to fail: one took 41 MB, and four took about 140.
-One room for all would let liars use up an honest peer's. It needs a rule that takes room back from whoever has most, even from a caller that is waiting, and that has not been built.
+**How it showed.** Each liar had room of its own: 32 MB of answers that waited for a header, 32 MB that waited for their callers, and 8 MB of receipts. One liar took 41 MB, and four took about 140.
+
+**The fix** (`client/room.rs`) replaces the rooms for answers that are described above. Each of the three kinds now has one room of 32 MB for all peers, and a peer's receipts still have at most 8 MB of theirs.
+The room owns the message, so it can take that back from a caller that is waiting. The newest message always gets in, and the peer that has most gives up its oldest.
+A caller whose answer has gone still fetches the header, and then asks again. An answer of under 32 KB, or whose header is known, takes no room while it is checked, and an answer to no question takes none at all.
+
+That alone would let many liars, each with a little, push out one large and true answer every time. So the peers that have lost a message stand in line, in the order of their first losses.
+The first in line has one message spared for up to three seconds, which is as long as a question about the log may take, and then leaves the line. No liar gets a second turn before an honest peer that is in line has had one.
+A room thus holds at most 32 MB, the newest message and the one that is spared.
+
+**Tests.** `many_liars_answers_take_no_more_of_a_clients_memory_than_ones` failed before. `the_largest_answer_is_kept_in_its_turn_though_liars_fill_the_room_whenever_it_waits` fails without the line.
+Receipts and untaken answers go by the same rule, whose own tests are in `room.rs`, but were measured with only one liar.
+
+**The cost.** Honest peers share the 32 MB too, so with more than that waiting, answers are fetched again, and transactions whose receipts gave way are sought once they are overdue.
+Under attack, an answer that is the largest and also needs a question for its header can be put off by three seconds for each liar. A lock and an allocation for each large message were not measured. No encoding changes.
 
 ## An archivist
 

@@ -21,6 +21,7 @@ use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
 use crate::registry::Known;
+use crate::remote::Rooms;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
 use crate::submit::Outbox;
@@ -73,6 +74,7 @@ pub struct Core {
     pub freshness: Freshness,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
+    pub rooms: Rooms,
     pub keepers: Keepers,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
@@ -157,6 +159,7 @@ impl Client {
             freshness: Freshness::default(),
             stored,
             remotes: Remotes::new(Hash(random.random())),
+            rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             archive: Archive::default(),
             leaves: Mutex::default(),

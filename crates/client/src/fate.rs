@@ -158,7 +158,7 @@ impl Core {
         let reply = self.ask(from, Question::Outcome { id, after }).await?;
         let Answer::Outcome(search) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
         let height = search.last().ok_or(Trouble::OFF_THE_POINT)?;
-        let last = self.certify_holding(reply.size, from, height, reply.advance).await?;
+        let (last, search) = self.certify_holding((search, reply.size), from, height, reply.advance).await?;
         Ok(search.check(&id, after, &last)?)
     }
 

@@ -259,19 +259,8 @@ impl Core {
     }
 
     /// The header at `height`, which `from` has proved something against.
-    pub fn certify(
+    pub async fn certify(
         &self,
-        from: &Remote,
-        height: Height,
-        advance: Option<Box<Advance>>,
-    ) -> impl Future<Output = Result<CertifiedHeader, Trouble>> {
-        self.certify_holding(0, from, height, advance)
-    }
-
-    /// The same, for a caller that meanwhile holds `size` bytes of an answer that it cannot check yet.
-    pub async fn certify_holding(
-        &self,
-        size: usize,
         from: &Remote,
         height: Height,
         advance: Option<Box<Advance>>,
@@ -281,7 +270,6 @@ impl Core {
         }
         // This happens once a block, and boxing it keeps every other answer's future small.
         Box::pin(async {
-            let _room = from.room_for_answer(size).ok_or(Trouble::Cannot(Cannot::Busy))?;
             let _turn = from.catching_up.lock().await;
             if let Some(known) = self.known(height, advance.as_deref()) {
                 return Ok(known);
@@ -294,6 +282,23 @@ impl Core {
             self.adopt(from, *advance, &pool).await
         })
         .await
+    }
+
+    /// The same, for a caller whose `answer` of `size` bytes cannot be checked before that. If the answer has to give way
+    /// meanwhile, the header is still fetched, so the next answer is less likely to wait.
+    pub async fn certify_holding<T: Send + 'static>(
+        &self,
+        (answer, size): (T, usize),
+        from: &Remote,
+        height: Height,
+        advance: Option<Box<Advance>>,
+    ) -> Result<(CertifiedHeader, T), Trouble> {
+        if let Some(known) = self.known(height, advance.as_deref()) {
+            return Ok((known, answer));
+        }
+        let answer = self.rooms.answers.keep(from.key, size, answer);
+        let header = self.certify(from, height, advance).await?;
+        Ok((header, answer.take().ok_or(Trouble::Cannot(Cannot::Busy))?))
     }
 
     fn known(&self, height: Height, claim: Option<&Advance>) -> Option<CertifiedHeader> {

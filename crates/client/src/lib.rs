@@ -52,6 +52,7 @@ mod registry;
 mod remote;
 mod request;
 mod rewind;
+mod room;
 mod shard;
 mod sift;
 mod standing;

@@ -269,7 +269,8 @@ impl Core {
                     At::Exactly(wanted) if height != wanted => return Err(Trouble::OFF_THE_POINT),
                     _ => {}
                 }
-                let header = self.certify_holding(reply.size, &from, height, reply.advance).await?;
+                let (header, answer) =
+                    self.certify_holding((answer, reply.size), &from, height, reply.advance).await?;
                 Ok((check(answer, header.table)?, header, from))
             };
             let ((proven, header, from), keepers) =

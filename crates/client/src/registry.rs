@@ -186,7 +186,8 @@ impl Core {
             if height < least {
                 return Err(Trouble::Cannot(Cannot::Behind(height)));
             }
-            let header = self.certify_holding(reply.size, &from, height, reply.advance).await?;
+            let (header, excerpt) =
+                self.certify_holding((excerpt, reply.size), &from, height, reply.advance).await?;
             let registry = excerpt.check(header.header(), topic)?;
             match topic {
                 // That cannot be proved, so others must be asked too.

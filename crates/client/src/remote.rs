@@ -1,44 +1,53 @@
 //! One peer as a client sees it: the questions and transactions that it owes a word about.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
+use crate::room::{Kept, Room};
 use crate::standing::Standing;
 
-/// What one peer has sent may wait for its header in so many units of memory. A block's receipts take under half of theirs.
+/// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
 const UNIT_BYTES: usize = 32 << 10;
 const RECEIPTS_UNITS: usize = 256;
-const ANSWERS_UNITS: usize = 1024;
-/// As much again of its large answers may wait for their callers to run.
-const UNTAKEN_BYTES_MAX: usize = ANSWERS_UNITS * UNIT_BYTES;
 
-/// Where an answer waits for its caller. It is empty if later answers have needed the room.
-type Untaken = Mutex<Option<Reply>>;
+/// Where the messages of all peers wait until they can be checked. Each kind has a room of its own, or answers that wait
+/// for a header could crowd out the roster that they wait for.
+pub struct Rooms {
+    /// Answers whose callers have yet to run.
+    untaken: Room,
+    /// These two wait for a header, which a liar can hold back.
+    pub answers: Room,
+    pub receipts: Room,
+}
+
+impl Default for Rooms {
+    fn default() -> Self {
+        // Small answers are bounded by their questions. Receipts need no question.
+        let [untaken, answers, receipts] = [UNIT_BYTES, UNIT_BYTES, 1 << 10].map(Room::for_messages_from);
+        Self { untaken, answers, receipts }
+    }
+}
 
 pub struct Remote {
     pub key: PeerKey,
     pub address: RwLock<(Address, Source)>,
     pub standing: Standing,
-    pub questions: Owed<AskId, Arc<Untaken>>,
+    pub questions: Owed<AskId, Kept<Reply>>,
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
     pub catching_up: tokio::sync::Mutex<()>,
-    /// These bound what waits for its header, which a liar can hold back.
     unchecked_receipts: Arc<Semaphore>,
-    unchecked_answers: Semaphore,
-    /// The large ones with their sizes, oldest first.
-    untaken: Mutex<VecDeque<(usize, Weak<Untaken>)>>,
     asked: AtomicU64,
 }
 
@@ -132,8 +141,6 @@ impl Remote {
             transactions: Owed::new(),
             catching_up: Default::default(),
             unchecked_receipts: Arc::new(Semaphore::new(RECEIPTS_UNITS)),
-            unchecked_answers: Semaphore::new(ANSWERS_UNITS),
-            untaken: Mutex::default(),
             asked: AtomicU64::new(0),
         }
     }
@@ -147,35 +154,14 @@ impl Remote {
         self.unchecked_receipts.clone().try_acquire_many_owned(units).ok()
     }
 
-    /// Small answers are bounded by their questions. One that is larger than all the room may wait alone.
-    pub fn room_for_answer(&self, size: usize) -> Option<SemaphorePermit<'_>> {
-        self.unchecked_answers.try_acquire_many((size / UNIT_BYTES).min(ANSWERS_UNITS) as u32).ok()
-    }
-
-    pub fn answered(&self, id: AskId, reply: Reply) {
+    pub fn answered(&self, id: AskId, reply: Reply, rooms: &Rooms) {
         let reply = match reply.answer {
             Answer::Cannot(why) => Err(Trouble::Cannot(why)),
-            _ => Ok(self.keep_for_caller(reply)),
+            // An answer to no question must not make others give way.
+            _ if !self.questions.has(&id) => return,
+            _ => Ok(rooms.untaken.keep(self.key, reply.size, reply)),
         };
         self.questions.settle(&id, reply);
-    }
-
-    /// The oldest give way. If the newest did, a caller that had paused would keep an honest peer's room from all others.
-    fn keep_for_caller(&self, reply: Reply) -> Arc<Untaken> {
-        let (size, kept) = (reply.size, Arc::new(Mutex::new(Some(reply))));
-        if size >= UNIT_BYTES {
-            let mut untaken = self.untaken.lock();
-            untaken.retain(|(_, each)| each.strong_count() > 0);
-            let mut bytes = size + untaken.iter().map(|(size, _)| size).sum::<usize>();
-            while bytes > UNTAKEN_BYTES_MAX
-                && let Some((size, oldest)) = untaken.pop_front()
-            {
-                bytes -= size;
-                _ = oldest.upgrade().and_then(|oldest| oldest.lock().take());
-            }
-            untaken.push_back((size, Arc::downgrade(&kept)));
-        }
-        kept
     }
 
     pub fn turned_back(&self, id: TransactionId, why: TurnedBack) {
@@ -204,7 +190,7 @@ impl Core {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, question };
         let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
-        untaken.lock().take().ok_or(Trouble::Cannot(Cannot::Busy))
+        untaken.take().ok_or(Trouble::Cannot(Cannot::Busy))
     }
 
     pub fn name(&self, remote: &Remote) -> String {

@@ -204,10 +204,12 @@ impl Core {
             return;
         }
         let Some(permit) = from.room_for_receipts(size) else { return };
-        let arrived = Instant::now();
+        let (arrived, outcomes) = (Instant::now(), self.rooms.receipts.keep(from.key, size, outcomes));
         // The header may need questions answered on the very link that is waiting for this call to return.
         tokio::spawn(async move {
             let header = self.certify(&from, advance.header.leaf.header.height, Some(advance)).await;
+            // Receipts that have given way are as if lost, and their transactions are sought once they are overdue.
+            let Some(outcomes) = outcomes.take() else { return };
             match header.and_then(|header| Ok(outcomes.receipts(&header)?)) {
                 Ok(receipts) => {
                     let height = receipts.first().map(|receipt| receipt.header().height);

@@ -51,7 +51,9 @@ impl Inbox {
             core.reader.forgotten_by(&from);
         }
         match message {
-            Message::Answer { id, advance, answer } => remote.answered(id, Reply { advance, answer, size }),
+            Message::Answer { id, advance, answer } => {
+                remote.answered(id, Reply { advance, answer, size }, &core.rooms)
+            }
             Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
             Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
             _ => {}

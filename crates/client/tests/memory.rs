@@ -42,7 +42,6 @@ fn has_run_alone(name: &str) -> bool {
     let mut alone = Command::new(std::env::current_exe().unwrap());
     let ran = alone.args([name, "--nocapture"]).env("HARBORLINE_ALONE", "1").output().unwrap();
     let (said, errors) = (String::from_utf8_lossy(&ran.stdout), String::from_utf8_lossy(&ran.stderr));
-    // One that is expected to fail passes there by its panic.
     assert!(
         said.contains("ok. 1 passed") && !errors.contains("panicked"),
         "alone, it did not pass: {errors}"
@@ -166,7 +165,6 @@ async fn answers_that_a_liar_sends_before_their_callers_can_run_do_not_fill_a_cl
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each liar had room of its own")]
 async fn many_liars_answers_take_no_more_of_a_clients_memory_than_ones() {
     if has_run_alone("many_liars_answers") {
         return;
