@@ -47,7 +47,11 @@ A post that was left with former keys may not.
 ## What is left
 
 A revoked peer can report nothing. So if it lacks over eight stretches, and has a block more than it said, it is still `mending` until its post is let go.
-`a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said` is expected to fail. No fix has been tried.
+`a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said` is expected to fail.
+
+One fix was tried. The peer added each height in turn to what it lacks, and compared the digest with the log's. That is never wrong, and it passes the test. But with two blocks more the peer was still in doubt,
+and the search grows with the number of heights to the power of the blocks gained. So it would have cured the test and not the fault, and was not kept.
+The other cures were not built. To keep the reported list on disk needs a new kind of page, and does nothing for a wiped peer. To let a revoked key amend its report would let a thief write to the log.
 
 A wiped peer takes bundles that it never reported while it refills those that it did. If it was out of room, some of those no longer fit. It then says `mending`, truly, until it has a larger `archive_megabytes`, as its warnings say.
 `a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` is expected to fail. It has 1% more room than it had used. With 10% more it is mended.
