@@ -130,7 +130,7 @@ in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where i
 **What was tried against the turns.** Three things were worse than with no turns. Each has a test, which failed before its fix:
 
 - **A member that floods its link.** Only sixteen turns fit between two of its steps, where every client's link had been read. Three such members would hold all of a peer's threads for links.
-  After a long step such a link now waits for one of the sixteen places: `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers`.
+  After a long step such a link now [gives way](#a-members-long-steps): `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_brokers`.
 - **A stranger that is held back** still had the strangers' one turn in five, for its dear messages. It now has one in 65, where before the turns it had one in 1,025:
   `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
 - **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
@@ -173,16 +173,28 @@ and `the_root_key_of_a_broker_that_was_removed_has_no_turns`. The first two show
 
 By reading, a root key's pass cannot be taken for an order, since their digests are of different purposes, and `revoke` asks nothing that needs enrolment but for that search of the blocks.
 
+### A member's long steps
+
+**How it showed.** A broker's 320 links were served four at a time, with a long step of a flooding member between each four and the next. And beside thousands of busy brokers, one long step made an honest member wait for them all.
+
+**The cause** of both was that a member paid for a long step with one wait for a place. That wait was nothing if few brokers were busy, and had no bound if many were.
+
+**The fix.** It now pays in time. After a step of over 1 ms, its link waits until turns have taken as long, up to 10 ms, or until no link with a broker's key wants one. A turn counts as at least 10 µs.
+Strangers alone never make it wait. Time is summed over turns and not read from the clock, so a host that pauses the process does not use up the brokers' share.
+
+**Tests.** `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker` failed before. `a_known_peers_long_step_does_not_make_it_wait_for_every_broker_or_link_or_stranger` holds the other side.
+
+**The cost.** While brokers' links are busy, an honest member's link whose steps are long has about half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks. Neither was measured on real peers.
+
 ### What the turns leave
 
 The strangers still use the core, so the log and bookings are slower beside them. A client that has named no key yet is a stranger, and so is a client at a peer outside the pool until it has read there.
 What a relay carries for others takes no turns. A broker's links share its turns, so a stolen key with thousands of links slows its own broker until it is revoked, or to the end of that epoch if its links finish no message. Thousands of real brokers were not tried.
-The rest is by reading, but for the last:
+The rest is by reading, but for the first:
 
 - A caller, be it a member or `revoke`, is a newcomer until its handshake ends, so a flood of calls slows that handshake, and more than it did when many brokers are busy too. The calls that a peer makes take no turns.
-- An honest member's step can be long too, as with a large payload or a busy host. Its next step then waits for up to four links of each busy broker.
+  `a_members_handshake_does_not_wait_for_a_flood_of_calls` is expected to fail.
 - A root key is a stranger at a peer outside the pool, which has no registry. Commands other than `revoke` show the pass of their folder's key, if it has one.
-- A broker's hundreds of links need more of a flooding member's steps than they did: `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker` is expected to fail. No fix was tried.
 
 ## Notarized and never certified
 
