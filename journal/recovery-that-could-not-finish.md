@@ -27,11 +27,20 @@ The test is `a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a
 Now a draft that no peer has begun to accept is made anew, and a run that has to keep such a peer fails, and says how to drop it.
 The test is `a_second_recovery_of_a_test_federation_never_passes_over_a_peer_that_it_is_told_to_drop`.
 
-## What is left
+## The same salvages made two drafts
 
-The same salvages can make two drafts, whose signatures do not add up. A draft lists, as holders of the old blocks, the members of each pool whose epoch the archive lacks, and it knows only the pools
-that its own peer can prove. A peer that leapt over such an epoch proves one fewer, and one that is an epoch behind may prove one more. That matters only where a pool is a sample of the voters. `accept` refuses the mixed copies, so nothing is lost.
-The expected failure is `a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis`.
+**How it showed.** Two brokers' signatures did not add up, and `accept` refused the mixed copies. That happened only where a pool is a sample of the voters.
 
-Two fixes were turned down on paper. To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
-A salvage would have to prove its older rosters from the tip, which is a new version of its format.
+**The cause.** A draft lists, as holders of the old blocks, the members of each pool whose epoch the archive lacks. It knew only the pools that its own peer could prove.
+A peer that had leapt over such an epoch proved one fewer, and one that was an epoch behind could prove one more.
+
+**The fix.** The drafter's own word no longer counts for that list. An earlier pool is listed just if the salvages prove, from the last certified block, the header that names it.
+Each header gives the root of one that is at most half as far from the one sought, so a salvage now carries those few as well. A liar can add only true pools, and the same for every drafter.
+
+**Tests.** `a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis` failed before. `peers_that_leapt_or_are_an_epoch_behind_list_the_holders_of_every_epoch_that_a_salvage_proves` fails if salvages leave out those headers.
+
+**The cost.** A salvage has a few dozen more headers at most. If no salvage has them, that pool's members are listed in no draft, as when a peer that had leapt drafted before.
+That takes survivors who all skipped part of the epoch, or salvages that an earlier build made. All who draft need the same build.
+
+**Wrong guesses.** To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
+We also thought that the proof needed a new format of salvage, but its list of headers can carry it.

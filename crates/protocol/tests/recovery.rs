@@ -499,7 +499,6 @@ fn a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for
 
 /// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.
 #[test]
-#[should_panic(expected = "the same salvages make two drafts")]
 fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
     let mut log = Log::new(found(&[(1, 40); 8], proofs::genesis::Settings { crew: 1, ..settings() }));
     log.idle(18);
@@ -519,4 +518,37 @@ fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
             .id()
     });
     assert_eq!(ann, bob, "the same salvages make two drafts");
+}
+
+/// No epoch is archived yet, and the header that names the second's pool is not among any salvage's last few.
+#[test]
+fn peers_that_leapt_or_are_an_epoch_behind_list_the_holders_of_every_epoch_that_a_salvage_proves() {
+    let settings = proofs::genesis::Settings { crew: 1, epoch_blocks: 80, ..settings() };
+    let mut log = Log::new(found(&[(1, 40); 8], settings));
+    let mut snapshots = Vec::new();
+    for blocks in [239, 3] {
+        log.idle(blocks);
+        snapshots.push(log.tip.snapshot());
+    }
+    let salvage = |peer: &str, (first, last): (u64, u64), snapshot: usize| {
+        let headers = (1..=last).map(|height: u64| log.sealed(height.max(first))).collect();
+        let rosters = [81, 161, 241].map(|height| log.pool(height).roster().clone()).into();
+        let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
+        let journal = vec![Record::Complete, Record::Snapshot(Box::new(snapshots[snapshot].clone()))];
+        Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+    };
+    let salvages =
+        [salvage("b0.0", (1, 242), 1), salvage("b1.0", (240, 242), 1), salvage("b2.0", (1, 239), 0)];
+    let dropped = Dropped { brokers: (3..8).map(BrokerId).collect(), peers: Vec::new() };
+    let [ann, bob, cy] = salvages.each_ref().map(|own| {
+        Remains::of(&log.genesis, own, &salvages).unwrap().successor(&log.genesis, &dropped).unwrap()
+    });
+    assert_eq!([bob.id(), cy.id()], [ann.id(); 2], "the same salvages make two drafts");
+    // The last epoch's vault has no archivists yet, so only those who were seated are its elders.
+    let elders = &ann.registry().vault(Shard(3)).unwrap().elders;
+    for pool in [1, 81, 161, 241].map(|height| log.pool(height)) {
+        let mut kept = pool.members().filter(|(_, member)| member.broker < BrokerId(3));
+        let is_listed = kept.all(|(_, member)| member.peer.is_some_and(|peer| elders.contains(&peer)));
+        assert!(is_listed, "a holder of epoch {} is left out", pool.epoch());
+    }
 }

@@ -168,9 +168,13 @@ impl Remains {
             let share = body.map(|body| Coded::new(body).share((0..PIECES_NEEDED).collect()));
             last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
-        let pools = heap.pools.range(kept.registry.archive().archived.next()..).map(|(_, pool)| pool);
+        let pools = heap.pools_for_all(kept.registry.archive().archived.next());
         Ok(Self {
-            seated: pools.flat_map(|pool| pool.members()).filter_map(|(_, member)| member.peer).collect(),
+            seated: pools
+                .iter()
+                .flat_map(|pool| pool.members())
+                .filter_map(|(_, member)| member.peer)
+                .collect(),
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
             seats_heard: rounds.iter().map(|seats| seats.values().sum()).min().unwrap_or(0),
             trusted: [own.peer].into(),
@@ -301,6 +305,33 @@ impl Heap<'_> {
 
     fn pool_after(&self, block: BlockId) -> Option<&Arc<Pool>> {
         self.pools.get(&self.genesis.federation().settings.epoch_of(block.height.next()))
+    }
+
+    /// The pools from epoch `first` on that anyone with these salvages can prove. The drafter's own word counts for nothing
+    /// here, or drafts would differ.
+    fn pools_for_all(&self, first: Epoch) -> Vec<Arc<Pool>> {
+        let (tip, federation) = (self.tip(), self.genesis.federation());
+        let open = federation.settings.epoch_of(tip.height.next());
+        let rosters = || self.salvages.iter().flat_map(|salvage| &salvage.rosters);
+        let past = BTreeSet::from_iter(rosters().map(|it| it.epoch).filter(|it| (first..open).contains(it)));
+        let prove = |epoch: Epoch| {
+            let naming = self.ancestor(federation.settings.closing(epoch.previous()))?;
+            let mut named = rosters().filter(|roster| roster.epoch == epoch);
+            named.find_map(|roster| Pool::verify(federation, roster.clone(), &naming).ok())
+        };
+        // No draft is made without the pool of the open epoch.
+        let known = [self.genesis.pool()].into_iter().chain(self.pools.range(open..).map(|(_, pool)| pool));
+        let known = known.filter(|pool| pool.epoch() >= first).cloned();
+        known.chain(past.into_iter().filter_map(prove)).collect()
+    }
+
+    /// The header at `height`, if the salvages have those that lead to it from the tip.
+    fn ancestor(&self, height: Height) -> Option<CertifiedHeader> {
+        let mut leaf = self.tip().leaf();
+        while leaf.header.height > height {
+            leaf = self.leaf(leaf.towards(height)?)?;
+        }
+        CertifiedHeader::vouched(leaf.clone(), leaf.id()).ok()
     }
 
     /// The tip's child, if its own votes or a later header's prove it. A salvage's older votes may be false.

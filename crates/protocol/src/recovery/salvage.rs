@@ -27,7 +27,7 @@ pub struct Salvage {
     /// Of all the rest.
     signature: Signature,
     pub tip: Leaf,
-    /// The last few, and those that name their pools. Their votes may not have been checked.
+    /// The last few, those that name their pools, and those by which the tip proves these. Their votes may not have been checked.
     pub(super) headers: Vec<SealedHeader>,
     pub(super) rosters: Vec<Roster>,
     /// The last certified state that it holds, and the steps beyond that.
@@ -84,13 +84,24 @@ impl Salvage {
         let epochs = tip.epoch.previous().through(tip.epoch.next());
         let openings = epochs.clone().map(|epoch| settings.closing(epoch.previous()));
         let oldest = tip.height.minus(LAST_BLOCKS_MAX as u64);
-        let heights = oldest.through(tip.height).chain(openings);
-        let headers: Vec<_> =
+        let heights = oldest.through(tip.height).chain(openings.clone());
+        let mut headers: Vec<_> =
             BTreeSet::from_iter(heights).into_iter().filter_map(|at| stored.header(at)).collect();
         let inherited = genesis.predecessor().into_iter().flat_map(|old| &old.last_blocks);
         let inherited = inherited.map(|(block, _)| *block).filter(|block| block.height >= oldest);
         let blocks = headers.iter().map(|header| header.id()).chain(steps.keys().copied());
         let blocks = BTreeSet::from_iter(blocks.chain(inherited));
+        // With these, a drafter that lacks an opening can prove it.
+        let trail = |opening| {
+            let next = move |from: &CertifiedHeader| {
+                (from.height > opening).then_some(())?;
+                stored.header(from.leaf().towards(opening)?.height)
+            };
+            std::iter::successors(Some(tip.clone()), next).skip(1)
+        };
+        headers.extend(openings.flat_map(trail));
+        headers.sort_by_key(|header| header.height);
+        headers.dedup_by_key(|header| header.height);
         let unsigned = Self {
             peer: secret.peer_key(),
             signature: Signature([0; 64]),
