@@ -77,7 +77,9 @@ In each case the booking fails, and nothing false is said.
 - *More than five keys that keep being rewritten,* of choices that are better than the best that is free. An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
   A cure needs a new kind of read, which only a deletion spoils. That changes the protocol, and would not stop a rival that means harm, since it has the next way.
   We looked for a cure in the client, and on paper found only part of one. After its read, the client deletes a spare key of its own. A choice that reads that key and one other can then never commit, and is passed over only if the other has been written and holds a value.
-  Thirty such choices, between one that reads every key and one that reads none, bear with thirty keys, but only if all of them are rewritten or none is. A rival that rewrites some, at random, starves the offer as before. So we did not build it.
+  Thirty such choices, between one that reads every key and one that reads none, bear with thirty keys, but only if all of them are rewritten or none is. A rival that rewrites some, at random, starves the offer as before.
+  We built a form of it that needs no spare key, in which only the first and the last choice have the booking's writes, and the client tries again if another commits. That booked past six keys that were all rewritten.
+  But when the rival then left one of the six alone, 112 attempts committed nothing and the booking failed. So it was undone.
 - *A rival that keeps deleting the best free choice.* The promises leave the seats no verdict but a conflict. A rival that keeps moving among better choices does the same, since each move deletes one.
   The offer may not take its fallback, since a better choice is free. It may not take that choice,
   since the choice has been written since the read. A newer read is no help, since the rival writes in every block. Nor is it enough to count the deletion of an absent key as no write,
