@@ -35,6 +35,22 @@ The test is `a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_
 **What is left.** A rival can crowd the free cells of the new time, as it can book them. A long booking or move there is too large: `a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that` is expected to fail.
 By reading, a rival can also put its crowd in the very runs that have the cells, by writing it again in each block. And cells that have begun are not written again, since a day would then read them by the present plan.
 
+## A move that was refused had written cells
+
+**How it showed.** A colleague changed a crowded appointment while it was being moved. The move got 409, which says that it wrote nothing. It had written all 96 cells again, as a watch of the facility and each cell's `written_at` showed.
+
+**The cause.** Those writes did not depend on the appointment's record, and the move's answer did not depend on them.
+
+**The fix.** Each of them reads the record, and writes nothing once that has changed. A move that is refused after one of them may have been saved is `NotMoved`, which holds the refusal.
+Over HTTP that is 200 and `failed`, which says only that the move is not saved. A repeat under its request key writes no cell, and gets the refusal itself.
+
+**Tests.** `a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell` failed before. `a_move_that_may_have_written_cells_has_failed_and_gets_no_status_that_says_it_wrote_nothing` has the gateway's part.
+
+**The cost.** Each such write reads one more key. In that race a program gets `failed`, and Python `Refused`, where the status or the exception told the kind of refusal. The words still do.
+
+**What is left.** The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` is expected to fail.
+The writes must be saved before the move is sent, so anything may come between. To say unknown would hide that the move is refused for good, and to do without them would let a rival forbid the move.
+
 ## A door that came back was given twice
 
 **How it showed.** A door was left out with an appointment at it, and the slots went from 30 minutes to 5. In that appointment's last ten minutes the door could be added again, and a rival could book its last five.

@@ -239,12 +239,17 @@ impl Freight {
         };
         let (request, is_moved) =
             (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
-        let (prefetch, mut since) = (std::slice::from_ref(&key), self.clone());
+        let (prefetch, mut since, mut may_have_written) = (std::slice::from_ref(&key), self.clone(), false);
         let saved = loop {
             let saved = since.write(&request, request_key, prefetch, cells_of, is_moved, body).await;
-            let Some((old, plan)) = crowded.lock().take().filter(|_| saved.is_err()) else { break saved? };
+            let Some((old, plan)) = crowded.lock().take().filter(|_| saved.is_err()) else {
+                break saved
+                    .map_err(|refusal| if may_have_written { refusal.after_rewriting() } else { refusal })?;
+            };
             rewrites_left.fetch_sub(1, Relaxed);
-            match Box::pin(self.rewrite_cells(&old, &plan)).await {
+            let rewritten = Box::pin(self.rewrite_cells(&old, &plan)).await;
+            may_have_written |= !matches!(rewritten, Ok(None));
+            match rewritten {
                 Ok(height) => since = since.at_least(height.unwrap_or_default()),
                 // The move's own ending will say what is wrong.
                 Err(_) => rewrites_left.store(0, Relaxed),
@@ -265,14 +270,18 @@ impl Freight {
     /// last. Until the shard's next fold, their proof then passes none of the keys in its tree.
     ///
     /// Nothing is written once `plan` has been replaced. The cell may be past by then, and a day reads a past cell by
-    /// the plan under which it was written.
+    /// the plan under which it was written. Nor is anything once the appointment has changed, which may refuse the move.
     async fn rewrite_cells(&self, placed: &Placed, plan: &Row) -> Result<Option<Height>, Error> {
         let to_come = keys::before_cells(&placed.facility, self.now().plus(1));
         let cells = Vec::from_iter(placed.cells().into_iter().filter(|cell| *cell > to_come));
+        let grounds = &[keys::appointment(self.broker_name(), placed.id), plan.key.clone()];
         let rewrite = |cells| {
             let body = move |tx: Tx| async move {
-                let mut rows = tx.rows(&[cells, std::slice::from_ref(&plan.key)].concat()).await?;
-                if rows.pop().flatten().is_some_and(|present| present.position == plan.position) {
+                let mut rows = tx.rows(&[cells, &grounds[..]].concat()).await?;
+                let mut last_written = || rows.pop().flatten().map(|row| row.position);
+                if last_written() == Some(plan.position)
+                    && last_written().is_some_and(|at| at.height == placed.written)
+                {
                     let own = rows.into_iter().flatten().filter(|row| self.holds(row, placed.id));
                     own.for_each(|row| tx.put(row.key, placed.id.to_value()));
                 }

@@ -33,6 +33,10 @@ pub enum Error {
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
+    /// A move met this refusal once it may have written a crowded appointment's cells again, which a watch can see.
+    #[error("{0} The appointment's cells may have been written again as they were.")]
+    #[serde(skip)]
+    NotMoved(Box<Error>),
 }
 
 impl Error {
@@ -49,6 +53,15 @@ impl Error {
     /// changed", and the same edit made again gives the whole answer.
     pub(crate) fn unlisted(what: &str) -> Self {
         client::Error::unsettled(format!("the edit is saved, but {what} could not be listed")).into()
+    }
+
+    /// The ending of a move that may have written its cells again. These refusals would say that it wrote nothing.
+    pub(crate) fn after_rewriting(self) -> Self {
+        match &self {
+            Self::Taken(_) => self,
+            Self::Client(trouble) if trouble.ending() != client::Ending::Invalid => self,
+            _ => Self::NotMoved(self.into()),
+        }
     }
 
     /// What a request key's row keeps of this refusal. That is in the clear, and must fit in a value.

@@ -11,6 +11,9 @@ use freight::{
     Stranding,
 };
 use harborline_client::{Broker, Client};
+use proofs::BrokerId;
+use proofs::codec::{self, List};
+use proofs::registry::{Card, Order};
 use protocol::message::Question;
 use protocol::{Message, keeper};
 use rand::{Rng, SeedableRng};
@@ -276,10 +279,11 @@ fn forks(name: &str) -> impl Iterator<Item = String> {
     })
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was() {
-    const DOOR: &str = "reefer yard, north side, spot 12";
-    let (mut dock, booked) = (Dock::open().await, (DOOR.to_uppercase(), 35, 480));
+const DOOR: &str = "reefer yard, north side, spot 12";
+
+/// Broker 1 has a long appointment at [`DOOR`], and broker 2 has crowded its cells.
+async fn crowded_dock() -> (Dock, Place, String) {
+    let (dock, booked) = (Dock::open().await, (DOOR.to_uppercase(), 35, 480));
     dock.edit(&["A", DOOR], 5, Stranding::Refuse).await.unwrap();
     let id = dock.book(1, booked.clone()).await.unwrap().id;
     let cells = (0..96).map(|nth| format!("{}Z {DOOR}", &time(35 + 5 * nth)[..16]));
@@ -292,7 +296,92 @@ async fn a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_
     for _ in 0..24 {
         put(&dock.brokers[2], "facility/f/tick", "tock").await;
     }
+    (dock, booked, id)
+}
 
+/// A request key needs the sealing key that a broker's desk has, and genesis names another.
+async fn announce_sealing_key(federation: &Federation, number: u32) {
+    let (secret, broker) = (root_of(number), BrokerId(number));
+    let (name, announced) = SealingKey::of_root(&secret.seed()).announcement(&format!("b{number}"));
+    let card = Card::sign((federation.genesis.id(), broker), &secret, "root".parse().unwrap(), None, None);
+    let root = federation.client().0.broker(secret);
+    root.order(broker, Order::Enrol { card, may_write: true }).await.unwrap();
+    root.request().put(&[(name, Some(announced))]).await.unwrap();
+}
+
+/// Has a crowded move refused, by a colleague's change to the appointment's record. That comes once so many of the
+/// move's transactions that write have got through. Returns the refusal, and how many cells the move wrote.
+async fn overtake_a_crowded_move(passed: usize, request_key: Option<&str>) -> (Error, usize) {
+    let (dock, booked, id) = &crowded_dock().await;
+    if request_key.is_some() {
+        announce_sealing_key(&dock.federation, 1).await;
+    }
+    let (client, wire) = dock.federation.client();
+    let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
+    let (noted, mut seen) = (is_held_up.clone(), Vec::new());
+    wire.tamper(move |_, message| {
+        let Message::Submit { known, transactions } = message else { return vec![message] };
+        let transactions = List::first_of(transactions.into_iter().filter(|each| {
+            let bytes = codec::encode(&each.transaction);
+            if each.transaction.name_count() > 0 && !seen.contains(&bytes) {
+                seen.push(bytes.clone());
+            }
+            let is_late = seen.iter().skip(passed).any(|late| *late == bytes);
+            noted.fetch_or(is_late, Relaxed);
+            !is_late
+        }));
+        vec![Message::Submit { known, transactions }]
+    });
+    let (before, record) =
+        (dock.desks[1].appointment(id).await.unwrap(), key(&format!("@b1/.freight/appointments/{id}")));
+    let from = dock.brokers[1].client().tip().height;
+    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: Some(before.version) };
+    let meanwhile = async {
+        while !is_held_up.load(Relaxed) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        let read = dock.brokers[1].client().get(std::slice::from_ref(&record), from).await.unwrap();
+        let old = String::from_utf8(read.rows[0].value().unwrap().as_bytes().to_vec()).unwrap();
+        let sequence = |number: u32| format!(r#""sequence":{number}"#);
+        let new = old.replace(&sequence(before.sequence), &sequence(before.sequence + 1));
+        put(&dock.brokers[1], record.as_str(), &new).await;
+        wire.tamper(|_, message| vec![message]);
+    };
+    let meanwhile = timeout(Duration::from_secs(60), meanwhile);
+    let (moved, overtaken) = tokio::join!(mover.move_to(id, &to, request_key), meanwhile);
+    assert!(overtaken.is_ok(), "the move was not held up: {:?}", moved.err());
+    let (refusal, stands) = (moved.unwrap_err(), dock.desks[1].appointment(id).await.unwrap());
+    assert_eq!((&place(&stands.door, &stands.start, stands.minutes), stands.stranded), (booked, None));
+    if request_key.is_some() {
+        let repeated = mover.move_to(id, &to, request_key).await;
+        assert!(matches!(repeated, Err(Error::Conflict(_))), "a refusal is final: {repeated:?}");
+    }
+    let cells =
+        Vec::from_iter((0..96).map(|nth| key(&format!("facility/f/{}Z {DOOR}", &time(35 + 5 * nth)[..16]))));
+    let rows = client.get(&cells, put(&dock.brokers[1], "dock/tick", "tock").await).await.unwrap().rows;
+    (refusal, rows.iter().filter(|cell| cell.row().unwrap().position.height > from).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell() {
+    let early = overtake_a_crowded_move(0, None).await;
+    assert!(matches!(early, (Error::Conflict(_), 0)), "{early:?}");
+    for request_key in [None, Some("move")] {
+        let late = overtake_a_crowded_move(1, request_key).await;
+        assert!(matches!(late, (Error::NotMoved(_), 16)), "{late:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has written cells")]
+async fn a_crowded_move_that_is_not_saved_has_written_no_cell() {
+    assert_eq!(overtake_a_crowded_move(1, None).await.1, 0, "it has written cells");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was() {
+    let (mut dock, booked, id) = crowded_dock().await;
     let (client, wire) = dock.federation.client();
     let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
     let noted = is_held_up.clone();

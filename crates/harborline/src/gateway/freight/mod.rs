@@ -121,7 +121,9 @@ impl From<Error> for Refusal {
             Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::NotOwner { .. } => StatusCode::FORBIDDEN,
-            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
+            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) | Error::NotMoved(_) => {
+                StatusCode::CONFLICT
+            }
         };
         Self(status, error.to_string())
     }
@@ -153,6 +155,7 @@ impl FreightAnswer {
         let says = |result| Self::new(result, error.to_string());
         Ok(Json(match &error {
             Error::Taken(taken) => Self { holders: taken.holders.clone(), ..says(Ending::Taken) },
+            Error::NotMoved(_) => says(Ending::Failed),
             Error::Client(client::Error::Undecided { ticket }) => {
                 Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
             }
@@ -161,5 +164,19 @@ impl FreightAnswer {
             Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
             _ => return Err(error.into()),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_that_may_have_written_cells_has_failed_and_gets_no_status_that_says_it_wrote_nothing() {
+        let answer = |error| FreightAnswer::of(Err(error), |()| unreachable!());
+        let conflict = Error::Conflict("it has been moved".into());
+        assert!(matches!(answer(conflict.clone()), Err(Refusal(StatusCode::CONFLICT, _))));
+        let failed = answer(Error::NotMoved(conflict.into()));
+        assert!(matches!(failed, Ok(Json(FreightAnswer { result: Ending::Failed, .. }))));
     }
 }
