@@ -33,11 +33,19 @@ The simulation fails any peer that doubts a disk that was not tampered with.
 
 One short record, which makes the journal's format version 3. One of version 2 names no floor, and is refused. A stuck log that needs such a peer waits for `--trust-disk`, even if the peer could have fetched the headers again.
 
-## What is left
+## A leap that was cut short hid the last headers
 
-A peer outside the pool does not replace its journal, so its floor can grow old enough to be pruned. After a leap that is cut short it then starts from genesis, and doubts a sound journal until the log moves.
-No vote is contradicted, but a stuck log that needs that peer waits for `--trust-disk`. `a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned` is expected to fail.
-It shows where the peer starts, on a shelf that was never given the old headers. No fix has been tried.
+**How it showed.** The floor was not enough. A peer outside the pool does not replace its journal, so its floor can grow old enough to be pruned. After a leap that was cut short it started from genesis and doubted a sound journal,
+so a stuck log that needed it waited for `--trust-disk`. Its salvage vouched for no round. With the floor's header there, a salvage still ended at the floor, below headers that the peer had.
+
+**The cause.** The search for a header to start from spent its 4,096 tries on heights that the leap had passed over.
+
+**The fix.** The shelf says which stretches of heights it has files for, and only those are tried, 16,384 at most. That leaves room for a dozen such leaps in a row. The floor is still tried last.
+
+**Tests.** `a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned` and `a_salvage_after_leaps_that_were_cut_short_has_the_last_header_and_vouches_for_a_sound_journal` failed before.
+Against it: `a_leap_that_is_cut_short_does_not_hide_the_loss_of_the_header_at_the_floor`. They use a real store that was never given the old headers, and no running peer.
+
+**The cost.** A start lists the store's files once more, and on a badly damaged shelf makes four times as many tries.
 
 ## Turned down
 

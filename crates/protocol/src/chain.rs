@@ -32,8 +32,8 @@ const ASKED_MAX: usize = 8;
 const STRANGER_GAP: Duration = ms(100);
 pub const NEXT_ASK: AskId = AskId(2);
 pub const SKIPPED_ASK: AskId = AskId(6);
-/// How far below the shelf's tip a readable header is looked for.
-const DAMAGED_MAX: usize = 4096;
+/// At how many heights a readable header is looked for. Each leap that was cut short may take a thousand of them.
+const DAMAGED_MAX: usize = 16_384;
 
 /// The headers and rosters that this peer has verified, from any thread.
 #[derive(Clone)]
@@ -58,14 +58,17 @@ impl Stored {
 
     /// What cannot be read back is fetched again, like anything else that is missing.
     ///
-    /// A leap that was cut short leaves a header that nothing can start from, far above the rest. The one at the
-    /// `journal_floor` is then the next to be tried.
+    /// A leap that was cut short leaves a header that nothing can start from, far above the rest, so the heights
+    /// between are passed over. The one at the `journal_floor` is the last to be tried.
     pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
         let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
         let readable = |height| self.header(height).filter(is_fit);
         let last = self.shelf.tip();
-        let shelved = self.genesis.height.next().through(last).rev().take(DAMAGED_MAX);
+        let stretches = self.shelf.stretches().into_iter();
+        let shelved = stretches.flat_map(|each| each.start().through(*each.end())).rev();
         shelved
+            .take_while(|height| *height > self.genesis.height)
+            .take(DAMAGED_MAX)
             .chain(Some(journal_floor).filter(|floor| *floor < last))
             .find_map(readable)
             .unwrap_or_else(|| self.genesis.clone())

@@ -66,6 +66,10 @@ impl From<&CertifiedHeader> for Shelved {
 pub trait Shelf: Send + Sync {
     /// The height of the last header, or 0.
     fn tip(&self) -> Height;
+    /// Stretches of heights, in order, outside which it has no header. What a leap has passed over need be in none.
+    fn stretches(&self) -> Vec<RangeInclusive<Height>> {
+        vec![Height(0)..=self.tip()]
+    }
     fn certified(&self, height: Height) -> Option<CertifiedHeader>;
     /// The same header as it was shelved, whether or not its votes were checked.
     fn header(&self, height: Height) -> Option<SealedHeader> {

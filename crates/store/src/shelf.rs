@@ -70,6 +70,11 @@ fn index_of(file: &str) -> String {
     format!("{file}.index")
 }
 
+/// The ranges of a `series` that have a file among `names`.
+fn ranges_of(names: &[String], series: &str) -> BTreeSet<u64> {
+    names.iter().filter_map(|name| name.strip_prefix(series)?.parse().ok()).collect()
+}
+
 pub struct Reader {
     files: Arc<dyn Files>,
     federation: FederationId,
@@ -108,6 +113,15 @@ impl Reader {
 impl Shelf for Reader {
     fn tip(&self) -> Height {
         Height(self.tip.load(Ordering::Acquire))
+    }
+
+    fn stretches(&self) -> Vec<RangeInclusive<Height>> {
+        let Ok(names) = self.files.names() else { return vec![Height(0)..=self.tip()] };
+        let ranges =
+            ranges_of(&names, "blocks-").into_iter().take_while(|range| *range <= self.tip().0 / RANGE);
+        ranges
+            .map(|range| Height(range * RANGE)..=Height(range * RANGE + RANGE - 1).min(self.tip()))
+            .collect()
     }
 
     fn certified(&self, height: Height) -> Option<CertifiedHeader> {
@@ -186,11 +200,7 @@ impl Writer {
             writer.unsynced.insert(title.file());
         }
         let names = files.names()?;
-        let ranges = |series: &str| {
-            BTreeSet::from_iter(
-                names.iter().filter_map(|name| name.strip_prefix(series)?.parse::<u64>().ok()),
-            )
-        };
+        let ranges = |series: &str| ranges_of(&names, series);
         // The last files need not be the ones that were written last, if a leap was cut short.
         for series in ["blocks-", "rosters-"] {
             writer.unsynced.extend(ranges(series).iter().map(|range| format!("{series}{range}")));

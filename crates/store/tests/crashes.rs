@@ -12,8 +12,11 @@ use proofs::log::Frontier;
 use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
 use proofs::{Epoch, FederationId, Hash, Header, Height, Leaf, Round, SealedHeader, Time};
+use protocol::Stored;
 use protocol::effect::{Disk, SyncId};
+use protocol::keeper::MemoryDisk;
 use protocol::record::{Record, Shelved};
+use protocol::recovery::Salvage;
 use protocol::resume::Doubt;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -580,19 +583,27 @@ impl Files for SetBack {
     }
 }
 
-/// Where a peer starts that had the headers `shelved` and a journal with that `floor`. It died once it had shelved the
-/// header that opens a far epoch, and before that epoch's roster.
-fn start_after_a_broken_leap(shelved: &[u64], floor: u64) -> Height {
+/// The disk of a peer that had the headers `shelved` and a journal with that `floor`. In each of its `leaps` it died once
+/// it had shelved the header that opens a far epoch, and before that epoch's roster.
+fn after_broken_leaps(shelved: &[u64], floor: u64, leaps: &[u64]) -> (fixtures::Log, Stored, Vec<Record>) {
     let (disk, log) = (Simulated::default(), fixtures::Log::busy(3));
     let open = || Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap();
     let shelve = |height: &u64| Disk::Shelve(Shelved::Header(Box::new(log.sealed(*height))));
-    let anchor = Disk::Shelve(Shelved::UncheckedHeader(Box::new(header(9000))));
+    let anchor = |height: &u64| Disk::Shelve(Shelved::UncheckedHeader(Box::new(header(*height))));
     let replace = Disk::Replace(vec![Record::Complete, Record::Floor(Height(floor))]);
     let (mut store, _) = open();
-    shelved.iter().map(shelve).chain([replace, anchor]).for_each(|write| store.apply(write).unwrap());
+    let writes = shelved.iter().map(shelve).chain([replace]).chain(leaps.iter().map(anchor));
+    writes.for_each(|write| store.apply(write).unwrap());
     drop(store);
     let (store, journal) = open();
-    protocol::Stored::new(&log.genesis, store.shelf()).tip(Record::floor_of(&journal)).height
+    let stored = Stored::new(&log.genesis, store.shelf());
+    (log, stored, journal)
+}
+
+/// Where it starts after one such leap.
+fn start_after_a_broken_leap(shelved: &[u64], floor: u64) -> Height {
+    let (_, stored, journal) = after_broken_leaps(shelved, floor, &[9000]);
+    stored.tip(Record::floor_of(&journal)).height
 }
 
 #[test]
@@ -602,9 +613,27 @@ fn a_leap_that_is_cut_short_does_not_take_a_peer_below_the_floor_of_its_journal(
 
 /// The shelf lacks its first two headers, as it would once they were pruned.
 #[test]
-#[should_panic(expected = "it starts below its floor")]
 fn a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned() {
     assert!(start_after_a_broken_leap(&[3], 1) >= Height(1), "it starts below its floor");
+}
+
+/// Whether a salvage vouches for its peer's votes, and the height at which it ends.
+fn salvage_after_broken_leaps(shelved: &[u64], floor: u64) -> (bool, Height) {
+    let (log, stored, journal) = after_broken_leaps(shelved, floor, &[9000, 50_000, 7_000_000]);
+    let (secret, rows) = (fixtures::secret("b0.0"), MemoryDisk::default());
+    let salvage = Salvage::gather(&log.genesis, &secret, &stored, journal, &rows);
+    (salvage.has_every_vote, salvage.tip.header.height)
+}
+
+#[test]
+fn a_salvage_after_leaps_that_were_cut_short_has_the_last_header_and_vouches_for_a_sound_journal() {
+    assert_eq!(salvage_after_broken_leaps(&[3], 1), (true, Height(3)));
+    assert_eq!(salvage_after_broken_leaps(&[1, 2, 3], 1), (true, Height(3)));
+}
+
+#[test]
+fn a_leap_that_is_cut_short_does_not_hide_the_loss_of_the_header_at_the_floor() {
+    assert!(!salvage_after_broken_leaps(&[1, 2], 3).0);
 }
 
 #[test]
