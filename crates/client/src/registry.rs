@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use proofs::outcome::Receipt;
 use proofs::registry::{Action, Card, Invitation, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
 use proofs::transaction::Offer;
-use proofs::{BrokerId, CertifiedHeader, Genesis, Key, PeerId, PeerKey, Writer};
+use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Key, PeerId, PeerKey, Writer};
 use protocol::message::{Answer, Cannot, Question};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::ask::Pace;
 use crate::client::{Core, persist};
@@ -17,6 +18,9 @@ use crate::fate::Doubt;
 use crate::remote::Remote;
 use crate::request::committed;
 use crate::{Broker, Client, Error, Ticket, Trouble};
+
+/// How long the registry is asked about a revocation whose outcome could not be had.
+const LAST_LOOK_MAX: Duration = Duration::from_secs(2);
 
 /// What can never change once it is in the registry, and so need be asked for only once.
 pub struct Known {
@@ -141,6 +145,30 @@ impl Broker {
                 Err(Error::Refused(Refusal::OutOfTurn)) if Instant::now() < deadline => {}
                 done => return done,
             }
+        }
+    }
+
+    /// Gives the `order` that revokes `peer`, and returns a height from which `broker` no longer has that peer.
+    ///
+    /// A root key may read no blocks, so it cannot search them for an outcome that the pool has forgotten. The registry
+    /// still shows that the peer is gone.
+    pub async fn revoke(
+        &self,
+        broker: BrokerId,
+        peer: PeerId,
+        order: fn(PeerId) -> Order,
+    ) -> Result<Height, Error> {
+        let undecided = match self.order(broker, order(peer)).await {
+            Err(undecided @ Error::Undecided { .. }) => undecided,
+            ordered => return Ok(ordered?.position().height),
+        };
+        let look =
+            self.client.core.registry_and_header(Topic::Broker(broker), Instant::now() + LAST_LOOK_MAX);
+        match timeout(LAST_LOOK_MAX, look).await {
+            Ok(Ok((registry, header))) if registry.peers_of(broker).all(|(id, _)| id != peer) => {
+                Ok(header.height)
+            }
+            _ => Err(undecided),
         }
     }
 

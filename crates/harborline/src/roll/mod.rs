@@ -155,7 +155,10 @@ pub async fn run(command: Command) -> Result<()> {
             }
             let id = root.peer(&peer).await?;
             let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
-            let height = if force { root.order(Order::Revoke(id)).await? } else { root.retire(id).await? };
+            let height = match force {
+                true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
+                false => root.retire(id).await?,
+            };
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
             own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
         }

@@ -41,12 +41,12 @@ impl Root {
     /// Revokes `peer` if it can be spared. Only the log can tell that of its seats, since other brokers may be leaving too.
     pub async fn retire(&self, peer: PeerId) -> Result<Height> {
         self.check_rows_outlive(peer).await?;
-        match self.client.broker(self.keys.root()).order(self.broker, Order::Retire(peer)).await {
+        match self.client.broker(self.keys.root()).revoke(self.broker, peer, Order::Retire).await {
             Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
                 "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \
                  with --force"
             ),
-            ordered => Ok(ordered?.position().height),
+            ordered => Ok(ordered?),
         }
     }
 
