@@ -20,7 +20,7 @@ use tracing_subscriber::prelude::*;
 use crate::gateway::Gateway;
 use crate::gateway::https::{Certificate, Https};
 use crate::gateway::tokens::Tokens;
-use crate::gateway::webhooks::Webhooks;
+use crate::gateway::webhooks;
 use crate::home::{self, Home, Secrets, Settings};
 use crate::roll::erase;
 use crate::signals::Signals;
@@ -119,7 +119,7 @@ async fn serve(
         None => None,
     };
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
-    let webhooks = Webhooks::open(home.dir().join("webhooks.toml"))?;
+    let webhooks = webhooks::open(home.dir().join("webhooks.toml"), &tokens)?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),

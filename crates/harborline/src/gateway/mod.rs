@@ -134,10 +134,10 @@ impl Gateway {
             .route(tokens::SESSION_PATH, get(tokens::session))
             .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
             .with_state(gateway.clone());
+        webhooks::resume(&gateway);
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
         }
-        webhooks::resume(&gateway);
         tokio::spawn(health::log_stalls(gateway));
         door::serve(loopback, None, router).await;
     }

@@ -4,6 +4,7 @@
 //! that block only after the receiver has answered. Requests are signed as <https://www.standardwebhooks.com> says.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use utoipa::ToSchema;
 use super::cursor::tag;
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
-use super::tokens::{Grant, check_name, digest};
+use super::tokens::{Grant, Tokens, check_name, digest};
 use super::{Gateway, Reply, Shared};
 
 const WEBHOOKS_MAX: usize = 16;
@@ -138,9 +139,15 @@ pub fn remove_made_by(gateway: &Gateway, token: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Goes on with the webhooks that were made before this start.
+/// Reads `file` if it exists, but for the webhooks that have been removed since it was written.
+pub fn open(file: PathBuf, tokens: &Tokens) -> anyhow::Result<Webhooks> {
+    let webhooks = Webhooks::open(file)?;
+    webhooks.rows().retain(|_, to| !tokens.was_revoked(&to.digest()));
+    Ok(webhooks)
+}
+
+/// Goes on with the webhooks that were made before this start. One that a request had added by now would be sent twice.
 pub fn resume(gateway: &Arc<Gateway>) {
-    gateway.webhooks.rows().retain(|_, to| !gateway.tokens.was_revoked(&to.digest()));
     for (name, to) in gateway.webhooks.rows().clone() {
         Sender::start(gateway.clone(), name, to);
     }
@@ -341,5 +348,25 @@ mod tests {
         };
         assert!(matches!(to.advance(|| feed.get(), look_up).await, Ok(true)));
         assert_eq!((to.delivered_through, to.root), (5, Some(root_at(Height(5)).to_string())));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_removed_webhook_is_dropped_from_an_old_file_before_there_is_a_gateway_to_ask() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, tokens) = (dir.path().join("webhooks.toml"), || {
+            Tokens::open(dir.path().join("tokens.toml"), "owner").unwrap()
+        });
+        let webhook = |secret: &str| -> Subscription {
+            let stored = serde_json::json!({"url": "", "secret": secret.repeat(32), "delivered_through": 1});
+            serde_json::from_value(stored).unwrap()
+        };
+        let both = [("kept".into(), webhook("00")), ("removed".into(), webhook("11"))];
+        let added = open(file.clone(), &tokens()).unwrap().change(|all| {
+            all.extend(both);
+            Ok(())
+        });
+        assert!(added.is_ok());
+        tokens().note_revoked(vec![webhook("11").digest()]);
+        assert_eq!(Vec::from_iter(open(file, &tokens()).unwrap().rows().keys()), ["kept"]);
     }
 }
