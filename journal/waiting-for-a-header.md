@@ -45,4 +45,5 @@ Outside the pool it kept one unchecked part of the registry for each vault that 
 They now wait as bytes, so a liar must send all that it has kept. That costs an encoding and a decoding for each look-up, which were not measured.
 `liars_records_of_vaults_do_not_fill_an_archivists_memory_while_they_wait_for_a_header` failed before.
 
-By reading, its waiting parcels are bounded by their encoded bytes, and take up to eight times those, or 128 MB in the pool. That is unchanged.
+Its waiting parcels were bounded by their encoded bytes, and kept decoded, so a liar's empty pieces took 121 MB in a room of 16. They too now wait as bytes, and are decoded one at a time when they are checked.
+That costs an encoding and a decoding for each, which were not measured. `a_liars_parcels_of_empty_pieces_take_no_more_memory_than_their_room` failed before.

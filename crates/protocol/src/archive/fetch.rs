@@ -433,9 +433,13 @@ mod tests {
 
     use fixtures::{Log, secret};
     use proofs::Time;
+    use proofs::codec::List;
+    use proofs::pieces::PIECES_NEEDED;
     use proofs::registry::Registry;
 
     use super::super::glean::tests::OnePage;
+    use super::super::parcels::Parcels;
+    use super::super::{Parcel, Volume};
     use super::*;
     use crate::chain::Chain;
     use crate::effect::Effects;
@@ -461,6 +465,18 @@ mod tests {
         tries.find(|bytes| decode::<Excerpt>(bytes).is_ok()).unwrap()
     }
 
+    /// A test that measures its whole process needs one of its own. If this is not that, it runs the test `name` in one.
+    fn is_alone(name: &str) -> bool {
+        if std::env::var_os("HARBORLINE_ALONE").is_some() {
+            return true;
+        }
+        let mut alone = Command::new(std::env::current_exe().unwrap());
+        let ran = alone.arg(name).env("HARBORLINE_ALONE", "1").output().unwrap();
+        let said = String::from_utf8_lossy(&ran.stdout);
+        assert!(said.contains("ok. 1 passed"), "{said}");
+        false
+    }
+
     fn peak_megabytes() -> usize {
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
@@ -469,12 +485,8 @@ mod tests {
 
     #[test]
     fn liars_records_of_vaults_do_not_fill_an_archivists_memory_while_they_wait_for_a_header() {
-        // It measures its whole process, so it runs in one of its own.
-        if std::env::var_os("HARBORLINE_ALONE").is_none() {
-            let mut alone = Command::new(std::env::current_exe().unwrap());
-            let ran = alone.arg("liars_records_of_vaults").env("HARBORLINE_ALONE", "1").output().unwrap();
-            let said = String::from_utf8_lossy(&ran.stdout);
-            return assert!(said.contains("ok. 1 passed"), "{said}");
+        if !is_alone("liars_records_of_vaults") {
+            return;
         }
         let (genesis, secret, out) = (Log::default().genesis, secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
@@ -491,5 +503,25 @@ mod tests {
         }
         let peak = peak_megabytes();
         assert!(peak < 300, "20 answers of {} bytes took it to {peak} MB", lie.len());
+    }
+
+    #[test]
+    fn a_liars_parcels_of_empty_pieces_take_no_more_memory_than_their_room() {
+        if !is_alone("a_liars_parcels_of_empty_pieces") {
+            return;
+        }
+        let pieces = List::<Vec<u8>, PIECES_NEEDED>::first_of(vec![Vec::new(); PIECES_NEEDED]);
+        let share = decode(&encode(&(Seats::default(), pieces, List::<Hash, 255>::default()))).unwrap();
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(proofs::Epoch(1)), post: Height(0) };
+        let parcel = Parcel { volume, first: 0, pieces: List::first_of(vec![(0, share); 500]) };
+        let (mut parcels, before) = (Parcels::default(), peak_megabytes());
+        (0..200).for_each(|_| parcels.add(Tick::default(), PeerKey([1; 32]), parcel.clone(), 16 << 20));
+        let taken = Vec::from_iter(parcels.take(volume.bundle));
+        let grown = peak_megabytes() - before;
+        assert!(
+            taken.len() > 100 && grown < 64,
+            "{} parcels in a room of 16 MB took {grown} MB",
+            taken.len()
+        );
     }
 }

@@ -20,6 +20,7 @@ use proofs::{Hash, Key, PeerId, PeerKey};
 
 use super::disk::{Disk, Page, Volume, check_room};
 use super::glean::{Lack, Pass};
+use super::parcels::Packed;
 use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
@@ -247,14 +248,16 @@ impl Filling {
     /// Checks and stores what couriers have sent.
     fn unpack(&self, tools: &mut Tools) -> Option<Work> {
         let places =
-            |parcel: &Parcel| Some(self.own.iter().find(|post| self.volume(post) == parcel.volume)?.places);
+            |parcel: &Packed| Some(self.own.iter().find(|post| self.volume(post) == parcel.volume)?.places);
         let parcels = tools.parcels.take(self.bundle());
         let parcels = parcels.filter(|parcel| self.lacking.contains(&(parcel.first, parcel.volume)));
         let parcels: Vec<_> = parcels.filter_map(|parcel| Some((places(&parcel)?, parcel))).collect();
         let catalog = parcels.first().map(|_| self.catalog.clone())?;
         Some(Box::new(move |disk| {
             let mut written = Vec::new();
-            for (places, Parcel { volume, first, pieces }) in parcels {
+            for (places, parcel) in parcels {
+                let (volume, first) = (parcel.volume, parcel.first);
+                let Some(pieces) = parcel.pieces() else { continue };
                 let is_right = |items| {
                     pieces.len() == Range::len(&items) && are_whole(&pieces, &catalog, &items, places)
                 };

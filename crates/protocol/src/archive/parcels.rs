@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use proofs::PeerKey;
 use proofs::bundle::Bundle;
-use proofs::codec::encoded_len;
+use proofs::codec::{decode, encode, encoded_len};
 
-use super::Parcel;
+use super::{Parcel, Pieces, Volume};
 use crate::time::{Tick, ms};
 
 const PARCELS_MAX: usize = 1024;
@@ -19,7 +19,20 @@ struct Waiting {
     from: PeerKey,
     came: Tick,
     bytes: usize,
-    parcel: Parcel,
+    parcel: Packed,
+}
+
+/// A parcel whose pieces stay encoded, since a liar's may take eight times as much once decoded.
+pub struct Packed {
+    pub volume: Volume,
+    pub first: u32,
+    pieces: Vec<u8>,
+}
+
+impl Packed {
+    pub fn pieces(&self) -> Option<Pieces> {
+        decode(&self.pieces).ok()
+    }
 }
 
 /// Oldest first.
@@ -41,11 +54,13 @@ impl Parcels {
             let dropped = self.0.remove(place);
             senders.entry(dropped.from).and_modify(|taken| *taken -= dropped.bytes);
         }
+        let Parcel { volume, first, pieces } = parcel;
+        let parcel = Packed { volume, first, pieces: encode(&pieces) };
         self.0.push(Waiting { from, came: now, bytes, parcel });
     }
 
     /// Takes out all that belong to `bundle`.
-    pub fn take(&mut self, bundle: Bundle) -> impl Iterator<Item = Parcel> {
+    pub fn take(&mut self, bundle: Bundle) -> impl Iterator<Item = Packed> {
         self.0.extract_if(.., move |each| each.parcel.volume.bundle == bundle).map(|each| each.parcel)
     }
 
@@ -58,7 +73,6 @@ impl Parcels {
 mod tests {
     use proofs::{Epoch, Height, Shard};
 
-    use super::super::Volume;
     use super::*;
 
     #[test]
