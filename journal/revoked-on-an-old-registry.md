@@ -28,7 +28,7 @@ They count as absent the brokers whose orders earlier in the same block left the
 `of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_spare`, `a_last_voter_that_retires_is_judged_by_what_came_before_it_in_its_block` and `a_peer_that_is_not_a_last_voter_retires_though_the_log_can_spare_no_broker`.
 
 **The cost.** The seats decide otherwise, so genesis is of version 8, and an older one is refused. Nothing that could be encoded before is encoded otherwise.
-A block in which a last voter is to retire has the seats look at every enrolled peer once, however many such orders it has. That was not timed. The command no longer fetches every broker's peers.
+A block in which a last voter is to retire has the seats look at every broker once, however many such orders it has. The command no longer fetches every broker's peers.
 
 **What was weighed, and dropped.** A command could announce its intention in the registry, and then look for others', which needs no new rule. But an announcement that was left behind would hold up every other broker.
 So would a limit of one such order in a block, which a liar could use up. And the stakes cannot be taken from the block as it stands at the first such order: that order may be refused, and those who replay a block see only what it committed.
@@ -36,8 +36,14 @@ So would a limit of one such order in a block, which a liar could use up. And th
 **What was tried against it.** At first the rule took every broker's presence from the parent block. So it missed a broker whose first heartbeat was in the very block that retired its voter, and whose stake
 counts from then on. A broker that goes in a block now counts as having gone in it. `a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted` fails without that.
 
-These held, by reading. A broker with no stake has no seats to spare, so it cannot cause the look at every peer. A refused order leaves nothing behind that a later one is judged by.
+These held, by reading. A broker with no stake has no seats to spare, so it cannot cause the look at every broker. A refused order leaves nothing behind that a later one is judged by.
 No other broker bears on the retiring of a peer that is not a last voter.
+
+## A refused order had the seats look at every peer
+
+A broker that cannot be spared can have its order refused in every block. Each time the seats went through every enrolled peer. In one debug run, deciding such a block took 2 ms with 10,000 peers and about 45 ms with 100,000, where another refusal took about 1.
+Now the look at a broker ends with its first voter that is present, and that block took 1.4 ms with 100,000. Nothing is decided otherwise, since the rule asks of such a broker only whether it is present.
+The peers of a broker with no voter present are still all looked at. The tests above hold the verdicts. None holds the time, since that could fail on a busy machine.
 
 ## A broker with just under a third of the stake was spared
 

@@ -113,7 +113,12 @@ impl Draft<'_> {
             return Err(Refusal::OutOfTurn);
         }
         let stakes = self.stakes.get_or_init(|| {
-            let last = |id| self.parent.stake_of(id).map_or(Presence::Never, |each| each.last);
+            // A refused order can be given again in each block, so one voter that is present stands for all of its broker's.
+            let last = |id| {
+                let mut present = self.parent.present_of(id).filter_map(|peer| self.parent.entry(peer));
+                let voter = present.find(|entry| entry.peer.voter.is_some()).map(|entry| entry.presence);
+                voter.or_else(|| Some(self.parent.stake_of(id)?.last)).unwrap_or(Presence::Never)
+            };
             let staked = self.parent.brokers().filter(|(_, broker)| broker.stake > 0);
             staked.map(|(id, broker)| (id, broker.stake, last(id))).collect()
         });
