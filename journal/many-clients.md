@@ -134,6 +134,7 @@ in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where i
 - **A stranger that is held back** still had the strangers' one turn in five, for its dear messages. It now has one in 65, where before the turns it had one in 1,025:
   `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
 - **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
+  A keeper still sends its answers to such reads together: `a_keeper_holds_its_answers_only_briefly_and_while_a_clients_or_a_strangers_read_waits`.
 
 By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more than two parties for each broker.
 The tests of order passed 73 times in 73 on one core, beside two busy loops.
@@ -160,7 +161,10 @@ Each figure is of one run. Beside strangers, `revoke` had a folder with only the
 That the command shows this pass is seen only in the table.
 
 **The price.** A broker that floods with its root key too has two parties' turns. A member keeps a table of the root keys. With no `--root`, as in a test federation, `revoke` first finds its key by the folder's pass.
-By reading, if most members have forgotten how its order ended, it cannot search the blocks for that, and says that it is unknown.
+
+**What that broke.** If no receipt came and most members had forgotten the order's outcome, `revoke` could not search the blocks, and said unknown of a peer that was revoked. It now asks the registry then, for up to 2 s.
+If that proves the peer gone, it says so with the registry's height, which may be later than the order's. Otherwise it still says unknown, with the ticket.
+`a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry` fails without that. It runs the library's call, and not the command.
 
 ### Keys that kept their turns
 

@@ -25,6 +25,10 @@ It changes no rule of agreement and no format. While a round has been certified 
 By reading, and in vain: a proposed parent whose round is far ahead, is before the last certified one, or notarized another block. None costs more than a look at the
 rounds up to the present one, or displaces the first question. A member that has pruned the round that is asked for sends its tip's certificate, which ends that round.
 
+**Only the present committee is asked,** which looked like the fault of [asking only a block's voters](only-voters-were-asked.md), and is not. Those voters never changed. A seat needs no old certificate to vote to skip,
+so rounds go on, and each draws its committee anew from the whole pool. Whoever holds the certificate is soon in one.
+In `a_certificate_is_fetched_from_its_one_holder_though_that_is_not_in_the_present_committee`, only a member with 0.3% of the stake gives it. That passed with nothing changed.
+
 ## Tests
 
 In `sim`, `the_log_resumes_when_wrong_clocks_are_put_right_after_300_skipped_rounds` and `the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds`.

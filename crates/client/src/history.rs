@@ -79,14 +79,9 @@ impl Client {
         while bytes <= bytes_max
             && let Some((header, body)) = blocks.try_next().await?
         {
-            for row in body.rows(header.height).filter(|row| row.key == *key) {
-                // A transaction may write one key a thousand times, and its id is a hash of all of it.
-                let id = match writes.last() {
-                    Some(last) if last.row.position == row.position => last.id,
-                    _ => body.transactions[row.position.index as usize]
-                        .transaction
-                        .id(self.genesis().id_at(header.height)),
-                };
+            let id_of =
+                |index: usize| body.transactions[index].transaction.id(self.genesis().id_at(header.height));
+            for (row, id) in with_ids(body.rows(header.height).filter(|row| row.key == *key), id_of) {
                 bytes += row.bytes();
                 writes.push(Written { row, time: header.time, id });
             }
@@ -249,5 +244,44 @@ impl crate::client::Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         self.ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check).await
+    }
+}
+
+/// Each of a block's `rows` with its transaction's id. That is a hash of all of the transaction, which may write one key
+/// a thousand times, so `id_of` is asked once for each.
+fn with_ids(
+    rows: impl Iterator<Item = Row>,
+    mut id_of: impl FnMut(usize) -> TransactionId,
+) -> impl Iterator<Item = (Row, TransactionId)> {
+    let mut last = None;
+    rows.map(move |row| {
+        let index = row.position.index as usize;
+        last.take_if(|(of, _)| *of != index);
+        (row, last.get_or_insert_with(|| (index, id_of(index))).1)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::{BrokerId, Hash, PeerId, Position, Writer};
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_hashed_once_however_often_it_writes_a_key() {
+        let (indexes, mut hashed) = ([0, 0, 0, 2, 2, 5], Vec::new());
+        let rows = indexes.map(|index| Row {
+            key: "dock/a/0800".parse().unwrap(),
+            value: None,
+            writer: Writer { broker: BrokerId(0), peer: PeerId(0) },
+            position: Position { height: Height(1), index },
+        });
+        let id = |index: usize| TransactionId(Hash([index as u8; 32]));
+        let id_of = |index| {
+            hashed.push(index);
+            id(index)
+        };
+        let ids = Vec::from_iter(with_ids(rows.into_iter(), id_of).map(|(_, id)| id));
+        assert_eq!((ids, hashed), (indexes.map(|index| id(index as usize)).into(), vec![0, 2, 5]));
     }
 }

@@ -335,8 +335,7 @@ impl Roles {
                     has_news = true;
                 }
                 let held = self.since(*held_since.get_or_insert(now.tick));
-                let is_asked = || inbox.len(Rank::Clients) > 0 || inbox.len(Rank::Strangers) > 0;
-                if !has_news && held < ANSWERS_HELD_MAX && is_asked() {
+                if !has_news && may_hold_answers(inbox, held) {
                     return;
                 }
                 held_since = None;
@@ -378,6 +377,11 @@ impl Roles {
     }
 }
 
+/// Whether a keeper that has `held` its answers for so long takes another read from `inbox` before it sends them.
+fn may_hold_answers<T>(inbox: &Inbox<T>, held: Duration) -> bool {
+    held < ANSWERS_HELD_MAX && (inbox.len(Rank::Clients) > 0 || inbox.len(Rank::Strangers) > 0)
+}
+
 /// Lowers this thread's priority. Only on Linux has each thread its own.
 fn yield_to_the_round(niceness: i32) {
     #[cfg(target_os = "linux")]
@@ -391,5 +395,29 @@ struct OnExit<F: Fn()>(F);
 impl<F: Fn()> Drop for OnExit<F> {
     fn drop(&mut self) {
         self.0();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::PeerKey;
+
+    use super::*;
+
+    /// Held answers would wait with the keeper, so the read that they wait for must be given at once.
+    #[test]
+    fn a_keeper_holds_its_answers_only_briefly_and_while_a_clients_or_a_strangers_read_waits() {
+        let (inbox, reader) = (Inbox::default(), PeerKey([1; 32]));
+        for (rank, is_held_back) in
+            [(Rank::Clients, false), (Rank::Strangers, false), (Rank::Strangers, true)]
+        {
+            if is_held_back {
+                inbox.hold_back(reader, Duration::from_secs(3600));
+            }
+            inbox.offer(rank, reader, (), 1).unwrap();
+            assert!(may_hold_answers(&inbox, Duration::ZERO) && !may_hold_answers(&inbox, ANSWERS_HELD_MAX));
+            assert!(matches!(inbox.take(Rank::Strangers, Some(Instant::now())), Taken::Item(())));
+            assert!(!may_hold_answers(&inbox, Duration::ZERO));
+        }
     }
 }

@@ -194,6 +194,35 @@ fn the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds() {
     });
 }
 
+/// As above, but only a member that is seldom in a committee gives the certificates that the sleeper has missed.
+#[test]
+fn a_certificate_is_fetched_from_its_one_holder_though_that_is_not_in_the_present_committee() {
+    const HOLDER: Place = 4;
+    let mut plan = with_liar(5, 3);
+    plan.stakes[HOLDER] = 12;
+    play(plan, async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 0);
+        filter_votes(sim, |motion| motion == Motion::Skip);
+        let seat = |world: &mut World| world.hosts[HOLDER].status().unwrap().0.seat;
+        let is_due =
+            |world: &mut World| world.outside.oracle.skipped_rounds() >= 30 && !seat(world).is_on_duty;
+        assert!(within(sim, 3600, is_due).await);
+        let old = sim.with(seat).round.unwrap().minus(15);
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| match message {
+            Message::Seat(SeatMessage::Certificates(all)) if from != HOLDER => {
+                let late = List::first_of(all.iter().copied().filter(|each| each.statement.round > old));
+                Some(vec![(to.to_vec(), SeatMessage::Certificates(late).into())])
+            }
+            _ => None,
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        kill(sim, 3);
+        start(sim, 0);
+        expect_the_log_to_move(sim).await;
+    });
+}
+
 /// As with 140 blocks, but they are several times what a member holds, and the liar stays to offer false deltas for
 /// all of them, as fast as the others give the true ones.
 fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
