@@ -121,6 +121,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An epoch could be too long to archive](epochs-too-long.md)
 - [Keepers were let go though the archive lacked an epoch since their snapshot](keepers-after-a-lost-epoch.md)
 - [One lost epoch ended pruning for good](pruning-past-a-lost-epoch.md)
+- [A block could not be rebuilt, though honest peers had enough of its pieces](pieces-out-of-reach.md)
 - [Full blocks held up the archive](full-blocks-and-couriers.md)
 - [After every keeper had restarted, no recent height could be read](recent-heights.md)
 - [A peer that had gone still counted as sound](sound-too-long.md)

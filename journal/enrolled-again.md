@@ -11,3 +11,13 @@
 **Test.** `sim`: `a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on`.
 
 Its keeper [had the same fault](stranded-shards.md).
+
+## So did a key that had been replaced
+
+**How it showed.** A broker gave a peer new keys, the new machine never started, and the broker enrolled the old card again. The old disk deleted its part of the archive, which the vault still listed as that key's.
+
+**The cause.** The archivist looked for its key among the vault's enrolled and revoked holders. A replaced key is in neither list, but in the post that it left.
+
+**The fix.** It looks there too. The cost is the same.
+
+**Test.** `sim`: `a_replaced_key_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on`, which fails without the fix.

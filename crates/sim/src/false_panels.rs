@@ -9,12 +9,12 @@ use proofs::bundle::{Bundle, Contents};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
-use proofs::registry::{Action, Order, Orders, Post, Renewal, Report, Vault, panel};
+use proofs::registry::{Action, Card, Order, Orders, Post, Renewal, Report, Vault, panel};
 use proofs::row::{Kept, Path};
 use proofs::table::EntryProof;
 use proofs::transaction::Offer;
 use proofs::tree::Tree;
-use proofs::{BrokerId, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
+use proofs::{BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards};
 use protocol::archive;
 use protocol::keeper::Disk as _;
 use protocol::message::{Answer, Message, Question, Submission};
@@ -253,9 +253,9 @@ fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_
     });
 }
 
-/// It has a new number then, while the vault lists its pieces under the old one. No heir has room for them.
-#[test]
-fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
+/// Peer 3 loses its number by `order`, and is enrolled again. It has a new number then, while the vault lists its pieces
+/// under the old one. No heir has room for them.
+fn enrol_again_after(order: impl FnOnce(FederationId) -> Order) {
     let mut plan = calm(4, 4, &[]);
     plan.settings.epoch_blocks = 8;
     play(plan, async |sim| {
@@ -272,7 +272,7 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_han
             }
         });
         let client = sim.connect(WRITERS, PATIENCE);
-        client.broker(sim.plan.root(3)).order(BrokerId(3), Order::Revoke(PeerId(3))).await.unwrap();
+        client.broker(sim.plan.root(3)).order(BrokerId(3), order(client.genesis().id())).await.unwrap();
         let (code, invitation, card) = invite(sim, &client, 3);
         client.broker(code).join(invitation, card).await.unwrap();
         let is_back = |world: &mut World| {
@@ -284,6 +284,20 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_han
             hosts[3].disks.archive(outside.genesis.id()).volumes(Shard(0), Some(Bundle::Epoch(Epoch(1))))
         });
         assert!(!kept.is_empty(), "it has freed the first epoch");
+    });
+}
+
+#[test]
+fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
+    enrol_again_after(|_| Order::Revoke(PeerId(3)));
+}
+
+/// The machine with the new key never starts, so the broker goes back to the old one.
+#[test]
+fn a_replaced_key_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
+    enrol_again_after(|federation| {
+        let (secret, name) = (SecretKey::from_seed([7; 32]), "spare".parse().unwrap());
+        Order::Rotate(PeerId(3), Card::sign((federation, BrokerId(3)), &secret, name, None, None))
     });
 }
 

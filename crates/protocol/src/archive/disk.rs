@@ -5,7 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Contents, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
-use proofs::pieces::Share;
+use proofs::committee::Seats;
+use proofs::pieces::{PIECES_NEEDED, Share};
 use proofs::{CertifiedHeader, Height, Leaf, Shard};
 
 use super::{Pieces, Question, former};
@@ -98,7 +99,7 @@ pub(super) fn contents(
     })
 }
 
-/// Answers from this peer's volumes or, as a seat of that epoch, from its shelf.
+/// Answers from this peer's volumes and, as a seat of that epoch, from its shelf.
 pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
     let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
     match question {
@@ -116,9 +117,11 @@ pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
             let mut pieces: Vec<_> = volumes(stored, bundle).filter_map(read).flatten().collect();
             if let Bundle::Former(number) = bundle {
                 former::add_to_stripe(stored, number, (first, count), &mut pieces);
-            } else if let Bundle::Epoch(epoch) = bundle
-                && pieces.is_empty()
-            {
+            } else if let Bundle::Epoch(epoch) = bundle {
+                // Until the epoch is safe, its seats' pieces may be all that there is, whatever a courier has sent them.
+                let first_item = pieces.iter().filter(|(nth, _)| *nth == 0);
+                let filed: Seats = first_item.flat_map(|(_, share)| share.seats().iter()).collect();
+                let count = if filed.count() < PIECES_NEEDED { count } else { 0 };
                 let opening = settings.closing(epoch.previous());
                 pieces.extend((0..count.min(STRIPE_ITEMS_MAX as u8)).filter_map(|nth| {
                     let block = stored.header(opening.plus(1 + u64::from(first) + u64::from(nth)))?.id();

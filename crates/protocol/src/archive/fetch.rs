@@ -243,6 +243,10 @@ impl Fetcher {
         }
         if cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(now + fetch.state.patience);
+            // The holders may have changed or moved since the search began.
+            if fetch.state.is_in_vain() {
+                fetch.state.turn_to(view.sources(catalog, items, is_filed, 0));
+            }
             fetch.state.lose_patience();
         }
         ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.question);
@@ -429,17 +433,24 @@ fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
 #[cfg(target_os = "linux")]
 #[cfg(test)]
 mod tests {
+    use std::io;
     use std::process::Command;
 
     use fixtures::{Log, secret};
-    use proofs::Time;
+    use proofs::bundle::Contents;
+    use proofs::certificate::BlockId;
+    use proofs::pieces::{Coded, Share};
+    use proofs::pool::Roster;
     use proofs::registry::Registry;
+    use proofs::{Epoch, Leaf, Time};
 
     use super::super::glean::tests::OnePage;
+    use super::super::{Disk, Page, Pieces, Volume};
     use super::*;
     use crate::chain::Chain;
     use crate::effect::Effects;
     use crate::node::Me;
+    use crate::record::Shelf;
     use crate::time::Now;
 
     /// A column with 2^`forks` long branches, in which two bytes make one node.
@@ -491,5 +502,159 @@ mod tests {
         }
         let peak = peak_megabytes();
         assert!(peak < 300, "20 answers of {} bytes took it to {peak} MB", lie.len());
+    }
+
+    const FIRST: Bundle = Bundle::Epoch(Epoch(1));
+
+    /// The first epoch of four peers' log, once its vault has it.
+    struct Closed {
+        log: Log,
+        coded: Vec<Coded>,
+        view: View,
+        catalog: Catalog,
+    }
+
+    /// A peer's disk, with its `seats`' pieces of that epoch on the shelf, and its `places`' in the archive.
+    struct Holder {
+        blocks: Vec<(CertifiedHeader, Coded)>,
+        seats: Seats,
+        places: Seats,
+    }
+
+    impl Disk for Holder {
+        fn bytes(&self) -> u64 {
+            0
+        }
+
+        fn vaults(&self) -> Vec<Shard> {
+            vec![Shard(0)]
+        }
+
+        fn volumes(&self, vault: Shard, _: Option<Bundle>) -> Vec<Volume> {
+            vec![Volume { vault, bundle: FIRST, post: Height(9) }]
+        }
+
+        fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
+            let shares = self.blocks.iter().map(|(_, coded)| coded.share(self.places));
+            (page == Page::Stripe(0)).then(|| encode(&Pieces::first_of((0..).zip(shares))))
+        }
+
+        fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+            unreachable!("it only answers")
+        }
+
+        fn sync(&self, _: Volume) -> io::Result<()> {
+            unreachable!("it only answers")
+        }
+
+        fn remove(&self, _: Volume) -> io::Result<()> {
+            unreachable!("it only answers")
+        }
+    }
+
+    impl Shelf for Holder {
+        fn tip(&self) -> Height {
+            Height(self.blocks.len() as u64)
+        }
+
+        fn certified(&self, height: Height) -> Option<CertifiedHeader> {
+            self.blocks.iter().map(|(header, _)| header).find(|header| header.height == height).cloned()
+        }
+
+        fn roster(&self, _: Epoch) -> Option<Roster> {
+            None
+        }
+
+        fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
+            let (header, coded) = self.blocks.iter().find(|(header, _)| header.id() == block)?;
+            Some((header.leaf().clone(), coded.share(self.seats)))
+        }
+
+        fn archive(&self) -> &dyn Disk {
+            self
+        }
+    }
+
+    impl Closed {
+        fn new() -> Self {
+            let (mut log, mut coded) = (Log::default(), Vec::new());
+            for _ in 0..8 {
+                let ran = log.decide(&log.traffic());
+                coded.push(ran.coded);
+                log.push(ran.block);
+            }
+            log.idle(1);
+            let federation = log.genesis.federation();
+            let view = View::of(&log.tip.registry, Height(9), Shard(0), federation.settings.shards).unwrap();
+            let (opening, roster) = (CertifiedHeader::genesis(&log.genesis), log.genesis.pool().roster());
+            let headers = (1..=8).map(|height| log.sealed(height));
+            let contents = Contents::of_epoch(opening.leaf().clone(), roster.clone(), headers);
+            let catalog = contents.check(federation, FIRST, view.digest(FIRST).unwrap()).unwrap();
+            Self { log, coded, view, catalog }
+        }
+
+        fn holder(&self, seats: Range<usize>, places: Range<usize>) -> Stored {
+            let blocks = (1..=8).map(|height| self.log.certified(height)).zip(self.coded.clone()).collect();
+            let holder = Holder { blocks, seats: seats.collect(), places: places.collect() };
+            Stored::new(&self.log.genesis, Arc::new(holder))
+        }
+
+        /// Whether a peer with an empty disk gets what it `seeks` within a minute.
+        fn is_got(
+            &self,
+            mut seeks: impl FnMut(&mut Context, &mut Fetcher) -> bool,
+            reply: impl Fn(PeerKey, Question) -> Option<Answer>,
+        ) -> bool {
+            let (genesis, secret) = (self.log.genesis.clone(), secret("archivist"));
+            let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
+            let (out, (voting, serving, favours, options)) = (&mut Effects::default(), Default::default());
+            let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
+            let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
+            let mut fetcher = Fetcher::default();
+            (0..600).map(|nth| Tick(ms(100 * nth))).any(|tick| {
+                let effects = Vec::from_iter(out.drain());
+                let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+                for effect in effects {
+                    if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect
+                        && let message::Question::Archive(question) = question
+                    {
+                        let answers = peers.into_iter().filter_map(|to| Some((to, reply(to, question)?)));
+                        answers.for_each(|(from, answer)| fetcher.hear(cx, from, id, answer));
+                    }
+                }
+                seeks(cx, &mut fetcher)
+            })
+        }
+    }
+
+    /// Their brokers have since given all but one place each to other peers, to which a lying courier has sent nothing.
+    #[test]
+    fn an_epochs_seats_give_their_pieces_though_they_have_a_few_in_the_archive_too() {
+        let closed = Closed::new();
+        let holder = |nth| {
+            (secret(&format!("b{nth}.0")).peer_key(), closed.holder(50 * nth..50 * (nth + 1), nth..nth + 1))
+        };
+        let holders = BTreeMap::from([0, 1, 2].map(holder));
+        let seeks = |cx: &mut Context, fetcher: &mut Fetcher| {
+            fetcher.stripe(cx, (&closed.view, &closed.catalog), &(0..8), false).is_some()
+        };
+        let reply = |to, question| super::super::answer(holders.get(&to)?, question);
+        assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
+    }
+
+    /// The reader is cut off for ten seconds, in which the holders are replaced.
+    #[test]
+    fn a_stripe_is_sought_from_those_who_hold_it_now() {
+        let (closed, heir) = (Closed::new(), secret("heir").peer_key());
+        let shards = closed.view.shards;
+        let mut later = View::of(&closed.log.tip.registry, Height(9), Shard(0), shards).unwrap();
+        later.contacts.values_mut().for_each(|(contact, _)| contact.key = heir);
+        let seeks = |cx: &mut Context, fetcher: &mut Fetcher| {
+            let view = if cx.now.tick < Tick(ms(10_000)) { &closed.view } else { &later };
+            fetcher.stripe(cx, (view, &closed.catalog), &(0..8), true).is_some()
+        };
+        let disk = closed.holder(0..0, 0..50);
+        let reply = |to, question| super::super::answer(&disk, question).filter(|_| to == heir);
+        assert!(closed.is_got(seeks, reply), "the heirs are never asked");
     }
 }

@@ -1,6 +1,6 @@
 //! Getting enough pieces of a stripe out of peers of which most may be gone or lying, and asking no more than it takes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -63,6 +63,13 @@ impl Gathering {
 
     pub fn lose_patience(&mut self) {
         (self.awaited, self.unasked) = (BTreeSet::new(), self.sources.len());
+    }
+
+    /// From now on it asks these `sources`. Those that are new come first, and the others keep their turns.
+    pub(super) fn turn_to(&mut self, mut sources: Vec<Source>) {
+        let turns = BTreeMap::from_iter(self.sources.iter().map(|(peer, _)| peer.key).zip(0usize..));
+        sources.sort_by_key(|(peer, _)| turns.get(&peer.key));
+        self.sources = sources.into();
     }
 
     /// Whom to ask now. Where it takes many, a quarter more are asked, since some are sure to be silent.

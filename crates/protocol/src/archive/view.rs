@@ -137,11 +137,12 @@ impl View {
         since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))
     }
 
-    /// The numbers under which `key` has posts here. A revoked peer that is enrolled again gets a new one.
+    /// The numbers under which `key` has posts here. A key that was revoked or replaced gets a new one if it is enrolled again.
     pub(super) fn ids_of(&self, key: PeerKey) -> impl Iterator<Item = PeerId> {
         let known = self.contacts.iter().map(|(id, (contact, _))| (id, contact));
         let revoked = self.vault.revoked.iter().map(|(id, contact)| (id, contact));
-        known.chain(revoked).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
+        let replaced = self.vault.posts.iter().filter_map(|post| Some((&post.peer, post.former.as_ref()?)));
+        known.chain(revoked).chain(replaced).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
     }
 
     /// Whether `id` must keep `volume`. Nothing is freed on the word of a record that is older than it.
