@@ -96,6 +96,24 @@ A broker may have as many relieved posts as it could before by having a peer for
 These held, by reading. A report is under 400 bytes, and a vault's lines under 180 KB. An heir with over 16 disclaimers gives the rest in its next report, and stops when none is unsettled. A liar's answer counts only for itself,
 and its report only for its own places. Every order is fixed. A vault with no former epoch takes no such report and ranks its posts as it did, and heirs that get those epochs whole ask no one.
 
+## One lying heir could let its holder go
+
+**How it showed.** In the log's rules. Fifty holders had a block that they had not reported. One heir said that its holder had disclaimed it, and that holder went.
+
+**The cause.** The log took a disclaimer on the word of the holder's own heirs, who may all be liars.
+
+**The fix.** A search asks every holder anyway. So every archivist now reports each relieved holder that has disclaimed what it lacks, and a holder goes only when its heirs and 134 places have done so, or lack nothing.
+At least 68 of those places are honest, so each block that the holder had when they asked is with 68 honest places. A revoked or replaced key is needed until then, since no one can hear it once it has stopped.
+What was heard of a post is forgotten if it gets its places back.
+
+**The cost.** The log decides otherwise, so genesis is of version 9, and an older one is refused. No message is encoded otherwise. While a vault is damaged, each of its posts makes a report for every 16 that are relieved,
+where only heirs did. A holder goes later, and one that dies after its heirs have heard it, and before a quorum has, keeps its post.
+
+**Tests.** `proofs`: `a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up`, which now has 66 liars where it had one, and `a_replaced_holder_of_a_damaged_epoch_is_needed_until_a_quorum_has_heard_it`.
+
+**Why the like does not close the rest.** A quorum can outvote a false witness. But a holder that gets a block after it has answered has told all of them the truth, so only never letting one go would keep it, which is
+[the third rule below](#three-rules-that-did-not-close-it). And any longer list of posts is filled by a few more changes of keys, which cannot be refused.
+
 ## A holder that was let go too soon deleted the last pieces
 
 **How it showed.** The log can still let a holder go that has a block which no heir does, in the ways [below](#what-is-left). The holder then freed its volumes, and one outside the pools was no longer asked.
@@ -153,7 +171,7 @@ Some stripes of a damaged epoch do not count: every archivist may have them, and
 
 ### What is left
 
-A holder that loses its post in one of the first three ways here keeps its pieces, and is asked for them, also once it is revoked or its keys have moved to another disk. They are lost if it is switched off or loses its disk,
+A holder that loses its post in one of the first two ways here keeps its pieces, and is asked for them, also once it is revoked or its keys have moved to another disk. They are lost if it is switched off or loses its disk,
 or if its files are missing or garbled when it retires, or it has them only in some stripes or on an old disk. They are out of reach if it is outside the pools and its broker has no room among the elders or the departed, or that list is full.
 A second recovery lists none of the departed. A page that is garbled just when its volume is compared with others is taken for lost.
 
@@ -162,7 +180,6 @@ A second recovery lists none of the departed. A page that is garbled just when i
   got no new post, no heir would ask its holders, so none would ever go, and the place would hold no new epoch.
 - A block is not waited for if it is unreported and its holder gets it only after it has answered. Its source has then outlasted the heir's pass, and the heir goes on seeking it. Nor is it if the holder's files are missing or garbled
   when it is asked: those are taken for lost.
-- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which puts at risk an unreported block that fewer than 116 honest places have.
 - No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
   So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.

@@ -16,7 +16,7 @@ use crate::table::{Cadence, Table};
 use crate::{BrokerId, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Shards, Time};
 
 /// A genesis file starts with this. The last byte is the format's version.
-const MAGIC: &[u8; 12] = b"harborline\0\x08";
+const MAGIC: &[u8; 12] = b"harborline\0\x09";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {

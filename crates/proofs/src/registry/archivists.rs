@@ -63,6 +63,12 @@ impl Vault {
             .is_quorum()
     }
 
+    /// Whether a quorum has had `old`'s word that it has none of what they lack of the former epochs. Then each block that
+    /// it had is with 68 honest places, whatever its own heirs have made up.
+    pub(super) fn has_heard(&self, old: &Post) -> bool {
+        self.vouching(|post| !post.is_relieved && self.former.unheard(post, old).count() == 0).is_quorum()
+    }
+
     fn places_owned_by(&self, broker: BrokerId) -> usize {
         self.owners.iter().filter(|owner| **owner == broker).count()
     }

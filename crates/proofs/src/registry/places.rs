@@ -135,7 +135,8 @@ impl Places<'_> {
     /// own broker's kiosks.
     ///
     /// Until the former epochs have been taken over, its heirs must have sought every block of them, and have each that
-    /// it has reported. It may have more than that, so they must also have heard from it that it has none that they lack.
+    /// it has reported. It may have more than that, so they, and a quorum, must also have heard from it that it has none
+    /// that they lack.
     pub fn dismiss_relieved(&self, vault: &mut Vault) {
         let has_taken_over = vault.has_taken_over();
         let is_needed = |old: &&Post| {
@@ -161,7 +162,9 @@ impl Places<'_> {
                 inherited |=
                     heir.places.iter().filter(is_rightful).filter(|_| self.draft.is_up(heir)).collect();
             }
-            inherited & old.places != old.places || !places(heirs.map(|heir| heir.counted)).is_quorum()
+            inherited & old.places != old.places
+                || !places(heirs.map(|heir| heir.counted)).is_quorum()
+                || !(has_taken_over || vault.has_heard(old))
         };
         vault.posts = List::first_of(vault.posts.iter().filter(is_needed).cloned());
     }

@@ -65,7 +65,7 @@ pub struct Former {
     pub count: u32,
     /// The least that each post has said that it lacks of them.
     pub(super) gleaned: ByPost<Lacks>,
-    /// The places of each relieved post whose present heirs have heard from it that it has none of what they lack.
+    /// For each relieved post, the places whose present holders have heard from it that it has none of what they lack.
     pub(super) disclaimed: ByPost<Seats>,
     /// Where to find the holders and elders whose keys have been revoked or replaced, until these epochs are taken over.
     /// Only its own disk shows whether one has a block that its heirs lack, and it stays while it does.
@@ -126,14 +126,19 @@ impl Former {
         self.lacked_by(heir).is_some_and(|own| self.lacked_by(old).is_none_or(|said| own.is_within(said)))
     }
 
-    /// The places that `heir` has from `old`, of which `old` may have a block that it has not reported and `heir` lacks.
-    pub fn unsettled(&self, heir: &Post, old: &Post) -> Seats {
-        let shared = heir.places & old.places;
-        let is_heir = !heir.is_relieved && old.is_relieved && shared.count() > 0;
-        if !is_heir || self.lacked_by(heir).is_some_and(|lacks| lacks.count == 0) {
+    /// The places of `post`, if it serves and the relieved `old` may have a block that it has not reported and `post` lacks.
+    pub fn unheard(&self, post: &Post, old: &Post) -> Seats {
+        if post.is_relieved || !old.is_relieved || self.lacked_by(post).is_some_and(|lacks| lacks.count == 0)
+        {
             return Seats::default();
         }
-        without(shared, line_of(&self.disclaimed, old).copied().unwrap_or_default())
+        without(post.places, line_of(&self.disclaimed, old).copied().unwrap_or_default())
+    }
+
+    /// Those of them that `heir` has from `old`.
+    pub(super) fn unsettled(&self, heir: &Post, old: &Post) -> Seats {
+        let shared = heir.places & old.places;
+        if shared.count() > 0 { shared & self.unheard(heir, old) } else { shared }
     }
 
     /// Whether it is news that `post` has no more than these `lacks`.
@@ -147,9 +152,9 @@ impl Former {
         }
     }
 
-    /// `old` has told `heir` that it has none of what `heir` lacks.
-    pub(super) fn settle(&mut self, heir: &Post, old: &Post) {
-        let settled = self.unsettled(heir, old);
+    /// `old` has told `post` that it has none of what `post` lacks.
+    pub(super) fn settle(&mut self, post: &Post, old: &Post) {
+        let settled = self.unheard(post, old);
         if settled.count() > 0 {
             let all = places(line_of(&self.disclaimed, old).copied().into_iter().chain([settled]));
             set_line(&mut self.disclaimed, old, all);
@@ -164,7 +169,8 @@ impl Former {
     pub(super) fn forget_all_but(&mut self, posts: &[Post]) {
         let is_kept = |id: &PostId| posts.iter().any(|post| post.id() == *id);
         self.gleaned = List::first_of(self.gleaned.iter().filter(|(id, _)| is_kept(id)).cloned());
-        self.disclaimed = List::first_of(self.disclaimed.iter().filter(|(id, _)| is_kept(id)).copied());
+        let is_relieved = |id: &PostId| posts.iter().any(|post| post.id() == *id && post.is_relieved);
+        self.disclaimed = List::first_of(self.disclaimed.iter().filter(|(id, _)| is_relieved(id)).copied());
     }
 }
 
@@ -408,7 +414,7 @@ impl Vault {
     /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
     /// that the vault is being repaired. No place can be whole if a former epoch is damaged, so there it is enough to
     /// have all that that peer has. While that peer may have more than it has said, a place is also weak if its own last
-    /// holder may.
+    /// holder may. And it is needed until a quorum has heard it, or its post could never be let go.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
         let is_own = |post: &&Post| {
@@ -430,8 +436,10 @@ impl Vault {
         let is_in_doubt = !self.has_taken_over() && own.iter().any(|old| is_unheard(old));
         let doubted = places(self.posts.iter().filter(|_| is_in_doubt).map(unsettled));
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
+        let is_weak =
+            without(places(whole.map(|post| post.counted)), doubted).count() + WEAK_PLACES_MAX <= SEATS;
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
-            && without(places(whole.map(|post| post.counted)), doubted).count() + WEAK_PLACES_MAX <= SEATS
+            && (is_weak || !self.has_taken_over() && !own.iter().all(|old| self.has_heard(old)))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -120,12 +120,11 @@ impl Archive {
 
     fn gleaned(&self, post: &Post, blocks: &[u64], has_heard: impl Fn(&Post) -> bool) -> (PeerId, Report) {
         let lacks = Missing::of(blocks.iter().map(|height| (Height(*height), true))).summary();
-        let is_forerunner = |old: &&Post| old.is_relieved && (old.places & post.places).count() > 0;
         let heard = self
             .vault()
             .posts
             .iter()
-            .filter(is_forerunner)
+            .filter(|old| old.is_relieved)
             .filter(|old| has_heard(old))
             .map(Post::id)
             .collect::<Vec<_>>();
@@ -527,9 +526,8 @@ fn a_holder_that_has_not_been_heard_is_needed_while_its_places_are_between_heirs
     assert!(vault.needs(&key));
 }
 
-/// 50 holders with a place each have block 1, and are cut off before they report it. One of their heirs lies.
+/// 50 holders with a place each have block 1, and are cut off before they report it. One of their heirs lies, and so do 65 others.
 #[test]
-#[should_panic(expected = "too few holders of a block are left")]
 fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
     let mut archive = Archive::begin(&[(1, 1); 200], true);
     archive.work(2);
@@ -541,8 +539,31 @@ fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
         |archive: &Archive| archive.vault().posts.iter().filter(|it| holders.contains(&it.id())).count();
     archive.glean_but(&[1], |_| false);
     assert_eq!(left(&archive), 50);
-    archive.glean_but(&[1], |old| old.id() == first.id());
-    assert_eq!(left(&archive), 50, "too few holders of a block are left");
+    let mut serving = archive.serving();
+    serving.sort_by_key(|post| (post.places & first.places).count() == 0);
+    let mut say = |posts: &[Post]| {
+        let heard = |post| archive.gleaned(post, &[1], |old| old.id() == first.id());
+        archive.block(Vec::from_iter(posts.iter().map(heard)));
+        left(&archive)
+    };
+    assert_eq!(say(&serving[..66]), 50, "too few holders of a block are left");
+    assert_eq!([say(&serving[66..133]), say(&serving[133..134])], [50, 49], "it takes a quorum, and no more");
+}
+
+/// Once it has stopped, no one else can hear it.
+#[test]
+fn a_replaced_holder_of_a_damaged_epoch_is_needed_until_a_quorum_has_heard_it() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    let key = archive.registry.peer(PeerId(0)).unwrap().key;
+    archive.rotate(PeerId(0), 0);
+    archive.work(40);
+    archive.block(Vec::from_iter(
+        archive.serving().iter().map(|post| archive.gleaned(post, &[1], |_| post.peer == PeerId(0))),
+    ));
+    assert!(archive.vault().needs(&key));
+    archive.glean_but(&[1], |_| true);
+    assert!(!archive.vault().needs(&key) && archive.relieved().is_empty());
 }
 
 /// It keeps its pieces, and a search asks the elders.

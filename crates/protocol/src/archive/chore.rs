@@ -247,7 +247,7 @@ impl Chore {
             let (lacks, disclaimed) = held.lacks(former.count)?;
             let asked = view.vault.posts.iter().filter(|old| disclaimed.contains(&old.id()));
             let disclaimed =
-                List::first_of(asked.filter(|old| former.unsettled(post, old).count() > 0).map(Post::id));
+                List::first_of(asked.filter(|old| former.unheard(post, old).count() > 0).map(Post::id));
             let is_news = former.is_news(post, &lacks) || !disclaimed.is_empty();
             is_news.then_some(Report::Gleaned { post: post.since, lacks, disclaimed })
         };

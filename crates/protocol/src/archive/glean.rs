@@ -2,7 +2,7 @@
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
 //! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only what it lacks,
-//! and which of those who had its places before it have answered that they lack that too.
+//! and which of the relieved holders have answered that they lack that too.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -64,7 +64,7 @@ pub struct Pass {
     pub disclaimed: BTreeSet<PostId>,
 }
 
-/// A relieved post that had some of this peer's places.
+/// A relieved post whose word the log awaits from this peer.
 pub struct Forerunner {
     pub id: PostId,
     pub places: Seats,

@@ -104,10 +104,10 @@ impl View {
         self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
     }
 
-    /// The relieved posts whose word the log awaits from `id`, which has some of their places.
+    /// The relieved posts whose word the log awaits from `id`.
     pub(super) fn forerunners(&self, id: PeerId) -> Vec<Forerunner> {
         let is_awaited =
-            |old: &&Post| self.posts_of(id).any(|heir| self.vault.former.unsettled(heir, old).count() > 0);
+            |old: &&Post| self.posts_of(id).any(|own| self.vault.former.unheard(own, old).count() > 0);
         let forerunner = |old: &Post| {
             let contacts =
                 self.contacts.get(&old.peer).map(|(contact, _)| contact).into_iter().chain(&old.former);
