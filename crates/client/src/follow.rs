@@ -66,6 +66,10 @@ impl Client {
     /// The block that `epoch` starts from.
     pub async fn opening(&self, epoch: Epoch) -> Result<BlockId, Error> {
         let (core, height) = (&self.core, self.core.settings().closing(epoch.previous()));
+        // Anyone can make up blocks that extend the tip, so one of those needs its votes.
+        if height > core.height() {
+            return Ok(core.header(height, core.deadline()).await?.id());
+        }
         let ask = |from: Arc<Remote>| async move { core.ancestor(&from, height).await };
         Ok(core.ask_members(Pace::Prompt, core.deadline(), ask).await?.id())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
-use proofs::pool::{HANDOVER_BLOCKS, PRESENT_BATCHERS_MAX, Pool};
+use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
 use proofs::{Contact, Epoch, Hash, Height, PeerKey};
 use tokio::time::Instant;
@@ -279,7 +279,9 @@ impl Core {
             return order.clone();
         }
         let batchers = pool.batchers().iter().map(|batcher| pool.member(*batcher).contact.clone());
-        let order = Arc::new(self.remotes.order(batchers, pool.present().len().min(PRESENT_BATCHERS_MAX)));
+        let present =
+            pool.batchers().partition_point(|batcher| usize::from(batcher.0) < pool.present().len());
+        let order = Arc::new(self.remotes.order(batchers, present));
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());

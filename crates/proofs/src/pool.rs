@@ -5,6 +5,7 @@
 //! Nor does a large peer's: each voter has as many whole parts' length of its broker's stretch as it is due, and only
 //! the rest goes by lot. Otherwise a few dead peers with a quarter of the stake would now and then hold 67 seats.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -19,9 +20,12 @@ use crate::{
 };
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
-pub const PRESENT_BATCHERS_MAX: usize = 64;
+const PRESENT_BATCHERS_MAX: usize = 64;
 /// If only the present took transactions, censors who had made everyone else absent could keep them so.
 const ABSENT_BATCHERS_MAX: usize = 16;
+/// Clients, peers and leaders treat all batchers alike, and a broker can enrol any number of voters. So it may have only
+/// this many batchers that are slight: with under a quarter of the places in crews that the usual member has.
+const SLIGHT_BATCHERS_MAX: usize = 5;
 
 /// A transaction that is sent within this many blocks of an epoch's end may miss the last payload. So the next pool's
 /// batchers get a copy, and have it ready for their first.
@@ -111,6 +115,35 @@ impl Roster {
     /// What a header names it by.
     pub fn digest(&self) -> Hash {
         Hash::of("pool", self)
+    }
+
+    fn batchers(&self) -> Vec<MemberId> {
+        let first = |is_present, most| {
+            let members = (0..).map(MemberId).zip(self.members.iter());
+            members.filter(move |(_, it)| it.is_present == is_present && !it.is_empty()).take(most)
+        };
+        let mut held = HashMap::<MemberId, usize>::new();
+        self.crews.iter().for_each(|id| *held.entry(*id).or_default() += 1);
+        let places = |id| held.get(&id).copied().unwrap_or(0);
+        let candidates = first(true, PRESENT_BATCHERS_MAX).chain(first(false, ABSENT_BATCHERS_MAX));
+
+        // Candidates that are at least as large as the usual one hold over half of all places, so liars cannot be all of
+        // them. If the candidates hold less, they are a fair sample of the seats as they are, and none is slight.
+        let mut sizes = Vec::from_iter(candidates.clone().map(|(id, _)| places(id)));
+        sizes.sort_unstable_by_key(|size| Reverse(*size));
+        let mut larger = 0;
+        let usual = sizes.into_iter().find(|size| {
+            larger += size;
+            2 * larger > self.crews.len()
+        });
+        let mut slight = HashMap::<BrokerId, usize>::new();
+        let has_room = |(id, member): &(MemberId, &Member)| {
+            let is_slight = usual.is_some_and(|usual| 4 * places(*id) < usual);
+            let count = slight.entry(member.broker).or_default();
+            *count += usize::from(is_slight);
+            !is_slight || *count <= SLIGHT_BATCHERS_MAX
+        };
+        candidates.filter(has_room).map(|(id, _)| id).collect()
     }
 }
 
@@ -205,13 +238,7 @@ impl Pool {
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
-        let first = |is_present, most| {
-            let members = (0..).map(MemberId).zip(roster.members.iter());
-            let members = members.filter(move |(_, it)| it.is_present == is_present && !it.is_empty());
-            members.map(|(id, _)| id).take(most)
-        };
-        let batchers = first(true, PRESENT_BATCHERS_MAX).chain(first(false, ABSENT_BATCHERS_MAX)).collect();
-        Arc::new(Self { federation, digest: roster.digest(), roster, ids, batchers })
+        Arc::new(Self { federation, digest: roster.digest(), batchers: roster.batchers(), roster, ids })
     }
 
     pub fn federation(&self) -> Federation {

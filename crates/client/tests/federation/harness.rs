@@ -64,7 +64,8 @@ pub fn peer_key(number: u32) -> PeerKey {
     secret("peer", number).peer_key()
 }
 
-fn genesis(epoch_blocks: u64, held: &[&str]) -> Genesis {
+/// If there are `ghosts`, they are the voters of a fifth broker with as much stake, and none of them ever answers.
+fn genesis(epoch_blocks: u64, held: &[&str], ghosts: u32) -> Genesis {
     let shards = Shards::new(4).unwrap();
     let settings = Settings {
         shards,
@@ -78,7 +79,7 @@ fn genesis(epoch_blocks: u64, held: &[&str]) -> Genesis {
         name: format!("b{number}").parse().unwrap(),
         root: secret("root", number).peer_key(),
         sealing: secret("root", number).peer_key(),
-        stake: u32::from(number < PEERS),
+        stake: u32::from(number < PEERS || number == PEERS && ghosts > 0),
         witness: Some(Voter::of(&witness(number))),
     };
     let writer = |number| Peer {
@@ -96,7 +97,8 @@ fn genesis(epoch_blocks: u64, held: &[&str]) -> Genesis {
         voter: Some(Voter { key: voting(number).key(), possession: voting(number).prove_possession() }),
         ..writer(number)
     };
-    let peers = (0..PEERS).map(peer).chain((0..BROKERS).map(writer)).collect();
+    let ghosts = (0..ghosts).map(|number| Peer { broker: BrokerId(PEERS), ..peer(BROKERS + number) });
+    let peers = (0..PEERS).map(peer).chain((0..BROKERS).map(writer)).chain(ghosts).collect();
     let held = held.iter().map(|name| (*name, Sharing::Held { steward: None }));
     let namespaces = [("dock", Sharing::Open)].into_iter().chain(held);
     let namespaces = namespaces.map(|(name, sharing)| Namespace { name: name.parse().unwrap(), sharing });
@@ -120,11 +122,15 @@ impl Federation {
     }
 
     pub async fn with_epochs_of(blocks: u64) -> Self {
-        Self::of(genesis(blocks, &["held"])).await
+        Self::of(genesis(blocks, &["held"], 0)).await
     }
 
     pub async fn for_freight() -> Self {
-        Self::of(genesis(1000, &freight::NAMESPACES)).await
+        Self::of(genesis(1000, &freight::NAMESPACES, 0)).await
+    }
+
+    pub async fn with_ghosts(count: u32) -> Self {
+        Self::of(genesis(1000, &["held"], count)).await
     }
 
     async fn of(genesis: Genesis) -> Self {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use harborline_client::Config;
 use proofs::codec::List;
+use proofs::log::ConsistencyProof;
 use proofs::provenance::Witnesses;
-use proofs::{Contact, Height, PeerKey, codec};
+use proofs::{Contact, Epoch, Header, Height, Leaf, PeerKey, SealedHeader, codec};
 use protocol::Message;
-use protocol::message::{Answer, Cannot, Question};
+use protocol::message::{Advance, Answer, Cannot, Question};
 
 use crate::harness::{Federation, PEERS, Wire, get, peer_key, put};
 
@@ -305,4 +306,35 @@ async fn a_sleeper_that_outlasts_every_peer_moves_only_to_a_log_that_extends_its
 
     wire.move_to(&ours);
     assert_eq!(get(sleeper.client(), "dock/a/1").await.as_deref(), Some("confirmed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_peer_can_make_up_the_opening_of_an_epoch_that_the_client_has_not_reached() {
+    let federation = Federation::with_epochs_of(12).await;
+    let (client, wire) = federation.client();
+    let tip = client.latest().await.unwrap();
+    federation.reach(Height(14)).await;
+    let child = |parent: &Leaf| {
+        let header = Header { height: parent.header.height.next(), ..parent.header.clone() };
+        (header.height <= Height(12)).then(|| Leaf { header, before: parent.after() })
+    };
+    let branch = Vec::from_iter(std::iter::successors(Some(tip.leaf().clone()), child));
+    let forged = Box::new(Advance {
+        header: SealedHeader { leaf: branch.last().unwrap().clone(), ..tip.sealed().clone() },
+        consistency: Some((
+            tip.height,
+            ConsistencyProof::from_leaves(tip.height, Height(12), &branch).unwrap(),
+        )),
+    });
+    let mut liar = None;
+    wire.tamper(move |peer, message| match message {
+        Message::Ask { id, question: Question::Header(Height(12)), .. }
+            if *liar.get_or_insert(peer) == peer =>
+        {
+            vec![Message::Answer { id, advance: Some(forged.clone()), answer: Answer::Header }]
+        }
+        message => vec![message],
+    });
+    let saved = federation.client().0.header(Height(12)).await.unwrap();
+    assert_eq!(client.opening(Epoch(2)).await.unwrap(), saved.id());
 }

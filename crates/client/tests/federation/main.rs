@@ -1,6 +1,7 @@
 //! The client against real seats and keepers, in virtual time, with liars put on its links.
 
 mod answers;
+mod batchers;
 mod doors;
 mod harness;
 mod hindrances;

@@ -152,3 +152,18 @@ fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
         assert!((1..=2).contains(&passing), "so many members' lots pass: {passing}");
     }
 }
+
+#[test]
+fn many_voters_win_a_broker_few_batchers_and_cost_no_other_broker_any() {
+    let batchers = |brokers: &[(u32, u32)]| {
+        let (pool, mut counts) = (found(brokers, settings()).pool().clone(), [0; 8]);
+        pool.batchers().iter().for_each(|batcher| tally(&mut counts, &pool, *batcher));
+        assert!(pool.batchers().is_sorted());
+        counts[..brokers.len()].to_vec()
+    };
+    assert_eq!(batchers(&[(1, 1), (1, 1), (1, 1), (1, 100)]), [1, 1, 1, 5]);
+    assert_eq!(batchers(&[(10, 2), (10, 2), (10, 4), (1, 30)]), [2, 2, 4, 5]);
+    assert_eq!(batchers(&[(1, 16); 4]), [16; 4]);
+    // One large peer does not take the work from many small ones that hold more between them.
+    assert_eq!(batchers(&[(1, 1), (1, 30), (1, 30)]).iter().sum::<u32>(), 61);
+}
