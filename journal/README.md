@@ -223,6 +223,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [What a liar sent was bounded by count, and took gigabytes](kept-by-count.md)
 - [A broker with many small voters was nearly all of the batchers](many-small-batchers.md)
 - [One peer could make up the opening of an epoch that a client had not reached](made-up-opening.md)
+- [A liar's answers kept a peer from taking anyone else's headers](answers-that-kept-a-peer-behind.md)
 - [Callers at a relay took its peer's files and memory](relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](token-connections.md)
 - [One broker's addresses used up every member's files, or filled its log](false-addresses.md)

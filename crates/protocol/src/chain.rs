@@ -30,6 +30,8 @@ const FETCHING_BLOCKS_MAX: u64 = 32;
 const ASKED_MAX: usize = 8;
 /// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
 const STRANGER_GAP: Duration = ms(100);
+/// One answer is checked at a time, and others are dropped meanwhile. So whoever sends a false one is not heard for this long.
+const UNHEARD: Duration = ms(10_000);
 pub const NEXT_ASK: AskId = AskId(2);
 pub const SKIPPED_ASK: AskId = AskId(6);
 /// How far below the shelf's tip a readable header is looked for.
@@ -97,6 +99,8 @@ pub struct Chain {
     /// The member that last fed us.
     pub feeder: Option<PeerKey>,
     is_verifying: bool,
+    /// Those whose last answer began with a false header, and since when.
+    unheard: BTreeMap<PeerKey, Tick>,
     /// While the joiner is at work it does all the asking, so that no roster is fetched twice.
     pub is_joining: bool,
     /// No header is taken one at a time below this height, which an invitation has pinned.
@@ -128,6 +132,7 @@ impl Chain {
             polls: 0,
             feeder: None,
             is_verifying: false,
+            unheard: BTreeMap::new(),
             is_joining: false,
             floor: Height(0),
             contacts: Vec::new(),
@@ -379,15 +384,28 @@ impl Chain {
         }
     }
 
-    pub fn hear_headers(&mut self, from: PeerKey, mut headers: Vec<SealedHeader>, out: &mut Effects) {
+    pub fn hear_headers(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        mut headers: Vec<SealedHeader>,
+        out: &mut Effects,
+    ) {
         let Some(pool) = self.pool(self.epoch()).cloned() else { return };
-        headers.retain(|sealed| sealed.leaf.header.height > self.tip().height);
-        if self.is_verifying || headers.is_empty() || self.asked.remove(&from).is_none() {
+        // Only those that would move the tip are worth checking. Those of a later epoch are asked for again once its
+        // pool is known.
+        let mut next = self.tip().height.next();
+        headers.retain(|sealed| {
+            let is_next = (sealed.leaf.header.height, sealed.leaf.header.epoch) == (next, pool.epoch());
+            next = next.plus(is_next.into());
+            is_next
+        });
+        self.unheard.retain(|_, at| now.since(*at) < UNHEARD);
+        let is_wanted = !self.is_verifying && !headers.is_empty() && !self.unheard.contains_key(&from);
+        if !is_wanted || self.asked.remove(&from).is_none() {
             return;
         }
         self.is_verifying = true;
-        // Those of a later epoch are asked for again once its pool is known.
-        headers.retain(|sealed| sealed.leaf.header.epoch == pool.epoch());
         // Others turn to members for headers, and receipts carry them, so those peers check the votes of all.
         let is_member = pool.find(&self.me).is_some() || self.is_batcher(&self.me);
         out.work(Urgency::Now, move || {
@@ -399,6 +417,7 @@ impl Chain {
 
     pub fn verified(&mut self, now: Tick, from: PeerKey, headers: Vec<CertifiedHeader>, out: &mut Effects) {
         self.is_verifying = false;
+        self.unheard.extend(headers.is_empty().then_some((from, now)));
         let before = self.tip().height;
         headers.into_iter().for_each(|header| self.extend(now, header, out));
         if self.tip().height > before {

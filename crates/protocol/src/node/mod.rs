@@ -367,7 +367,7 @@ impl Roles {
             (_, Answer::Share(share)) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
             (_, Answer::Cannot(_)) => _ = self.rebuilder.hear(cx, from, id, None),
             (_, Answer::Headers(headers)) if id != MEND_ASK => {
-                cx.chain.hear_headers(from, headers.into_vec(), cx.out)
+                cx.chain.hear_headers(cx.now.tick, from, headers.into_vec(), cx.out)
             }
             (_, Answer::Roster(roster)) if id != MEND_ASK => {
                 cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
