@@ -121,6 +121,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An epoch could be too long to archive](epochs-too-long.md)
 - [Keepers were let go though the archive lacked an epoch since their snapshot](keepers-after-a-lost-epoch.md)
 - [One lost epoch ended pruning for good](pruning-past-a-lost-epoch.md)
+- [A block could not be rebuilt, though honest peers had enough of its pieces](pieces-out-of-reach.md)
 - [Full blocks held up the archive](full-blocks-and-couriers.md)
 - [After every keeper had restarted, no recent height could be read](recent-heights.md)
 - [A peer that had gone still counted as sound](sound-too-long.md)
@@ -134,6 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A draft left out confirmed blocks, in silence or with only a warning](silent-draft.md)
 - [`accept` took a file of last blocks that lacked them](last-blocks-withheld.md)
 - [A second recovery dropped the blocks that the first had handed on](second-recovery.md)
+- [A recovery's last blocks were sought only where `accept` had put them](last-blocks-after-a-wipe.md)
 - [A peer that had given its salvage could vote again](retired-peer-voted-again.md)
 - [`accept` erased the data of a peer that had lost its genesis file](accept-erased-data.md)
 - [A shard that was quiet across a recovery could not be refilled from its snapshot](quiet-across-a-recovery.md)
@@ -207,6 +209,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+- [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [Peers that were named by each other's numbers could not be revoked](peers-named-by-numbers.md)
 - [A founder signed for another's sealing key](swapped-sealing-key.md)
@@ -221,6 +224,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 
 - [Messages took gigabytes once they were decoded](decoded-size.md)
 - [What a liar sent was bounded by count, and took gigabytes](kept-by-count.md)
+- [A broker with many small voters was nearly all of the batchers](many-small-batchers.md)
+- [One peer could make up the opening of an epoch that a client had not reached](made-up-opening.md)
+- [A liar's answers kept a peer from taking anyone else's headers](answers-that-kept-a-peer-behind.md)
 - [Callers at a relay took its peer's files and memory](relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](token-connections.md)
 - [One broker's addresses used up every member's files, or filled its log](false-addresses.md)

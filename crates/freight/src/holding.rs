@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 
 use crate::appointment::Placed;
 use crate::facility::Published;
+use crate::freight::AsOf;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
 use crate::time::{Minute, Span};
@@ -39,7 +40,7 @@ pub struct Holding {
     /// Why the facility's present plan no longer allows the appointment.
     pub stranded: Option<String>,
     /// Present, as true, if another holding claims some of this time, and the old plan that would tell which of them is
-    /// true cannot be had.
+    /// true cannot be had. Also if its length is unknown, since it was changed during a listing that took over 64 blocks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disputed: bool,
 }
@@ -162,11 +163,24 @@ impl Freight {
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
-        let booking = |row| Placed::parse(&row).map(|placed| (placed.record.cell_minutes, placed.written));
-        let bookings = self.rows_in_parts(&records, height, booking).await?;
+        let mut bookings = Vec::new();
+        for part in records.chunks(Self::PART_KEYS_MAX) {
+            bookings.extend(self.rows_at(part, height).await?.into_iter().map(|AsOf { row, is_later }| {
+                let placed = row.as_ref().and_then(Placed::parse);
+                (placed.map(|placed| (placed.record.cell_minutes, placed.written)), is_later)
+            }));
+        }
         let bookings = BTreeMap::from_iter(appointments.into_iter().zip(bookings));
         for cell in &mut cells {
-            let Some((minutes, booked)) = in_doubt(cell).and_then(|its| bookings[&its]) else { continue };
+            let Some((booking, is_later)) = in_doubt(cell).map(|its| bookings[&its]) else { continue };
+            let (mut minutes, booked) = booking.unwrap_or((cell.minutes, cell.written));
+            // Its record may have had another length then, and this cell must not drop out for that.
+            if is_later {
+                cell.is_disputed = true;
+                if cell.start.floor(minutes) != cell.start {
+                    minutes = 5;
+                }
+            }
             // A move that fails may have written the cell again.
             cell.written = cell.written.min(booked);
             // A record is only its holder's word. So at the plan's doors it cannot claim time to come.

@@ -104,10 +104,10 @@ impl View {
         self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
     }
 
-    /// The relieved posts whose word the log awaits from `id`, which has some of their places.
+    /// The relieved posts whose word the log awaits from `id`.
     pub(super) fn forerunners(&self, id: PeerId) -> Vec<Forerunner> {
         let is_awaited =
-            |old: &&Post| self.posts_of(id).any(|heir| self.vault.former.unsettled(heir, old).count() > 0);
+            |old: &&Post| self.posts_of(id).any(|own| self.vault.former.unheard(own, old).count() > 0);
         let forerunner = |old: &Post| {
             let contacts =
                 self.contacts.get(&old.peer).map(|(contact, _)| contact).into_iter().chain(&old.former);
@@ -137,11 +137,12 @@ impl View {
         since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))
     }
 
-    /// The numbers under which `key` has posts here. A revoked peer that is enrolled again gets a new one.
+    /// The numbers under which `key` has posts here. A key that was revoked or replaced gets a new one if it is enrolled again.
     pub(super) fn ids_of(&self, key: PeerKey) -> impl Iterator<Item = PeerId> {
         let known = self.contacts.iter().map(|(id, (contact, _))| (id, contact));
         let revoked = self.vault.revoked.iter().map(|(id, contact)| (id, contact));
-        known.chain(revoked).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
+        let replaced = self.vault.posts.iter().filter_map(|post| Some((&post.peer, post.former.as_ref()?)));
+        known.chain(revoked).chain(replaced).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
     }
 
     /// Whether `id` must keep `volume`. Nothing is freed on the word of a record that is older than it.

@@ -13,7 +13,7 @@ use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };
 
-use crate::archive::Inventory;
+use crate::archive::{Inventory, pieces_at};
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
 use crate::resume::Doubt;
@@ -27,14 +27,14 @@ pub struct Salvage {
     /// Of all the rest.
     signature: Signature,
     pub tip: Leaf,
-    /// The last few, and those that name their pools. Their votes may not have been checked.
+    /// The last few, those that name their pools, and those by which the tip proves these. Their votes may not have been checked.
     pub(super) headers: Vec<SealedHeader>,
     pub(super) rosters: Vec<Roster>,
     /// The last certified state that it holds, and the steps beyond that.
     pub(super) snapshot: Snapshot,
     pub(super) steps: Vec<Arc<Step>>,
     pub(super) certificates: Vec<Aggregate>,
-    /// Of those blocks, and of any that the last recovery handed on.
+    /// Of those blocks, and of any that the last recovery handed on. One block may have several.
     pub(super) shares: Vec<(Leaf, Share)>,
     /// If not, the peer may have forgotten a block that it voted for.
     pub has_every_vote: bool,
@@ -84,13 +84,32 @@ impl Salvage {
         let epochs = tip.epoch.previous().through(tip.epoch.next());
         let openings = epochs.clone().map(|epoch| settings.closing(epoch.previous()));
         let oldest = tip.height.minus(LAST_BLOCKS_MAX as u64);
-        let heights = oldest.through(tip.height).chain(openings);
-        let headers: Vec<_> =
+        let heights = oldest.through(tip.height).chain(openings.clone());
+        let mut headers: Vec<_> =
             BTreeSet::from_iter(heights).into_iter().filter_map(|at| stored.header(at)).collect();
         let inherited = genesis.predecessor().into_iter().flat_map(|old| &old.last_blocks);
         let inherited = inherited.map(|(block, _)| *block).filter(|block| block.height >= oldest);
         let blocks = headers.iter().map(|header| header.id()).chain(steps.keys().copied());
         let blocks = BTreeSet::from_iter(blocks.chain(inherited));
+        let mut shares = Vec::from_iter(blocks.into_iter().filter_map(|id| stored.shelf.share(id)));
+        // What a peer has lost with its disk comes back to its volumes, and not always to its shelf.
+        let shelved = BTreeSet::from_iter(shares.iter().map(|(leaf, _)| leaf.header.height));
+        let unshelved = oldest.through(tip.height).filter(|height| !shelved.contains(height));
+        for (leaf, pieces) in unshelved.filter_map(|height| pieces_at(stored, height)) {
+            let header_alone = stored.header(leaf.header.height).is_none().then(Share::default);
+            shares.extend(pieces.into_iter().chain(header_alone).map(|share| (leaf.clone(), share)));
+        }
+        // With these, a drafter that lacks an opening can prove it.
+        let trail = |opening| {
+            let next = move |from: &CertifiedHeader| {
+                (from.height > opening).then_some(())?;
+                stored.header(from.leaf().towards(opening)?.height)
+            };
+            std::iter::successors(Some(tip.clone()), next).skip(1)
+        };
+        headers.extend(openings.flat_map(trail));
+        headers.sort_by_key(|header| header.height);
+        headers.dedup_by_key(|header| header.height);
         let unsigned = Self {
             peer: secret.peer_key(),
             signature: Signature([0; 64]),
@@ -100,7 +119,7 @@ impl Salvage {
             snapshot: state.snapshot(),
             steps: steps.into_values().collect(),
             certificates,
-            shares: blocks.into_iter().filter_map(|id| stored.shelf.share(id)).collect(),
+            shares,
             has_every_vote,
             shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
             inventory: Inventory::of(stored),
