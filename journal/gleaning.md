@@ -103,16 +103,28 @@ and its report only for its own places. Every order is fixed. A vault with no fo
 **The cause.** The log took a disclaimer on the word of the holder's own heirs, who may all be liars.
 
 **The fix.** A search asks every holder anyway. So every archivist now reports each relieved holder that has disclaimed what it lacks, and a holder goes only when its heirs and 134 places have done so, or lack nothing.
-At least 68 of those places are honest, so each block that the holder had when they asked is with 68 honest places. A revoked or replaced key is needed until then, since no one can hear it once it has stopped.
+At least 68 of those places are honest, so each block that the holder had when they asked is with 68 honest places. A revoked or replaced key with a post of 30 places or more is needed until then, since no one can hear it once it has stopped.
 What was heard of a post is forgotten if it gets its places back.
 
 **The cost.** The log decides otherwise, so genesis is of version 9, and an older one is refused. No message is encoded otherwise. While a vault is damaged, each of its posts makes a report for every 16 that are relieved,
-where only heirs did. A holder goes later, and one that dies after its heirs have heard it, and before a quorum has, keeps its post.
+where only heirs did. A holder goes later, and one that stops after its heirs have heard it, and before a quorum has, keeps its post.
 
 **Tests.** `proofs`: `a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up`, which now has 66 liars where it had one, and `a_replaced_holder_of_a_damaged_epoch_is_needed_until_a_quorum_has_heard_it`.
 
 **Why the like does not close the rest.** A quorum can outvote a false witness. But a holder that gets a block after it has answered has told all of them the truth, so only never letting one go would keep it, which is
 [the third rule below](#three-rules-that-did-not-close-it). And any longer list of posts is filled by a few more changes of keys, which cannot be refused.
+
+### What was tried against the quorum
+
+One thing broke. At first every revoked or replaced key was needed until a quorum had heard it. But none can be heard where a lost header cuts off some blocks, or if the machine with its new keys never starts.
+So a holder of a single place could never erase its keys, where it could before. Now only a post of 30 places or more is waited for, which its heirs' silence would have kept needed anyway. A smaller one keeps its post until it is heard,
+and its holder reads its own disk before it stops. `a_holder_of_few_places_that_no_one_can_hear_keeps_its_post_but_need_not_keep_its_keys` fails without that. The log decides nothing otherwise.
+
+These held, in the log's rules: `a_new_holder_of_a_place_has_not_heard_what_the_last_one_did`, and `a_holder_of_a_damaged_epoch_goes_once_it_has_been_heard_however_few_peers_there_are`, with one, two and four.
+The test of a made-up disclaimer is stricter than it was, since the heir is among its liars, and it fails without the quorum. No test has more disclaimers than a report takes, which would keep a holder for the wrong reason.
+
+These held, by reading. The other 134 places can hear a holder without any liar, and liars that withhold their word could as well withhold their first report. A vault has one line of disclaimers for each relieved post at most.
+An archivist that is no heir is not called when a post is relieved, but its search for a lost block reads the vault again, so one outside the pool may be 256 blocks late.
 
 ## A holder that was let go too soon deleted the last pieces
 

@@ -11,7 +11,7 @@ Then no other archivist could rebuild the epoch's blocks, so it could never be s
 
 **The fix.** It answers from both, unless its volumes alone have 50 pieces.
 
-**The cost.** Until a seat has pruned an epoch, its answers about that epoch may be about twice as large, also in an audit. No encoding changes.
+**The cost.** Until a seat has pruned an epoch, its answers about that epoch have its seats' pieces too, also in an audit. That is about twice the bytes if it has as many seats as places, and one more stripe's worth at most. No encoding changes.
 
 **Test.** `protocol`: `an_epochs_seats_give_their_pieces_though_they_have_a_few_in_the_archive_too`, which fails without the fix.
 
@@ -26,6 +26,11 @@ Then no other archivist could rebuild the epoch's blocks, so it could never be s
 **The cost.** The list is worked out again about once a second for each stripe that cannot be had.
 
 **Test.** `protocol`: `a_stripe_is_sought_from_those_who_hold_it_now`, which fails without the fix.
+
+## What was tried against both
+
+Nothing broke, by reading. A share has 50 pieces at most and a stripe is a megabyte or one block, so an answer is no larger than that of a peer with two posts. The shelf adds 64 shares to a list that takes 16,384.
+A reader checks each share by itself, and takes a piece twice without complaint. An audit looks for the post's own share among the rest. A new list of holders has each key once, and comes only from the vault's record.
 
 ## A wrong guess
 

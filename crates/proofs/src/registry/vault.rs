@@ -414,7 +414,7 @@ impl Vault {
     /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
     /// that the vault is being repaired. No place can be whole if a former epoch is damaged, so there it is enough to
     /// have all that that peer has. While that peer may have more than it has said, a place is also weak if its own last
-    /// holder may. And it is needed until a quorum has heard it, or its post could never be let go.
+    /// holder may. If its own places are that many, it is needed until a quorum has heard it, or its post could never be let go.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
         let is_own = |post: &&Post| {
@@ -438,8 +438,9 @@ impl Vault {
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
         let is_weak =
             without(places(whole.map(|post| post.counted)), doubted).count() + WEAK_PLACES_MAX <= SEATS;
+        let is_awaited = |old: &&Post| old.places.count() >= WEAK_PLACES_MAX && !self.has_heard(old);
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
-            && (is_weak || !self.has_taken_over() && !own.iter().all(|old| self.has_heard(old)))
+            && (is_weak || !self.has_taken_over() && own.iter().any(is_awaited))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -128,6 +128,7 @@ impl Archive {
             .filter(|old| has_heard(old))
             .map(Post::id)
             .collect::<Vec<_>>();
+        assert!(heard.len() <= 16, "a report would leave some out, and they would be kept for that alone");
         (post.peer, Report::Gleaned { post: post.since, lacks, disclaimed: List::first_of(heard) })
     }
 
@@ -564,6 +565,56 @@ fn a_replaced_holder_of_a_damaged_epoch_is_needed_until_a_quorum_has_heard_it() 
     assert!(archive.vault().needs(&key));
     archive.glean_but(&[1], |_| true);
     assert!(!archive.vault().needs(&key) && archive.relieved().is_empty());
+}
+
+/// None can be heard if a lost header cuts off some blocks, or if the machine with its new keys never starts. Its own disk
+/// tells it whether it may erase its keys.
+#[test]
+fn a_holder_of_few_places_that_no_one_can_hear_keeps_its_post_but_need_not_keep_its_keys() {
+    let mut archive = Archive::begin(&[(1, 1); 8], true);
+    archive.work(2);
+    let key = archive.registry.peer(PeerId(0)).unwrap().key;
+    archive.revoke(PeerId(0));
+    archive.work(40);
+    archive.glean_but(&[1], |_| false);
+    assert_eq!(archive.relieved().len(), 1);
+    assert!(!archive.vault().needs(&key), "it can never erase its keys");
+}
+
+#[test]
+fn a_holder_of_a_damaged_epoch_goes_once_it_has_been_heard_however_few_peers_there_are() {
+    for (brokers, is_revoked) in [(1, false), (2, false), (2, true), (4, false), (4, true)] {
+        let mut archive = Archive::begin(&vec![(1, 1); brokers], true);
+        archive.work(2);
+        let key = archive.registry.peer(PeerId(0)).unwrap().key;
+        if is_revoked {
+            archive.revoke(PeerId(0))
+        } else {
+            archive.rotate(PeerId(0), 0)
+        }
+        archive.work(40);
+        archive.glean_but(&[1], |_| true);
+        assert!(!archive.vault().needs(&key) && archive.relieved().is_empty(), "{brokers} {is_revoked}");
+    }
+}
+
+/// Each of four has 50 places. The heir and one other hear the holder, that other is replaced, and then a third hears it.
+#[test]
+fn a_new_holder_of_a_place_has_not_heard_what_the_last_one_did() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.rotate(PeerId(0), 0);
+    archive.work(40);
+    let is_kept_once_heard_by = |archive: &mut Archive, peers: &[u32]| {
+        let heard = |post| archive.gleaned(post, &[1], |old| old.peer.0 == 0 && peers.contains(&post.peer.0));
+        archive.block(Vec::from_iter(archive.serving().iter().map(heard)));
+        archive.vault().posts.iter().any(|post| post.is_relieved && post.peer.0 == 0)
+    };
+    assert!(is_kept_once_heard_by(&mut archive, &[0, 1]));
+    archive.rotate(PeerId(1), 0);
+    archive.work(40);
+    assert!(is_kept_once_heard_by(&mut archive, &[2]));
+    assert!(!is_kept_once_heard_by(&mut archive, &[1]));
 }
 
 /// It keeps its pieces, and a search asks the elders.
