@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::lag::{ANSWER_LATE, Lag};
 
 const WINDOW_MIN: f64 = 4.0;
 /// Bounds the operations that run, and likewise those that wait.
@@ -22,8 +23,6 @@ const OPERATIONS_MAX: usize = 1 << 16;
 /// Batchers say nothing when it is the keepers or our own cores that cannot keep up, so reading has its own window.
 const READING_MIN: f64 = 8.0;
 const READING_MAX: f64 = 2048.0;
-/// An answer takes one round trip and no agreement, so one that takes this long has been in a queue.
-const ANSWER_LATE: Duration = Duration::from_millis(500);
 /// A read that takes this long is not in a queue but at a silent shard, and must not keep out those of other shards.
 const READ_STUCK: Duration = Duration::from_secs(3);
 /// While the batchers are busy, each operation that ends widens the window by this much. So about this share of
@@ -60,6 +59,7 @@ struct State {
     queued: usize,
     served_last: Option<PeerKey>,
     refused_at: Option<Instant>,
+    lag: Lag,
 }
 
 /// Room for one operation.
@@ -111,12 +111,25 @@ impl Admission {
     /// A peer took this long to answer. Reading is held back only for as long as most answers are late.
     pub fn note_answer(&self, took: Duration) {
         let state = &mut *self.state.lock();
+        state.lag.note_answer(took);
         if took > ANSWER_LATE {
+            // Thousands of clients may each be keeping their least in the same queue.
+            let least = if state.lag.is_of_a_queue() { 1.0 } else { READING_MIN };
             let size = state.reading_size().min(state.reading as f64) - 1.0;
-            state.reading_window = Some((size.max(READING_MIN), Instant::now()));
+            state.reading_window = Some((size.max(least), Instant::now()));
         } else if let Some((size, _)) = &mut state.reading_window {
             *size += state.rank;
         }
+    }
+
+    /// See [`Lag::gap`].
+    pub fn repeat_gap(&self) -> Duration {
+        self.state.lock().lag.gap()
+    }
+
+    /// See [`Lag::allow_repeat`].
+    pub fn allow_repeat(&self, asked: Instant) -> bool {
+        self.state.lock().lag.allow_repeat(asked)
     }
 
     /// Whether any operation is waiting to begin.

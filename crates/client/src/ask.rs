@@ -102,6 +102,13 @@ impl Core {
                 pause
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
+            while done.is_none()
+                && !running.is_empty()
+                && Instant::now() < deadline
+                && !self.writes.allow_repeat(now)
+            {
+                done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX)).await;
+            }
             if done.is_none() && !running.is_empty() && hedge.is_none() {
                 // A client that is holding operations back asks twice for only one at a time. That is enough to find out
                 // a peer that is slow on purpose, and would otherwise keep the client's windows shut.

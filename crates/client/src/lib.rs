@@ -40,6 +40,7 @@ mod former;
 mod fresh;
 mod history;
 mod keepers;
+mod lag;
 mod leap;
 mod offer;
 mod once;

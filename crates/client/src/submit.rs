@@ -65,11 +65,12 @@ impl Resends {
     }
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
-    /// a few are, fewer still if the batchers are busy, and the rest once something sent well after them has got through.
-    fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool) -> bool {
+    /// a few are, fewer still if the batchers are busy or late answers ask for a `gap`, and the rest once something sent
+    /// well after them has got through.
+    fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool, gap: Duration) -> bool {
         if self.overtaker > Some(sent + 2 * patience) {
             true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
+        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP.max(gap)) {
             self.probed = Some(Instant::now());
             true
         } else if is_busy {
@@ -233,7 +234,8 @@ impl Chase<'_> {
         let Self { core, signed, .. } = *self;
         let (now, batchers) = (Instant::now(), core.batchers());
         if let Some((_, sent)) = &self.awaited
-            && !core.outbox.resends.lock().allow(*sent, self.patience, batchers.is_busy())
+            && let gap = core.writes.repeat_gap()
+            && !core.outbox.resends.lock().allow(*sent, self.patience, batchers.is_busy(), gap)
         {
             self.send_at = now + ((now - *sent) / 4).min(RESEND_MAX / 2);
             return;

@@ -18,7 +18,11 @@ fn small(rates: &[u64]) -> Load {
 }
 
 fn measure(load: &Load) -> Vec<Measurement> {
-    let all = proofs::memo::during(|| load.run(1)).unwrap();
+    measure_with(1, load)
+}
+
+fn measure_with(seed: u64, load: &Load) -> Vec<Measurement> {
+    let all = proofs::memo::during(|| load.run(seed)).unwrap();
     all.iter().for_each(|measurement| println!("{measurement}"));
     all
 }
@@ -116,9 +120,9 @@ fn three_times_capacity_of_literal_bookings_keeps_goodput_and_bytes_and_leaves_n
 }
 
 /// A hundred clients stand for 5,000. They offer two-thirds of capacity, three times capacity for 15 s, and then a third.
-fn overload_from_thousands_of_clients() -> Vec<Measurement> {
-    let load = spells(&[(3 * CAPACITY, 3), (CAPACITY / 3, 2)]);
-    let all = measure(&Load { outsiders: 84, clients: 100, literal: true, ..load });
+fn overload_from_thousands_of_clients(seed: u64, spells_after: usize) -> Vec<Measurement> {
+    let load = spells(&[(3 * CAPACITY, 3), (CAPACITY / 3, spells_after)]);
+    let all = measure_with(seed, &Load { outsiders: 84, clients: 100, literal: true, ..load });
     assert!(all[0].goodput() > CAPACITY / 2, "the first spell was not carried");
     all
 }
@@ -127,16 +131,28 @@ fn overload_from_thousands_of_clients() -> Vec<Measurement> {
 #[test]
 #[should_panic(expected = "the overload committed only")]
 fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
-    let all = overload_from_thousands_of_clients();
+    let all = overload_from_thousands_of_clients(1, 2);
     let goodput = all[1..4].iter().map(Measurement::goodput).sum::<u64>() / 3;
     assert!(goodput > all[0].goodput() * 85 / 100, "the overload committed only {goodput} a second");
 }
 
+/// Once answers were late, what the clients repeated was alone more than the peers could answer.
+#[test]
+fn an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat() {
+    let all = overload_from_thousands_of_clients(1, 4);
+    assert!(all[4].blocks > 2, "the log was still stopped when the overload had ended: {}", all[4]);
+    assert_eq!(all[7].refused + all[7].failed, 0, "15 s later: {}", all[7]);
+    assert_p99(&all[7], ..5000);
+}
+
+/// A client that refuses nothing and gets nothing booked has not recovered either.
 #[test]
 #[should_panic(expected = "refusals outlast the overload")]
 fn nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients() {
-    let after = overload_from_thousands_of_clients().remove(5);
-    assert_eq!(after.refused, 0, "refusals outlast the overload: {after}");
+    for seed in [1, 2] {
+        let after = overload_from_thousands_of_clients(seed, 2).remove(5);
+        assert_eq!(after.refused + after.failed, 0, "refusals outlast the overload: {after}");
+    }
 }
 
 /// A batcher that swallows never says that it is busy, so it looks like the one with room.
