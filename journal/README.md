@@ -25,6 +25,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md), [torture-gateways](torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](schemes.md), [simulated-load](simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [many-clients](many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
+| [repeats-in-an-overload](repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |

@@ -40,7 +40,7 @@ And modest clients now refuse near capacity: at 11,000 a second, one spell in tw
 
 ## Thousands of clients
 
-This is of the present limiter, and is open. The same federation, with 84 more peers outside the pool, was offered 6,000 literal bookings a second, then 24,000 for 15 s, and then 4,000.
+This is of the present limiter, before clients [slowed what they repeat](repeats-in-an-overload.md), and is in part still open. The same federation, with 84 more peers outside the pool, was offered 6,000 literal bookings a second, then 24,000 for 15 s, and then 4,000.
 
 | simulated clients | which stand for | goodput in each spell of the overload | refused or failed, from 5 to 10 s after it |
 | --- | --- | --- | --- |
@@ -98,7 +98,7 @@ A fix must tell whose links make the queue.
 
 ### Turns by who a link is
 
-Real peers now do. The simulation has no such turns, and its two tests are still expected to fail. Saying busy only to a broker whose own turns are late has not been tried.
+Real peers now do. The simulation has no such turns, and its two tests are still expected to fail. Saying busy only to a broker whose own turns are late was [tried only there](repeats-in-an-overload.md#what-is-left).
 
 - **On the links.** A link to a peer in the address book waits for no turn, unless its last step took over a millisecond. Any other waits for one of its party's four places, and then for one of sixteen. A party is a broker, or all strangers,
   or all newcomers, which are the handshakes and each link's first eight turns. A turn is one poll of the link's task, reading and writing, so half a message or a caller that does not read holds none.
