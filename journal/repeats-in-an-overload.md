@@ -46,7 +46,7 @@ These were tried on a draft of the fix, and not kept. Turns were modelled by rea
 
 The last is what we would do next. It still misses the aim for goodput, and was not built for real peers. Slowing a client's questions for the tip, and keeping a stuck read's place for longer, gained next to nothing.
 
-**On real peers** the case has two other causes, and this fix removes neither.
+**On real peers** the case has two other causes, and this fix removes neither. With it, refusals lasted 13 s, and 10 s with the peers confined as below. As much was committed as before.
 
 - **The case's overload does not end when the case says.** The load's hundred threads get under two cores between them, and each checks every block's certificate. In two runs, `bench` took up operations 24 s and 27 s after they were due,
   and was still refusing the overload's own at 32.6 s and 31.4 s, where the case takes it to end at 15 s. The last refusal of all came within 0.2 s of that. The case is unchanged.
@@ -57,4 +57,4 @@ The last is what we would do next. It still misses the aim for goodput, and was 
 Letting new operations go before those set aside, once fewer came than ended, was tried together with keeping the reading window shut through a silence. Refusals lasted 7 s, and the slowest booking took 33 s where it had taken 27. That was undone.
 A smaller first window cannot be the fix: until its first answer, a client cannot tell whether it is alone in a slow federation, where it must refuse nothing, or is one of a hundred in a full one.
 
-Whether the turns for links made refusals last longer was not measured. How late `bench` runs differed far more between runs of one build, from 8 s to 17 s of refusals.
+Whether the turns for links made refusals last longer was not measured. Three runs of one build had from 8 s to 18 s of refusals, so a few runs could not tell.
