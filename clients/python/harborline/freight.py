@@ -71,7 +71,8 @@ class Appointment:
     details: Details | None
     state: Literal["booked", "cancelled"]
     sequence: int
-    """0 when it is booked, and one more with each move and with its cancellation."""
+    """0 when it is booked, and one more with each move and with its cancellation.
+    Its first change after a recovery or a restore leaps further."""
     version: int
     """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
