@@ -12,7 +12,7 @@
 | A panel kept one refusal for good | The next read looked unchanged | It is drawn again after a refusal |
 | Two hours read alike | Only the board told them apart | A time shows its offset if it comes twice in any zone that has that offset, since an answer names no zone |
 
-**Tests.** `tests/test_console_outages.py` and `tests/test_console_colleagues.py`, in Chromium. None silences a stream.
+**Tests.** `tests/test_console_outages.py` and `tests/test_console_colleagues.py`, in Chromium. `test_a_stream_that_goes_silent_is_opened_again` silences a stream before and after its head, and moves the page's clock on. Both fail if the silence ends nothing.
 
 **The cost.** One more read every 2 s while "Booked" is on screen. A read that takes over 10 s shows "Not live", and is made twice or more. On the night that a neighbouring zone puts its clocks back, a time may show an offset that it does not need.
 

@@ -12,3 +12,6 @@
 if its size has not been changed since, and otherwise says that the edit is saved and that its bookings could not be listed.
 
 The outside check now holds all of a repeat's answer to the first, where it left out the size and the bookings.
+
+**What was tried against it.** On real peers, the resize was repeated after its rival's booking had been given back, after the run had shrunk, after it had grown to the same size again, and after `rekey`.
+Each answer was the first, byte for byte. A run with too many bookings for a marker was only read: its version names the height of the change, so a size that has changed and come back is not taken for the same.

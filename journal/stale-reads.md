@@ -35,7 +35,7 @@ Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and 
 **Tried against it**, by reading every caller of a read in the library, freight, the gateway, the command line, Python and the console. These broke it, and are fixed:
 
 - Freight said that its namespaces were not declared on one member's old registry, and `book-csv --dry-run` said "denied" on one. Both are proved fresh now, unless a height is named. Feeds and webhooks name one, or
-  a federation without freight would get a proof at each retry. `freight_is_not_said_to_lack_its_namespaces_on_an_old_registry_unless_a_height_is_named` shows the first. The dry run has no test of its own.
+  a federation without freight would get a proof at each retry. `freight_is_not_said_to_lack_its_namespaces_on_an_old_registry_unless_a_height_is_named` shows the first. `a_dry_run_denies_no_row_on_the_word_of_a_peer_that_is_cut_off` shows the second.
 - The console asked for a receipt without a height, so it could not save one in a stall: `test_a_receipt_is_asked_for_at_a_height_so_that_it_needs_no_new_block`.
 - Only `get` had `--min-height`, and Python's freight had no way to name a height, so neither could read in a stall. Every command that reads has the flag now, and freight has `at_least`, as in Rust:
   `in_a_stall_every_command_answers_a_read_that_names_a_height` and `test_a_read_that_names_a_height_goes_on_in_a_stall`.

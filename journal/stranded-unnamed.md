@@ -35,8 +35,22 @@ These were found by reading, and each test failed before its fix.
 | A list called a door lost that was held at its height, and could miss one that was lost then | So were the cells | The same | `an_appointment_is_held_to_the_cells_of_its_own_height` |
 | An edit with `strand`, sent again under its key, named as stranded a booking that a later plan had allowed | The present cells were held to the edit's own plan | The cells are read with the plan of their height, and what that allows is left out | `an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows` |
 
-**The cost.** One more round trip if a plan or a cell changes during a list or a look-up, and one more for an edit with `strand`. A list, a look-up or a calendar that takes over 64 blocks is refused if one of its own facilities'
-plans was written meanwhile, which that facility's owner can bring about. If only cells or records were, it is answered as before, by the cells of a later height. An edit that is sent again once its facility has no usable plan is "unknown".
+**The cost.** One more round trip if a plan or a cell changes during a list or a look-up, and one more for an edit with `strand`. A list, a look-up or a calendar that takes over 64 blocks also takes a history and a block for each
+plan that was written meanwhile. If cells or records were, it is answered as before, by the cells of a later height. An edit that is sent again once its facility has no usable plan is "unknown".
 
 **What was read and found sound.** A day's and `free`'s plan and cells, a run and its pallets, the lists of facilities and runs, an appointment's history, the holders in a "taken", and the command line's pages of a list and of a history.
 Loads and brokers' names are read at later heights, but do not change.
+
+### A rival's plan had a slow list refused
+
+**How it showed.** At first, a list or a look-up that took over 64 blocks was refused if one of its plans had been written meanwhile. Blocks are dated at least 200 ms apart, so that is about 13 s on a busy log.
+The facility's owner could keep the log busy by rewriting that very plan, and one such plan refused the list of every facility.
+
+**The fix.** Such a plan is taken from the block that its proved history names, which needs no keeper to hold the height. The test is `a_rival_that_keeps_rewriting_its_plan_cannot_have_a_slow_look_up_refused`,
+and `a_list_of_appointments_is_held_to_the_plans_of_its_own_height` no longer allows a refusal. Both fail without it.
+
+**What was tried.** On a real peer, a plan was edited between a list's folders and its plans: just after an import, just after a recovery, 80 blocks before the list went on with a plan from before that recovery, and
+with the only keeper killed and restarted. Each list was right for its own height. So was one that named `min_height=1`, after the import and after the recovery.
+
+**What is left.** An imported plan is in no block, [as with any imported row](recent-heights.md). So its first edit refuses a slow list that spans it: `a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan`.
+By reading, so does the first edit of a plan whose block is gone. The next list has a plan from a recent block, so an owner can do this only once with each. A later plan in its place would bring back the wrong answer.

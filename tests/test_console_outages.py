@@ -23,6 +23,26 @@ def test_a_read_that_hangs_is_not_called_live(federation, desk, facility):
     expect(cell(page, "08:00", "1").filter(has_text="b1").or_(page.locator("#trouble:visible")).first).to_be_visible(timeout=2 * LAG_MS)
 
 
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_stream_that_goes_silent_is_opened_again(desk, has_begun):
+    page = desk("b0")
+    page.clock.install()
+    page.add_init_script(f"""{{
+      const send = fetch;
+      window.streams = 0;
+      window.fetch = (path, how) => {{
+        if (!/facilities.*changes/.test(path) || ++window.streams > 1) return send(path, how);
+        const silence = (fail) => how.signal.addEventListener("abort", () => fail(how.signal.reason));
+        if (!{int(has_begun)}) return new Promise((_, fail) => silence(fail));
+        return Promise.resolve(new Response(new ReadableStream({{ start: (stream) => silence((why) => stream.error(why)) }})));
+      }};
+    }}""")
+    page.reload()
+    page.wait_for_function("() => window.streams > 0")
+    page.clock.fast_forward(40_000)
+    page.wait_for_function("() => window.streams > 1")
+
+
 def test_a_write_that_hangs_is_asked_for_again(desk):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")

@@ -287,12 +287,13 @@ impl Freight {
         let facilities: BTreeMap<_, _> =
             placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
         let rows = self.rows_at(&Vec::from_iter(facilities.keys().cloned()), height).await?;
-        if rows.iter().any(|plan| plan.is_later) {
-            return Err(client::Error::NotHeld.into());
+        let mut plans = Plans::new();
+        for ((key, id), AsOf { row, is_later }) in facilities.iter().zip(rows) {
+            // Its owner may be a rival, who must not be able to have this refused by rewriting it.
+            let row = if is_later { Box::pin(self.row_by_history(key, height)).await? } else { row };
+            plans.extend(row.and_then(|row| Some((id.folded().to_owned(), Published::parse(id, row)?))));
         }
-        Ok((facilities.values().zip(rows))
-            .filter_map(|(id, plan)| Some((id.folded().to_owned(), Published::parse(id, plan.row?)?)))
-            .collect())
+        Ok(plans)
     }
 
     /// Each record with its load, by its facility's present clocks. One to come is held to the plan and to its cells.

@@ -254,6 +254,18 @@ impl Freight {
         Ok(rows)
     }
 
+    /// The row that held a value for `key` at `height`, however long ago that is. It takes the block that wrote the row.
+    pub(crate) async fn row_by_history(&self, key: &Key, height: Height) -> Result<Option<Row>, Error> {
+        let history = self.client().history(key, height).await?;
+        let body = match history.last_up_to(height).filter(|written| *written > Height(0)) {
+            Some(written) => Some(self.client().any_body(written).await?),
+            None => None,
+        };
+        let then =
+            ProvenRow::by_history(key, height, &history, body.as_ref()).ok_or(client::Error::NotHeld)?;
+        Ok(then.value().and(then.row().cloned()))
+    }
+
     /// As [`Self::rows`], where a rival decides how many `keys` there are and how large their values. They are read a few
     /// at a time, so that no one deadline covers them all. So they may be of several heights.
     pub(crate) async fn rows_in_parts(&self, keys: &[Key], since: Height) -> Result<Vec<Option<Row>>, Error> {

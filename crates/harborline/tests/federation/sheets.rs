@@ -1,6 +1,8 @@
 //! What `book-csv` says of a file that is partly wrong.
 
-use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
 
 use crate::harness::{Federation, SLOT};
 
@@ -47,4 +49,19 @@ fn rows_are_numbered_as_a_spreadsheet_shows_them_though_some_are_blank() {
             assert!(ran.out.contains(line), "{line}: {ran:?}");
         }
     }
+}
+
+#[test]
+fn a_dry_run_denies_no_row_on_the_word_of_a_peer_that_is_cut_off() {
+    let federation = Federation::start("");
+    fs::write(federation.path("day.csv"), "key,value\n@b1/x/y,L1\n").unwrap();
+    let words = "book-csv day.csv --dry-run --broker b0";
+    assert!(federation.run(words).out.contains("denied"));
+    federation.peers[1..].iter().for_each(|peer| peer.kill());
+
+    let mut dry_run = federation.command(words).stdout(Stdio::piped()).spawn().unwrap();
+    // The peer has this long to be believed.
+    thread::sleep(Duration::from_secs(5));
+    dry_run.kill().unwrap();
+    assert_eq!(String::from_utf8(dry_run.wait_with_output().unwrap().stdout).unwrap(), "");
 }

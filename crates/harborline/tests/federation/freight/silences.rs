@@ -243,7 +243,6 @@ fn a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_r
     }
 }
 
-/// A listing may be refused only if its height is gone.
 #[test]
 fn a_list_of_appointments_is_held_to_the_plans_of_its_own_height() {
     let federation = Federation::start("--peers 1");
@@ -253,7 +252,6 @@ fn a_list_of_appointments_is_held_to_the_plans_of_its_own_height() {
         let put = format!("PUT /v1/facilities/{facility}");
         acme.expect(200, &put, with(always_open("UTC", 30), json!({"doors": ["A", "B"]})));
         let id = acme.appoint(with(wish(facility, "08:00", 30, "L1"), json!({"door": "A"})));
-        let before = acme.height();
         let read = async |freight: Freight| freight.appointments(DAY).await;
         let listed = read_across(&federation, is_plan, read, || {
             acme.post(
@@ -263,11 +261,39 @@ fn a_list_of_appointments_is_held_to_the_plans_of_its_own_height() {
             acme.expect(200, &put, with(always_open(zone, 30), json!({"doors": ["B"]})));
             (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         });
-        if listed.is_ok() || acme.height() <= before + WINDOW_BLOCKS {
-            let shown = listed.unwrap().appointments.into_iter().find(|each| each.id == id);
-            assert_eq!(shown.map(|it| (it.door, it.stranded)), Some(("A".into(), None)), "at {facility}");
-        }
+        let shown = listed.unwrap().appointments.into_iter().find(|each| each.id == id);
+        assert_eq!(shown.map(|it| (it.door, it.stranded)), Some(("A".into(), None)), "at {facility}");
     }
+}
+
+#[test]
+fn a_rival_that_keeps_rewriting_its_plan_cannot_have_a_slow_look_up_refused() {
+    let federation = Federation::start("--peers 2");
+    let [acme, rival] = &federation.peers[..] else { panic!() };
+    rival.expect(200, "PUT /v1/facilities/f", plan(&["A"]));
+    let id = acme.appoint(wish("f", "08:00", 30, "L1"));
+    let read = async move |freight: Freight| freight.appointment(&id).await;
+    let shown = read_across(&federation, is_plan, read, || {
+        (0..80).for_each(|count| _ = rival.put(json!({"facility/f/plan": count.to_string()})));
+    });
+    assert_eq!(shown.unwrap().stranded, None, "it had a plan then");
+}
+
+#[test]
+#[should_panic(expected = "the list is refused")]
+fn a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan() {
+    let old = Federation::start("--peers 1");
+    old.peers[0].expect(200, "PUT /v1/facilities/f", plan(&["A"]));
+    old.peers[0].appoint(wish("f", "08:00", 30, "L1"));
+    old.out("export snapshot");
+    let new = Federation::start(&format!("--peers 1 --import {}", old.path("snapshot").display()));
+    drop(old);
+    let read = async |freight: Freight| freight.appointments(DAY).await;
+    let listed = read_across(&new, is_plan, read, || {
+        (0..80).for_each(|count| _ = new.peers[0].put(json!({"facility/f/plan": count.to_string()})));
+    });
+    assert!(!matches!(listed, Err(Error::Client(client::Error::NotHeld))), "the list is refused");
+    assert_eq!(listed.unwrap().appointments[0].stranded, None);
 }
 
 #[test]
