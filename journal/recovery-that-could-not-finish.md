@@ -38,13 +38,23 @@ The test is `a_second_recovery_of_a_test_federation_never_passes_over_a_peer_tha
 **The cause.** A draft lists, as holders of the old blocks, the members of each pool whose epoch the archive lacks. It knew only the pools that its own peer could prove.
 A peer that had leapt over such an epoch proved one fewer, and one that was an epoch behind could prove one more.
 
-**The fix.** The drafter's own word no longer counts for that list. An earlier pool is listed just if the salvages prove, from the last certified block, the header that names it.
+**The fix.** An earlier pool is listed too if the salvages prove, from the last certified block, the header that names it.
 Each header gives the root of one that is at most half as far from the one sought, so a salvage now carries those few as well. A liar can add only true pools, and the same for every drafter.
 
 **Tests.** `a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis` failed before. `peers_that_leapt_or_are_an_epoch_behind_list_the_holders_of_every_epoch_that_a_salvage_proves` fails if salvages leave out those headers.
 
-**The cost.** A salvage has a few dozen more headers at most. If no salvage has them, that pool's members are listed in no draft, as when a peer that had leapt drafted before.
-That takes survivors who all skipped part of the epoch, or salvages that an earlier build made. All who draft need the same build.
+**The cost.** A salvage has a few dozen more headers at most. All who draft need the same build.
+
+**Tried against it.** At first the drafter's own word counted for nothing. So if no salvage had those headers, a pool that the drafter knew was listed in no draft, and no loss was named.
+No row was at stake, since losses are reckoned from the new first pool alone, but that epoch's old blocks were. Now a draft lists every pool that it did before:
+`a_drafter_lists_the_holders_that_it_knows_though_no_salvage_proves_them` failed before that.
+A salvage that extends the log and leaves out those headers hides nothing, since its headers lead to the drafter's own: `a_salvage_that_extends_the_log_and_proves_nothing_older_hides_no_holders`.
+By reading, only a draft reads a salvage's headers, and it trusts only its own peer's.
 
 **Wrong guesses.** To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
 We also thought that the proof needed a new format of salvage, but its list of headers can carry it.
+
+## What is left
+
+If every survivor leapt over part of an unarchived epoch, no salvage proves its pool, and a drafter that saw that pool still differs from one that did not. `accept` refuses the mixed copies, so nothing is lost.
+The expected failure is `survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis`. To leave the pool out of both drafts was tried, and was worse, as told above.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
@@ -520,35 +520,93 @@ fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
     assert_eq!(ann, bob, "the same salvages make two drafts");
 }
 
-/// No epoch is archived yet, and the header that names the second's pool is not among any salvage's last few.
-#[test]
-fn peers_that_leapt_or_are_an_epoch_behind_list_the_holders_of_every_epoch_that_a_salvage_proves() {
-    let settings = proofs::genesis::Settings { crew: 1, epoch_blocks: 80, ..settings() };
-    let mut log = Log::new(found(&[(1, 40); 8], settings));
-    let mut snapshots = Vec::new();
-    for blocks in [239, 3] {
-        log.idle(blocks);
-        snapshots.push(log.tip.snapshot());
+/// Epochs of 80 blocks, of which none is archived yet. So the header that names the second's pool is not among the last
+/// few of a salvage from the third.
+struct Unarchived {
+    log: Log,
+    /// The state after each block.
+    states: Vec<Record>,
+    sealed: Vec<SealedHeader>,
+}
+
+static UNARCHIVED: LazyLock<Unarchived> = LazyLock::new(Unarchived::new);
+
+impl Unarchived {
+    fn new() -> Self {
+        let settings = proofs::genesis::Settings { crew: 1, epoch_blocks: 80, ..settings() };
+        let mut log = Log::new(found(&[(1, 40); 8], settings));
+        let idle = |_| {
+            log.idle(1);
+            Record::Snapshot(Box::new(log.tip.snapshot()))
+        };
+        let states = (1..=242).map(idle).collect();
+        Self { states, sealed: (1..=242).map(|height| log.sealed(height)).collect(), log }
     }
-    let salvage = |peer: &str, (first, last): (u64, u64), snapshot: usize| {
-        let headers = (1..=last).map(|height: u64| log.sealed(height.max(first))).collect();
+
+    fn salvage(&self, peer: &str, skipped: Range<u64>, last: u64) -> Salvage {
+        let Self { log, states, sealed } = self;
+        let heights = (1..=last).map(|at| if skipped.contains(&at) { last } else { at });
+        let headers = heights.map(|at| sealed[at as usize - 1].clone()).collect();
         let rosters = [81, 161, 241].map(|height| log.pool(height).roster().clone()).into();
         let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
-        let journal = vec![Record::Complete, Record::Snapshot(Box::new(snapshots[snapshot].clone()))];
+        let journal = vec![Record::Complete, states[last as usize - 1].clone()];
         Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
-    };
-    let salvages =
-        [salvage("b0.0", (1, 242), 1), salvage("b1.0", (240, 242), 1), salvage("b2.0", (1, 239), 0)];
-    let dropped = Dropped { brokers: (3..8).map(BrokerId).collect(), peers: Vec::new() };
-    let [ann, bob, cy] = salvages.each_ref().map(|own| {
-        Remains::of(&log.genesis, own, &salvages).unwrap().successor(&log.genesis, &dropped).unwrap()
-    });
-    assert_eq!([bob.id(), cy.id()], [ann.id(); 2], "the same salvages make two drafts");
-    // The last epoch's vault has no archivists yet, so only those who were seated are its elders.
-    let elders = &ann.registry().vault(Shard(3)).unwrap().elders;
-    for pool in [1, 81, 161, 241].map(|height| log.pool(height)) {
-        let mut kept = pool.members().filter(|(_, member)| member.broker < BrokerId(3));
-        let is_listed = kept.all(|(_, member)| member.peer.is_some_and(|peer| elders.contains(&peer)));
-        assert!(is_listed, "a holder of epoch {} is left out", pool.epoch());
     }
+
+    fn draft(&self, own: &Salvage, salvages: &[Salvage]) -> Genesis {
+        let dropped = Dropped { brokers: (3..8).map(BrokerId).collect(), peers: Vec::new() };
+        let genesis = &self.log.genesis;
+        Remains::of(genesis, own, salvages).unwrap().successor(genesis, &dropped).unwrap()
+    }
+
+    fn assert_lists_holders(&self, draft: &Genesis, heights: &[u64]) {
+        // The last epoch's vault has no archivists yet, so only those who were seated are its elders.
+        let last = draft.predecessor().unwrap().last.header.epoch;
+        let elders = &draft.registry().vault(Shard(last.0 as u16 - 1)).unwrap().elders;
+        for pool in heights.iter().map(|height| self.log.pool(*height)) {
+            let mut kept = pool.members().filter(|(_, member)| member.broker < BrokerId(3));
+            let is_listed = kept.all(|(_, member)| member.peer.is_some_and(|peer| elders.contains(&peer)));
+            assert!(is_listed, "a holder of epoch {} is left out", pool.epoch());
+        }
+    }
+}
+
+#[test]
+fn peers_that_leapt_or_are_an_epoch_behind_list_the_holders_of_every_epoch_that_a_salvage_proves() {
+    let old = &*UNARCHIVED;
+    let salvages =
+        [old.salvage("b0.0", 0..0, 242), old.salvage("b1.0", 1..240, 242), old.salvage("b2.0", 0..0, 239)];
+    let [ann, bob, cy] = salvages.each_ref().map(|own| old.draft(own, &salvages));
+    assert_eq!([bob.id(), cy.id()], [ann.id(); 2], "the same salvages make two drafts");
+    old.assert_lists_holders(&ann, &[1, 81, 161, 241]);
+}
+
+/// The later salvage has only the headers that extend the earlier, as a liar's might.
+#[test]
+fn a_salvage_that_extends_the_log_and_proves_nothing_older_hides_no_holders() {
+    let old = &*UNARCHIVED;
+    for (behind, tip) in [(161, 162), (161, 225), (191, 192), (192, 193), (190, 239), (223, 224), (238, 239)]
+    {
+        let salvages = [old.salvage("b0.0", 0..0, behind), old.salvage("b1.0", 1..behind + 1, tip)];
+        old.assert_lists_holders(&old.draft(&salvages[0], &salvages), &[1, 81, 161]);
+    }
+}
+
+/// Both leapt into the third epoch, so no salvage proves the second's pool from the tip. Only the first saw that pool.
+fn drafts_of_two_that_leapt(old: &Unarchived) -> [Genesis; 2] {
+    let salvages = [old.salvage("b0.0", 101..160, 239), old.salvage("b1.0", 1..160, 239)];
+    salvages.each_ref().map(|own| old.draft(own, &salvages))
+}
+
+#[test]
+fn a_drafter_lists_the_holders_that_it_knows_though_no_salvage_proves_them() {
+    let old = &*UNARCHIVED;
+    old.assert_lists_holders(&drafts_of_two_that_leapt(old)[0], &[1, 81, 161]);
+}
+
+#[test]
+#[should_panic(expected = "the same salvages make two drafts")]
+fn survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis() {
+    let [ann, bob] = drafts_of_two_that_leapt(&UNARCHIVED);
+    assert_eq!(ann.id(), bob.id(), "the same salvages make two drafts");
 }

@@ -168,7 +168,7 @@ impl Remains {
             let share = body.map(|body| Coded::new(body).share((0..PIECES_NEEDED).collect()));
             last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
-        let pools = heap.pools_for_all(kept.registry.archive().archived.next());
+        let pools = heap.pools_from(kept.registry.archive().archived.next());
         Ok(Self {
             seated: pools
                 .iter()
@@ -307,9 +307,9 @@ impl Heap<'_> {
         self.pools.get(&self.genesis.federation().settings.epoch_of(block.height.next()))
     }
 
-    /// The pools from epoch `first` on that anyone with these salvages can prove. The drafter's own word counts for nothing
-    /// here, or drafts would differ.
-    fn pools_for_all(&self, first: Epoch) -> Vec<Arc<Pool>> {
+    /// The pools from epoch `first` on that the salvages prove from the tip, which are the same for every drafter. One that
+    /// only the drafter can prove counts too: drafts that differ are refused, but holders that are left out go unnoticed.
+    fn pools_from(&self, first: Epoch) -> Vec<Arc<Pool>> {
         let (tip, federation) = (self.tip(), self.genesis.federation());
         let open = federation.settings.epoch_of(tip.height.next());
         let rosters = || self.salvages.iter().flat_map(|salvage| &salvage.rosters);
@@ -319,9 +319,7 @@ impl Heap<'_> {
             let mut named = rosters().filter(|roster| roster.epoch == epoch);
             named.find_map(|roster| Pool::verify(federation, roster.clone(), &naming).ok())
         };
-        // No draft is made without the pool of the open epoch.
-        let known = [self.genesis.pool()].into_iter().chain(self.pools.range(open..).map(|(_, pool)| pool));
-        let known = known.filter(|pool| pool.epoch() >= first).cloned();
+        let known = self.pools.range(first..).map(|(_, pool)| pool.clone());
         known.chain(past.into_iter().filter_map(prove)).collect()
     }
 
