@@ -180,11 +180,14 @@ By reading, a root key's pass cannot be taken for an order, since their digests 
 **The cause** of both was that a member paid for a long step with one wait for a place. That wait was nothing if few brokers were busy, and had no bound if many were.
 
 **The fix.** It now pays in time. After a step of over 1 ms, its link waits until turns have taken as long, up to 10 ms, or until no link with a broker's key wants one. A turn counts as at least 10 µs.
-Strangers alone never make it wait. Time is summed over turns and not read from the clock, so a host that pauses the process does not use up the brokers' share.
+Strangers alone never make it wait. Time is summed over turns, and the wait also ends once twice as much has passed on the clock.
 
 **Tests.** `a_known_peer_that_floods_does_not_take_a_long_step_for_every_few_links_of_one_broker` failed before. `a_known_peers_long_step_does_not_make_it_wait_for_every_broker_or_link_or_stranger` holds the other side.
 
-**The cost.** While brokers' links are busy, an honest member's link whose steps are long has about half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks. Neither was measured on real peers.
+**Tried against it.** At first only turns ended the wait. A broker's sixteen links that took no time then drew it out for a thousand turns, and a lying member's steps of just under 1 ms ran between them.
+One honest step of 10 ms waited for 251 of those, where before the fix it had waited for one. Hence the limit by the clock: `a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps` failed without it.
+
+**The cost.** While brokers' links are busy, an honest member's link whose steps are long has a third to a half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks. Neither was measured on real peers.
 
 ### What the turns leave
 

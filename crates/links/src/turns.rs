@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use proofs::BrokerId;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 
 /// How many links may have a turn at once: of all parties, and of one.
 const TURNS_MAX: usize = 16;
@@ -125,12 +126,14 @@ impl Turns {
         }
     }
 
-    /// Waits until turns have taken `time`, or no broker's link wants one.
+    /// Waits until turns have taken `time`, or no broker's link wants one. Work that takes no turns could draw that out
+    /// many times over, so the wait is never over twice as long.
     async fn give_way(&self, time: Duration) {
         let due = self.line.borrow().served + time;
         // Links whose bytes have come meanwhile join the line first.
         tokio::task::yield_now().await;
-        _ = self.line.subscribe().wait_for(|line| line.proved == 0 || line.served >= due).await;
+        let mut line = self.line.subscribe();
+        _ = timeout(2 * time, line.wait_for(|line| line.proved == 0 || line.served >= due)).await;
     }
 
     fn of(&self, party: Party) -> Arc<Semaphore> {
@@ -159,7 +162,7 @@ mod tests {
             tokio::spawn(async move { other.take(|| party, busy).await });
         }
         let stranger = tokio::spawn(async move { turns.take(|| Some(Party::Strangers), ready(())).await });
-        tokio::time::timeout(Duration::from_secs(60), stranger).await.unwrap().unwrap();
+        timeout(Duration::from_secs(60), stranger).await.unwrap().unwrap();
     }
 
     #[tokio::test]
@@ -208,6 +211,39 @@ mod tests {
             let served = served_before(None, party_of).await;
             assert!(served < 200, "it waited for {served} links");
         }
+    }
+
+    /// A broker's links are always in line and take no time, while a lying member's steps are just short of long.
+    #[tokio::test]
+    async fn a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps() {
+        let (turns, short_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
+        for _ in 0..4 * PARTY_TURNS_MAX {
+            let (turns, party) = (turns.clone(), Party::Proved(Caller::Broker(BrokerId(0))));
+            let busy = poll_fn(|cx| {
+                cx.waker().wake_by_ref();
+                Poll::<()>::Pending
+            });
+            tokio::spawn(async move { turns.take(|| Some(party), busy).await });
+        }
+        let count = short_steps.clone();
+        tokio::spawn(async move {
+            loop {
+                *count.lock() += 1;
+                std::thread::sleep(FREE_STEP_MAX * 3 / 4);
+                tokio::task::yield_now().await;
+            }
+        });
+        let mut is_first = true;
+        let steps = poll_fn(move |cx| {
+            if !std::mem::take(&mut is_first) {
+                return Poll::Ready(*short_steps.lock());
+            }
+            std::thread::sleep(GIVEN_WAY_MAX);
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        });
+        let short_steps = tokio::spawn(async move { turns.take(|| None, steps).await }).await.unwrap();
+        assert!(short_steps < 100, "it waited for {short_steps} short steps");
     }
 
     /// Nothing tells a member's call from the others before its handshake has ended.
