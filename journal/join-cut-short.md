@@ -12,4 +12,7 @@ Dropped folders now go into one that is named after the recovery.
 **Tests.** `a_join_that_was_cut_short_goes_on_with_the_same_command`, `an_application_that_was_cut_short_at_any_file_goes_on_with_the_same_command` and
 `a_recovery_drops_a_peer_whose_number_was_dropped_before`.
 
+**Its sibling.** `enrol --replacing` was killed once the log had given the peer its new keys and name. The same command then said "no peer named", and left that peer without the sealing keys, and the root key enrolled.
+Now, if the card is enrolled and no peer has the old name, the command warns that it replaces none, and grants the keys. The test is `a_replacement_that_was_cut_short_after_its_order_is_finished_by_the_same_command`.
+
 **What it costs.** A peer that was cut short between its secrets and its journal starts as one that has lost its data, and votes once it has seen the log move.

@@ -36,9 +36,9 @@ impl Root {
         let done = self.as_writer(work).await;
         match ordered.into_inner() {
             None => done.map(|()| None),
-            Some(Ok(receipt)) => done.map(|()| Some(receipt.position().height)).context(Unfinished(
-                "it is enrolled, but may lack the sealing keys. Run this again, without --replacing",
-            )),
+            Some(Ok(receipt)) => done
+                .map(|()| Some(receipt.position().height))
+                .context(Unfinished("it is enrolled, but may lack the sealing keys. Run this again")),
             Some(Err(doubt)) if doubt.ending() == Ending::Unknown => Err(doubt.into()),
             Some(Err(refusal)) => done.and(Err(refusal.into())),
         }

@@ -132,7 +132,13 @@ pub async fn run(command: Command) -> Result<()> {
             let is_enrolled = |(_, peer): (_, &Peer)| {
                 peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
             };
+            let is_enrolled = own.find(&key).is_some_and(is_enrolled);
             let order = match replacing {
+                // A run that was cut short has given that peer the card's name.
+                Some(old) if is_enrolled && root.peers_named(&own, &old).is_empty() => {
+                    warn!("no peer is named {old} now, so this run replaces none");
+                    None
+                }
                 Some(old) => {
                     let id = root.peer(&old).await?;
                     if !force {
@@ -140,7 +146,7 @@ pub async fn run(command: Command) -> Result<()> {
                     }
                     Some(Order::Rotate(id, card))
                 }
-                None if own.find(&key).is_some_and(is_enrolled) => None,
+                None if is_enrolled => None,
                 None => Some(Order::Enrol { card, may_write: !read_only }),
             };
             match root.enrol(key, order).await? {
@@ -251,16 +257,18 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 }
 
 impl Root {
-    pub async fn peer(&self, name: &str) -> Result<PeerId> {
+    fn peers_named(&self, registry: &Registry, name: &str) -> Vec<PeerId> {
         // A peer chooses its own name, which may be another's number. So one form never means a name.
         let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {
             Some(number) => id.to_string() == number,
             None => *peer.name == *name || id.to_string() == name,
         };
-        let named = |registry: &Registry| {
-            let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
-            Vec::from_iter(meant.map(|(id, _)| id))
-        };
+        let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
+        meant.map(|(id, _)| id).collect()
+    }
+
+    pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        let named = |registry: &Registry| self.peers_named(registry, name);
         let registry =
             self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
         let mut found = named(&registry).into_iter();

@@ -303,6 +303,24 @@ fn an_enrol_whose_grant_fails_does_not_say_that_it_saved_nothing() {
 }
 
 #[test]
+fn a_replacement_that_was_cut_short_after_its_order_is_finished_by_the_same_command() {
+    let federation = Federation::start("--peers 2");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let [ann, bob] = ["ann", "bob"].map(|name| {
+        federation.out(&format!("apply b1 --genesis genesis --contact {contact} --dir {name} --name {name}"))
+    });
+    federation.out(&format!("enrol {ann} --broker b1"));
+    federation.run(&format!("enrol {bob} --replacing anne --broker b1")).says(1, "no peer named anne");
+
+    enrol_with_b0(&federation, &root(&federation, 1));
+    let replace = format!("enrol {bob} --replacing ann --broker b1");
+    federation.run(&replace).says(6, "it is enrolled, but");
+    federation.out("revoke stray --broker b0");
+    federation.run(&replace).says(0, "has the sealing keys");
+}
+
+#[test]
 fn a_rekey_whose_grants_fail_does_not_say_that_it_saved_nothing() {
     let federation = Federation::start("--peers 2");
     federation.out("keygen new.root --name b1");
