@@ -187,7 +187,8 @@ Strangers alone never make it wait. Time is summed over turns, and the wait also
 **Tried against it.** At first only turns ended the wait. A broker's sixteen links that took no time then drew it out for a thousand turns, and a lying member's steps of just under 1 ms ran between them.
 One honest step of 10 ms waited for 251 of those, where before the fix it had waited for one. Hence the limit by the clock: `a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps` failed without it.
 
-**The cost.** While brokers' links are busy, an honest member's link whose steps are long has a third to a half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks. Neither was measured on real peers.
+**The cost.** While brokers' links are busy, an honest member's link whose steps are long has a third to a half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks.
+Four real peers and 24 clients on six cores, at 3,000 and at 12,000 bookings a second, committed as much as before, with no worse a p99, in two runs of each. No real flood was timed.
 
 ### What the turns leave
 

@@ -12,3 +12,6 @@ the signer was this broker's root. Without that check, the two files given the w
 **The test.** `a_rekey_that_was_cut_short_after_its_order_is_finished_by_the_same_command`.
 
 **The cost.** None to a booking. With a mistaken `--root`, the root key is enrolled for a moment before the command refuses. Nothing but the command's own ending tells an operator that a `rekey` is unfinished.
+
+**Tried against it.** A real `rekey` was killed at 20 moments, 0.13 s apart, from before its first step to after its last. Each time the same command then finished, a new key was announced, and no root key stayed enrolled.
+`enrol`, `revoke` and `join` were killed likewise, and only [`enrol --replacing`](join-cut-short.md) could not finish. A `revoke` that was saved says, when run again, that there is no such peer. `invite` saves nothing.

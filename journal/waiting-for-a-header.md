@@ -51,6 +51,9 @@ Receipts and untaken answers go by the same rule, whose own tests are in `room.r
 **The cost.** Honest peers share the 32 MB too, so with more than that waiting, answers are fetched again, and transactions whose receipts gave way are sought once they are overdue.
 Under attack, an answer that is the largest and also needs a question for its header can be put off by three seconds for each liar. A lock and an allocation for each large message were not measured. No encoding changes.
 
+**Tried against it.** 200 callers at once listed a megabyte each through a real gateway, four times over and beside bookings. All 800 were answered, with a median of 0.4 s and at worst in 3.3 s, both before and after.
+By reading, nothing that a room holds has a place in a room, so no drop takes its lock twice. Liars can make an honest peer's largest receipts give way, which delays those bookings and loses none. That was not run.
+
 ## An archivist
 
 Outside the pool it kept one unchecked part of the registry for each vault that it was looking up, decoded, until the log reached a height that the liar named or the next member answered. Twenty of 2 MB took 1,149 MB.
