@@ -133,7 +133,13 @@ pub async fn run(command: Command) -> Result<()> {
             let is_enrolled = |(_, peer): (_, &Peer)| {
                 peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
             };
+            let is_enrolled = own.find(&key).is_some_and(is_enrolled);
             let order = match replacing {
+                // A run that was cut short has given that peer the card's name.
+                Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => {
+                    warn!("no peer is named {old} now, so this run replaces none");
+                    None
+                }
                 Some(old) => {
                     let id = root.peer(&old).await?;
                     if !force {
@@ -141,7 +147,7 @@ pub async fn run(command: Command) -> Result<()> {
                     }
                     Some(Order::Rotate(id, card))
                 }
-                None if own.find(&key).is_some_and(is_enrolled) => None,
+                None if is_enrolled => None,
                 None => Some(Order::Enrol { card, may_write: !read_only }),
             };
             match root.enrol(key, order).await? {
