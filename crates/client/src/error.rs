@@ -32,7 +32,9 @@ pub enum Error {
          that. Read again and try again."
     )]
     TooOld { read_height: Height },
-    #[error("Not saved: the log has not reached height {read_height}. Name the height that a read returned.")]
+    #[error(
+        "Nothing changed: the log has not reached height {read_height}. Name the height that a read returned."
+    )]
     TooNew { read_height: Height },
     #[error(
         "Nothing changed: height {height} may be of another log, since this one began with a recovery or a restore, or is \

@@ -187,10 +187,10 @@ impl Broker {
             return Ok(known);
         }
         let registry = match Box::pin(self.client.registry_showing(Topic::Peer(self.key), |_| true)).await {
-            Err(Error::NotHeld) => Err(Error::SignerDenied),
+            Err(Error::NotHeld) => Err(Error::NotEnrolled),
             found => found,
         }?;
-        let writer = find(&registry).ok_or(Error::SignerDenied)?;
+        let writer = find(&registry).ok_or(Error::NotEnrolled)?;
         signers.write().insert(self.key, writer);
         Ok(writer)
     }

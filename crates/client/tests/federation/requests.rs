@@ -159,6 +159,8 @@ async fn a_submission_says_why_it_was_not_saved() {
     assert_eq!(submit(changed_at, "@b0/a").await, (None, Some(Outcome::Committed)));
     assert_eq!(submit(Height(999), "@b0/a").await, (Some(Error::TooNew { read_height: Height(999) }), None));
     assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::TooNew { .. }), None)));
+    // A read can end so too.
+    assert!(Error::TooNew { read_height: Height(999) }.to_string().starts_with("Nothing changed"));
     // A client that can get no receipt would see the same of a height that the log has reached.
     wire.tamper(|_, message| {
         Vec::from_iter(Some(message).filter(|it| !matches!(it, protocol::Message::Submit { .. })))

@@ -69,6 +69,18 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
 }
 
 #[test]
+fn a_revoked_peer_refuses_to_read_freight_without_speaking_of_saving() {
+    let federation = Federation::start("--peers 4 --shards 2");
+    let _ann = federation.join("ann", "--kiosk");
+    federation.out("revoke ann");
+    // This receipt takes its client past the revocation.
+    federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
+    federation
+        .run("facility list --dir ann")
+        .says(1, "Nothing changed: this signing key may not write or read");
+}
+
+#[test]
 fn a_join_that_was_cut_short_goes_on_with_the_same_command() {
     let federation = Federation::start("--peers 4 --shards 2");
     let join = format!("join {} --dir laptop", federation.run("invite").out.trim());
