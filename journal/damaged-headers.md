@@ -45,7 +45,10 @@ so a stuck log that needed it waited for `--trust-disk`. Its salvage vouched for
 **Tests.** `a_leap_that_is_cut_short_does_not_take_a_peer_below_a_floor_that_has_been_pruned` and `a_salvage_after_leaps_that_were_cut_short_has_the_last_header_and_vouches_for_a_sound_journal` failed before.
 Against it: `a_leap_that_is_cut_short_does_not_hide_the_loss_of_the_header_at_the_floor`. They use a real store that was never given the old headers, and no running peer.
 
-**The cost.** A start lists the store's files once more, and on a badly damaged shelf makes four times as many tries.
+**The cost.** A start lists the store's files once more, and on a badly damaged shelf makes four times as many tries. With 20,000 headers that had no roster, all of those took 0.3 s in one debug run, and ended at the floor.
+
+**What was tried against it.** `a_peer_starts_from_the_highest_header_that_it_can_use_whatever_leaps_and_losses_lie_above` has 40 seeded shelves with up to nine leaps and some lost files, and found nothing.
+By reading, no vote can be cast twice: a start below the floor is doubted as before, and from the floor up the journal has every vote.
 
 ## Turned down
 

@@ -45,7 +45,7 @@ The test is `an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was
 By reading, a copy also brings back what a thief had made, if that was missing from its file when the thief's token was revoked.
 
 **The office's listener began a moment before that.** By reading, a request could list a removed webhook then, and one that it added could be started twice. Now the file is sifted as it is read, and the webhooks are resumed before anyone is answered.
-`a_removed_webhook_is_dropped_from_an_old_file_before_there_is_a_gateway_to_ask` holds the first. The race itself was not staged: it lasted for a few instructions of one task.
+`a_removed_webhook_is_dropped_from_an_old_file_before_there_is_a_gateway_to_ask` holds the first, and fails if the file is not sifted. The race itself was not staged: it lasted for a few instructions of one task.
 
 **Turned down.** To stop a webhook whose maker is not among the tokens would also stop an honest one when only `tokens.toml` is lost.
 

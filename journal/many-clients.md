@@ -134,7 +134,7 @@ in three runs, where it had been 200 and 214, and the p99 334 to 479 ms, where i
 - **A stranger that is held back** still had the strangers' one turn in five, for its dear messages. It now has one in 65, where before the turns it had one in 1,025:
   `a_stranger_that_is_held_back_loses_the_strangers_share_but_does_not_starve`.
 - **With `answers_strangers`,** each stranger's read ranked as a client's, with as many turns as a whole broker. One rule now ranks every message: `a_strangers_read_waits_among_the_strangers_where_anyone_is_answered`.
-  A keeper still sends its answers to such reads together: `a_keeper_holds_its_answers_only_briefly_and_while_a_clients_or_a_strangers_read_waits`.
+  A keeper still sends its answers to such reads together: `a_keeper_holds_its_answers_only_briefly_and_while_a_clients_or_a_strangers_read_waits`, which fails if only clients' reads are counted.
 
 By reading, no wake-up is lost, nothing waits while it has a turn, a pass is of no use on another link, and there are no more than two parties for each broker.
 The tests of order passed 73 times in 73 on one core, beside two busy loops.
@@ -165,6 +165,10 @@ That the command shows this pass is seen only in the table.
 **What that broke.** If no receipt came and most members had forgotten the order's outcome, `revoke` could not search the blocks, and said unknown of a peer that was revoked. It now asks the registry then, for up to 2 s.
 If that proves the peer gone, it says so with the registry's height, which may be later than the order's. Otherwise it still says unknown, with the ticket.
 `a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry` fails without that. It runs the library's call, and not the command.
+
+At first it was enough that the broker's list lacked the peer. So the library called a peer revoked on a registry from before its enrolment, if the members that answered were behind or lied, and also one that was another broker's.
+By reading the command was safe, since it has found the peer in that list already, and a client takes no older registry. Now the registry must show that the peer's number was given out and that its row is gone, which no hidden row does.
+`a_peer_is_not_called_revoked_on_a_registry_from_before_it_was_enrolled` failed before, and so did the test above with a rival's peer.
 
 ### Keys that kept their turns
 

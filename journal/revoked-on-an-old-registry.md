@@ -43,7 +43,10 @@ No other broker bears on the retiring of a peer that is not a last voter.
 
 A broker that cannot be spared can have its order refused in every block. Each time the seats went through every enrolled peer. In one debug run, deciding such a block took 2 ms with 10,000 peers and about 45 ms with 100,000, where another refusal took about 1.
 Now the look at a broker ends with its first voter that is present, and that block took 1.4 ms with 100,000. Nothing is decided otherwise, since the rule asks of such a broker only whether it is present.
-The peers of a broker with no voter present are still all looked at. The tests above hold the verdicts. None holds the time, since that could fail on a busy machine.
+The peers of a broker with no voter present are still all looked at. No test holds the time, since that could fail on a busy machine.
+
+**What was tried against it.** `a_retirement_is_judged_as_if_every_peer_of_every_broker_had_been_looked_at` judges each peer of 5,000 seeded registries both ways, and no verdict differs.
+None can: a voter that is present outranks every absence, and the rule orders only the absent. A broker with no account would differ, but each gets one with its card, and keeps it.
 
 ## A broker with just under a third of the stake was spared
 

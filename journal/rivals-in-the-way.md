@@ -42,13 +42,19 @@ By reading, a rival can also put its crowd in the very runs that have the cells,
 **The cause.** Those writes did not depend on the appointment's record, and the move's answer did not depend on them.
 
 **The fix.** Each of them reads the record, and writes nothing once that has changed. A move that is refused after one of them may have been saved is `NotMoved`, which holds the refusal.
-Over HTTP that is 200 and `failed`, which says only that the move is not saved. A repeat under its request key writes no cell, and gets the refusal itself.
+Over HTTP that is 200 and `failed`, which says only that the move is not saved.
 
 **Tests.** `a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell` failed before. `a_move_that_may_have_written_cells_has_failed_and_gets_no_status_that_says_it_wrote_nothing` has the gateway's part.
 
 **The cost.** Each such write reads one more key. In that race a program gets `failed`, and Python `Refused`, where the status or the exception told the kind of refusal. The words still do.
 
-**What is left.** The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` is expected to fail.
+**What that broke.** Under a request key the marker stored the bare refusal. So the first call got `failed` and a repeat got 409, or 422 if the move was too large: not the first result, and a status that says that the request wrote nothing.
+Now the marker stores `NotMoved`. A stored "too large" cannot say whether cells were written, so under a key that is always `NotMoved`. Only crowds make a move too large.
+The test above now compares the repeat with the first answer. It failed before, as did `a_crowded_move_that_is_too_large_ends_the_same_when_it_is_repeated`.
+A marker's refusal has one more name for that. By reading, an earlier version that meets it still refuses, and quotes it as it is stored. The command line, Python and the console were only read: each passes on the gateway's or the library's answer.
+
+**What is left.** A call knows only of its own writes. If it is cut off after them, or runs beside another under the same key, that other call may store a bare refusal, which is what every repeat gets.
+The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` is expected to fail.
 The writes must be saved before the move is sent, so anything may come between. To say unknown would hide that the move is refused for good, and to do without them would let a rival forbid the move.
 
 ## A door that came back was given twice

@@ -47,3 +47,4 @@ They now wait as bytes, so a liar must send all that it has kept. That costs an 
 
 Its waiting parcels were bounded by their encoded bytes, and kept decoded, so a liar's empty pieces took 121 MB in a room of 16. They too now wait as bytes, and are decoded one at a time when they are checked.
 That costs an encoding and a decoding for each, which were not measured. `a_liars_parcels_of_empty_pieces_take_no_more_memory_than_their_room` failed before.
+By reading, pieces that were decoded once decode again, so no honest parcel is lost by it.

@@ -6,7 +6,7 @@ Webhooks and freight's feed rest on a watch. And a step of such a watch, or a pa
 **The cause.** Both were measured only in blocks, and a watch threw away what it had rebuilt when a later block failed.
 
 **The fix.** A watch's step ends with the last block that it could rebuild, and fails only if that is none. It also ends with the block that takes its rows past 4 MB. A history's page ends with the block that takes it past 1 MB, and its `next` says so.
-A history also hashed a whole transaction again for each of its writes to the key, of which there can be 1,024. It now does so once: `a_transaction_is_hashed_once_however_often_it_writes_a_key`.
+A history also hashed a whole transaction again for each of its writes to the key, of which there can be 1,024. It now does so once: `a_transaction_is_hashed_once_however_often_it_writes_a_key`, which fails without that.
 
 **Tests.** `a_watch_gets_through_old_blocks_that_come_too_slowly_for_a_whole_step`, `a_watch_takes_a_rivals_old_rubbish_a_few_megabytes_at_a_time`, `a_history_that_a_rival_has_filled_comes_a_megabyte_at_a_time`.
 The last two check the bounds with a few megabytes. No peer was run out of memory.

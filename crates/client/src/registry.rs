@@ -148,7 +148,7 @@ impl Broker {
         }
     }
 
-    /// Gives the `order` that revokes `peer`, and returns a height from which `broker` no longer has that peer.
+    /// Gives the `order` that revokes `peer`, and returns a height from which that peer is no longer enrolled.
     ///
     /// A root key may read no blocks, so it cannot search them for an outcome that the pool has forgotten. The registry
     /// still shows that the peer is gone.
@@ -162,12 +162,10 @@ impl Broker {
             Err(undecided @ Error::Undecided { .. }) => undecided,
             ordered => return Ok(ordered?.position().height),
         };
-        let look =
-            self.client.core.registry_and_header(Topic::Broker(broker), Instant::now() + LAST_LOOK_MAX);
+        let topic = Topic::Writer(Writer { broker, peer });
+        let look = self.client.core.registry_and_header(topic, Instant::now() + LAST_LOOK_MAX);
         match timeout(LAST_LOOK_MAX, look).await {
-            Ok(Ok((registry, header))) if registry.peers_of(broker).all(|(id, _)| id != peer) => {
-                Ok(header.height)
-            }
+            Ok(Ok((registry, header))) if registry.has_revoked(peer) => Ok(header.height),
             _ => Err(undecided),
         }
     }

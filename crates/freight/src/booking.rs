@@ -1,14 +1,14 @@
 //! Booking, moving and cancelling. Each is one transaction over an appointment's cells and its record.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use client::{Choice, Tx};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofs::row::Row;
-use proofs::transaction::{NAMES_MAX, TRANSACTION_BYTES_MAX};
+use proofs::transaction::{BadTransaction, NAMES_MAX, TRANSACTION_BYTES_MAX};
 use proofs::{Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -237,18 +237,36 @@ impl Freight {
             }
             Self::settle(offered, request_key)
         };
+        let may_have_written = &AtomicBool::new(false);
+        // A request key stores the body's refusal, which must be what this call says.
+        let body = |tx| async move {
+            body(tx).await.map_err(|refusal| match refusal {
+                Error::Client(_) => refusal,
+                _ if may_have_written.load(Relaxed) => refusal.after_rewriting(),
+                _ => refusal,
+            })
+        };
+        let ending = |refusal: Error| match refusal {
+            // Only crowds make a move too large, and the stored refusal cannot say whether cells were written.
+            Error::Client(client::Error::BadTransaction(BadTransaction::TooLarge))
+                if request_key.is_some() =>
+            {
+                refusal.after_rewriting()
+            }
+            _ if may_have_written.load(Relaxed) => refusal.after_rewriting(),
+            _ => refusal,
+        };
         let (request, is_moved) =
             (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
-        let (prefetch, mut since, mut may_have_written) = (std::slice::from_ref(&key), self.clone(), false);
+        let (prefetch, mut since) = (std::slice::from_ref(&key), self.clone());
         let saved = loop {
             let saved = since.write(&request, request_key, prefetch, cells_of, is_moved, body).await;
             let Some((old, plan)) = crowded.lock().take().filter(|_| saved.is_err()) else {
-                break saved
-                    .map_err(|refusal| if may_have_written { refusal.after_rewriting() } else { refusal })?;
+                break saved.map_err(ending)?;
             };
             rewrites_left.fetch_sub(1, Relaxed);
             let rewritten = Box::pin(self.rewrite_cells(&old, &plan)).await;
-            may_have_written |= !matches!(rewritten, Ok(None));
+            may_have_written.fetch_or(!matches!(rewritten, Ok(None)), Relaxed);
             match rewritten {
                 Ok(height) => since = since.at_least(height.unwrap_or_default()),
                 // The move's own ending will say what is wrong.

@@ -33,10 +33,9 @@ pub enum Error {
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
-    /// A move met this refusal once it may have written a crowded appointment's cells again, which a watch can see.
+    /// A move was refused, in these words, once it may have written a crowded appointment's cells again, which a watch can see.
     #[error("{0} The appointment's cells may have been written again as they were.")]
-    #[serde(skip)]
-    NotMoved(Box<Error>),
+    NotMoved(String),
 }
 
 impl Error {
@@ -58,9 +57,9 @@ impl Error {
     /// The ending of a move that may have written its cells again. These refusals would say that it wrote nothing.
     pub(crate) fn after_rewriting(self) -> Self {
         match &self {
-            Self::Taken(_) => self,
+            Self::Taken(_) | Self::NotMoved(_) => self,
             Self::Client(trouble) if trouble.ending() != client::Ending::Invalid => self,
-            _ => Self::NotMoved(self.into()),
+            _ => Self::NotMoved(self.to_string()),
         }
     }
 

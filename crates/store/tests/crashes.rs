@@ -636,6 +636,38 @@ fn a_leap_that_is_cut_short_does_not_hide_the_loss_of_the_header_at_the_floor() 
     assert!(!salvage_after_broken_leaps(&[1, 2], 3).0);
 }
 
+/// Each stretch of headers follows a leap, and may lack its epoch's roster. Then some files are lost.
+#[test]
+fn a_peer_starts_from_the_highest_header_that_it_can_use_whatever_leaps_and_losses_lie_above() {
+    let genesis = fixtures::Log::default().genesis;
+    for seed in 0..40 {
+        let (disk, rng) = (Simulated::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let open = || Store::open(Arc::new(disk.clone()), genesis.id()).unwrap().0;
+        let (mut store, mut last, mut usable) = (open(), 0, vec![0]);
+        for _ in 0..rng.random_range(1..10) {
+            let first = (last / 1024 + rng.random_range(1..3000)) * 1024 - rng.random_range(0..3);
+            let (first, has_roster) = (first.max(last + 1), rng.random_bool(0.3));
+            last = first + rng.random_range(0..4);
+            for height in first..=last {
+                let mut sealed = Box::new(header(height));
+                sealed.leaf.header.epoch = Epoch(if has_roster { 1 } else { 9 });
+                store.apply(Disk::Shelve(Shelved::Header(sealed))).unwrap();
+                usable.extend(Some(height).filter(|_| has_roster));
+            }
+        }
+        drop(store);
+        for name in disk.names().unwrap() {
+            if name.starts_with("blocks-") && rng.random_bool(0.1) {
+                disk.remove(&name).unwrap();
+            }
+        }
+        let stored = Stored::new(&genesis, open().shelf());
+        let is_there = |height: &Height| *height <= stored.shelf.tip() && stored.header(*height).is_some();
+        let highest = usable.iter().map(|height| Height(*height)).rfind(is_there);
+        assert_eq!(Some(stored.tip(Height(usable[usable.len() / 2])).height), highest, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_journal_keeps_its_owner_when_it_is_replaced_and_is_lost_to_any_other_key() {
     let disk = Simulated::default();

@@ -286,7 +286,13 @@ async fn crowded_dock() -> (Dock, Place, String) {
     let (dock, booked) = (Dock::open().await, (DOOR.to_uppercase(), 35, 480));
     dock.edit(&["A", DOOR], 5, Stranding::Refuse).await.unwrap();
     let id = dock.book(1, booked.clone()).await.unwrap().id;
-    let cells = (0..96).map(|nth| format!("{}Z {DOOR}", &time(35 + 5 * nth)[..16]));
+    crowd(&dock, 35).await;
+    (dock, booked, id)
+}
+
+/// Has broker 2 crowd the cells of eight hours at [`DOOR`].
+async fn crowd(dock: &Dock, start: u32) {
+    let cells = (0..96).map(|nth| format!("{}Z {DOOR}", &time(start + 5 * nth)[..16]));
     let crowd = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
     let crowd = crowd.iter().map(|name| (key(&format!("facility/f/{name}")), Some(value(""))));
     for writes in Vec::from_iter(crowd).chunks(1000) {
@@ -296,7 +302,6 @@ async fn crowded_dock() -> (Dock, Place, String) {
     for _ in 0..24 {
         put(&dock.brokers[2], "facility/f/tick", "tock").await;
     }
-    (dock, booked, id)
 }
 
 /// A request key needs the sealing key that a broker's desk has, and genesis names another.
@@ -355,7 +360,8 @@ async fn overtake_a_crowded_move(passed: usize, request_key: Option<&str>) -> (E
     assert_eq!((&place(&stands.door, &stands.start, stands.minutes), stands.stranded), (booked, None));
     if request_key.is_some() {
         let repeated = mover.move_to(id, &to, request_key).await;
-        assert!(matches!(repeated, Err(Error::Conflict(_))), "a refusal is final: {repeated:?}");
+        let first = format!("{refusal:?}");
+        assert_eq!(format!("{:?}", repeated.unwrap_err()), first, "a repeat gives the first result");
     }
     let cells =
         Vec::from_iter((0..96).map(|nth| key(&format!("facility/f/{}Z {DOOR}", &time(35 + 5 * nth)[..16]))));
@@ -365,11 +371,25 @@ async fn overtake_a_crowded_move(passed: usize, request_key: Option<&str>) -> (E
 
 #[tokio::test(start_paused = true)]
 async fn a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell() {
-    let early = overtake_a_crowded_move(0, None).await;
-    assert!(matches!(early, (Error::Conflict(_), 0)), "{early:?}");
     for request_key in [None, Some("move")] {
+        let early = overtake_a_crowded_move(0, request_key).await;
+        assert!(matches!(early, (Error::Conflict(_), 0)), "{early:?}");
         let late = overtake_a_crowded_move(1, request_key).await;
         assert!(matches!(late, (Error::NotMoved(_), 16)), "{late:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_move_that_is_too_large_ends_the_same_when_it_is_repeated() {
+    let (dock, _, id) = &crowded_dock().await;
+    announce_sealing_key(&dock.federation, 1).await;
+    crowd(dock, 540).await;
+    let to = MoveRequest { start: time(540), door: Some(DOOR.into()), minutes: None, replaces: None };
+    for call in ["first", "repeat"] {
+        let mover = desk_of(&dock.federation.client().0, 1).await;
+        let refusal = mover.move_to(id, &to, Some("move")).await.unwrap_err();
+        let is_too_large = refusal.to_string().contains("larger than");
+        assert!(matches!(refusal, Error::NotMoved(_)) && is_too_large, "{call}: {refusal:?}");
     }
 }
 

@@ -1,11 +1,16 @@
 //! No ticket disowns what was saved.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use harborline_client::{Config, Error, Outcome, Ticket};
+use proofs::codec::encode;
 use proofs::registry::{Order, Topic};
 use proofs::transaction::TransactionId;
-use proofs::{BrokerId, Hash, Height, PeerId};
+use proofs::{BrokerId, Hash, Height, PeerId, Writer};
 use protocol::Message;
 use protocol::message::{Answer, Cannot, Question};
 use tokio::time::sleep;
@@ -38,8 +43,9 @@ async fn an_order_that_was_obeyed_has_changed_something() {
 /// No receipt comes, the members have forgotten every outcome, and a root key is given no block.
 #[tokio::test(start_paused = true)]
 async fn a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry() {
-    let (federation, (broker, peer)) = (Federation::start().await, (BrokerId(0), PeerId(PEERS)));
-    for is_saved in [false, true] {
+    let (federation, broker, own, rivals) =
+        (Federation::start().await, BrokerId(0), PeerId(PEERS), PeerId(1));
+    for (peer, is_saved) in [(rivals, false), (own, false), (own, true)] {
         let (client, wire) = federation.client();
         wire.tamper(move |_, message| {
             let cannot = |id, why| vec![Message::Answer { id, advance: None, answer: Answer::Cannot(why) }];
@@ -60,10 +66,52 @@ async fn a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry() {
         };
         let root = client.broker(root_of(0));
         let (revoked, _) = tokio::join!(root.revoke(broker, peer, Order::Revoke), traffic);
-        let is_enrolled = client.known_registry(Topic::Broker(broker)).await.unwrap().peer(peer).is_some();
+        let is_enrolled =
+            client.known_registry(Topic::Writer(Writer { broker, peer })).await.unwrap().peer(peer).is_some();
         let is_told = matches!((&revoked, is_saved), (Ok(_), true) | (Err(Error::Undecided { .. }), false));
         assert!(is_told && is_enrolled != is_saved, "{revoked:?}");
     }
+}
+
+/// The order never arrives, and the client is told only what it was told before the peer was enrolled.
+#[tokio::test(start_paused = true)]
+async fn a_peer_is_not_called_revoked_on_a_registry_from_before_it_was_enrolled() {
+    let (federation, broker) = (Federation::start().await, BrokerId(0));
+    let ((client, wire), is_cut_off) = (federation.client(), Arc::new(AtomicBool::new(false)));
+    let (replays, mut asked, mut said) = (is_cut_off.clone(), BTreeMap::new(), BTreeMap::new());
+    wire.tamper(move |from, message| match message {
+        Message::Ask { id, question, .. } if replays.load(Relaxed) => {
+            let old = said.get(&encode(&question)).cloned();
+            let (advance, answer) = old.unwrap_or((None, Answer::Cannot(Cannot::NotHeld)));
+            vec![Message::Answer { id, advance, answer }]
+        }
+        Message::Ask { id, ref question, .. } => {
+            asked.insert((from, encode(&id)), encode(question));
+            vec![message]
+        }
+        Message::Answer { id, ref advance, ref answer } => {
+            let question = asked.remove(&(from, encode(&id)));
+            said.extend(question.map(|question| (question, (advance.clone(), answer.clone()))));
+            vec![message]
+        }
+        _ => Vec::new(),
+    });
+    let next = PeerId(federation.genesis.registry().peers().count() as u32);
+    // All of these answers must be of one height.
+    loop {
+        let height = client.latest().await.unwrap().height;
+        for topic in [Topic::Broker(broker), Topic::Writer(Writer { broker, peer: next })] {
+            client.known_registry(topic).await.unwrap();
+        }
+        if client.tip().height == height {
+            break;
+        }
+    }
+    is_cut_off.store(true, Relaxed);
+    federation.add_peer().await;
+    let revoked = client.broker(root_of(0)).revoke(broker, next, Order::Revoke).await;
+    let present = federation.client().0.registry(Topic::Broker(broker)).await.unwrap();
+    assert!(present.peer(next).is_some() && matches!(revoked, Err(Error::Undecided { .. })), "{revoked:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,8 +30,8 @@ pub struct Draft<'a> {
     pub(super) arrivals: Vec<PeerId>,
     /// The brokers whose orders in this block have left them with no voter present.
     pub(super) departures: BTreeSet<BrokerId>,
-    /// The parent's stakes, each with its broker's latest presence. To find that takes a look at every peer, so a block
-    /// does it once at most.
+    /// The parent's stakes, each with the presence of any of its broker's voters that is present, or else the latest. To
+    /// find that may take a look at every peer, so a block does it once at most.
     pub(super) stakes: OnceCell<Vec<(BrokerId, u32, Presence)>>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,

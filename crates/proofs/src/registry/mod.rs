@@ -201,6 +201,11 @@ impl Registry {
         self.rows.peers.get(id.0)
     }
 
+    /// Whether that number is shown to have been given out and given up. No registry from before the peer's time shows so.
+    pub fn has_revoked(&self, id: PeerId) -> bool {
+        id.0 < self.rows.peers.len() && !self.rows.peers.hides(id.0) && self.entry(id).is_none()
+    }
+
     pub fn peer(&self, id: PeerId) -> Option<&Peer> {
         self.entry(id).map(|entry| &entry.peer)
     }

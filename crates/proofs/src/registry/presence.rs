@@ -245,3 +245,79 @@ impl Registry {
         self.brokers().filter(|(id, _)| has_voter(*id)).map(|(_, broker)| u64::from(broker.stake)).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Broker, Rows, Voter};
+    use super::*;
+    use crate::bls::VotingSecret;
+    use crate::codec::{decode, encode};
+    use crate::{Hash, Leaf, PeerKey, Time};
+
+    /// Gives a number below its argument.
+    type Lot<'a> = &'a mut dyn FnMut(u32) -> u32;
+
+    fn any_presence(lot: Lot) -> Presence {
+        match (lot(4), lot(3)) {
+            (0, _) => Presence::Never,
+            (1, when) => Presence::Gone(Height(when.into())),
+            (2, when) => Presence::Leaving(Height(when.into())),
+            (_, when) => Presence::Present(Epoch(when)),
+        }
+    }
+
+    fn any_registry(lot: Lot, voter: &Voter) -> Registry {
+        let (mut registry, key) = (Registry::of(Rows::default()), PeerKey([0; 32]));
+        for broker in (0..2 + lot(8)).map(BrokerId) {
+            let (name, vacated) = ("any".parse().unwrap(), (lot(3) == 0).then(|| Height(lot(3).into())));
+            let card = Broker { name, root: key, sealing: key, stake: lot(5), witness: None };
+            registry.rows.accounts.push(Account { vacated, ..Account::default() });
+            registry.rows.brokers.push(card.clone());
+            for _ in 0..lot(5) {
+                let key = PeerKey(Hash::of("peer", &registry.rows.peers.len()).0);
+                let (name, voter) = (card.name.clone(), (lot(3) > 0).then(|| voter.clone()));
+                let peer = Peer { name, key, broker, address: None, may_write: true, voter };
+                registry.add(Entry::new(peer, any_presence(lot)));
+            }
+        }
+        // The index of the present must follow every change.
+        for _ in 0..lot(8) {
+            let id = PeerId(lot(registry.rows.peers.len().max(1)));
+            let Some(mut entry) = registry.entry(id).cloned() else { continue };
+            entry.presence = any_presence(lot);
+            registry.put(id, (lot(3) > 0).then_some(entry));
+        }
+        registry
+    }
+
+    #[test]
+    fn a_retirement_is_judged_as_if_every_peer_of_every_broker_had_been_looked_at() {
+        let leaf: Leaf = decode(&encode(&fixtures::Log::default().tip.leaf)).unwrap();
+        let (voter, mut drawn) = (Voter::of(&VotingSecret::from_seed([1; 32])), 0_u64);
+        let lot: Lot = &mut |below| {
+            drawn += 1;
+            (Hash::of("lot", &drawn).number() % u64::from(below)) as u32
+        };
+        let mut seen = BTreeSet::new();
+        for case in 0..5000 {
+            let registry = any_registry(lot, &voter);
+            let departures = BTreeSet::from_iter((0..lot(3)).map(|_| BrokerId(lot(9))));
+            let [quick, thorough] = [(); 2].map(|()| {
+                let mut draft = registry.draft(Settings::default(), &leaf, Time(0));
+                (draft.height, draft.departures) = (Height(3), departures.clone());
+                draft
+            });
+            let last = |id| registry.stake_of(id).map_or(Presence::Never, |each| each.last);
+            let staked = registry.brokers().filter(|(_, broker)| broker.stake > 0);
+            thorough.stakes.set(staked.map(|(id, broker)| (id, broker.stake, last(id))).collect()).unwrap();
+            for (id, peer) in registry.peers() {
+                let verdict = quick.check_log_outlives(peer);
+                assert_eq!(verdict, thorough.check_log_outlives(peer), "case {case}, peer {id}");
+                if quick.stakes.get().is_some_and(|stakes| Some(stakes) != thorough.stakes.get()) {
+                    seen.insert(verdict.is_ok());
+                }
+            }
+        }
+        assert_eq!(seen.len(), 2, "both verdicts must come where the voter that was found is not the latest");
+    }
+}

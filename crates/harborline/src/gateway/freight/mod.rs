@@ -176,7 +176,7 @@ mod tests {
         let answer = |error| FreightAnswer::of(Err(error), |()| unreachable!());
         let conflict = Error::Conflict("it has been moved".into());
         assert!(matches!(answer(conflict.clone()), Err(Refusal(StatusCode::CONFLICT, _))));
-        let failed = answer(Error::NotMoved(conflict.into()));
+        let failed = answer(Error::NotMoved(conflict.to_string()));
         assert!(matches!(failed, Ok(Json(FreightAnswer { result: Ending::Failed, .. }))));
     }
 }
