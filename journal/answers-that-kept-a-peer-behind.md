@@ -18,3 +18,23 @@ Both failed before. They drive one node, and run no real peers.
 
 **Tried against it.** By arithmetic, 333 lying members that each cost 4 ms in every 10 s keep the check busy for a seventh of the time. Strangers are asked ten times a second at most.
 [Mending](mending-behind-repeats.md) takes only one answer for each question that it chooses to ask.
+
+By reading, no honest peer is made unheard. The headers and their pool are fixed before the check begins, so a tip that moves meanwhile changes nothing, and a peer
+shows no votes that it has not checked. The list of the unheard holds only those that were asked, for 10 s. Where a check takes 30 ms, 333 liars could still fill the time.
+Rosters are checked as they come, landmarks and snapshots take one answer for each question, and a client waits for its turn and drops nothing. Two faults of the same kind were found.
+
+## Liars crowded out the question that would have shown them up
+
+A peer that is handed old headers one at a time doubts them, and asks a member by lot. That question needed one of the eight places for peers that say they are ahead.
+Eight liars could keep those full, and hand over a true header just often enough that the log never seemed quiet. It now needs no place, as a poll needs none.
+
+**The test.** `liars_that_crowd_out_other_members_and_hand_over_old_headers_slowly_do_not_keep_a_peer_behind`, which failed before. The liars must take each place as it
+falls free: with other timings the peer got out within 6 s. **The cost.** At most one more question in 1.8 s, from a peer that is behind.
+
+## Anyone's false contents kept an archivist from checking the true ones
+
+A bundle's contents were taken from anyone who named the question's number, as often as they came, and other answers were dropped during each check. So a stream of false ones
+could keep a peer from filling, auditing or reading that bundle. Now a question is good for one answer, from the peer that was asked, and four can be checked at once.
+
+**The test.** `false_contents_do_not_keep_those_that_were_asked_for_from_being_checked`, which failed before. It drives the fetcher alone. **The cost.** A slow peer's late answer may be
+checked beside another's.

@@ -11,3 +11,5 @@ called the library for a later epoch was.
 **The test.** `no_peer_can_make_up_the_opening_of_an_epoch_that_the_client_has_not_reached`, which failed before.
 
 **The cost.** None for an epoch that the client has reached. The only other user of such a proof asks for nothing above the tip.
+
+**Tried against it.** By reading only. The tip never falls, so a height that was not above it stays so while the question is out. A walk asks for the opening of no epoch later than the open one.

@@ -13,11 +13,36 @@ no one is slight, and nothing changes.
 
 **Tests.** `a_broker_with_a_fifth_of_the_stake_and_many_silent_voters_holds_up_no_write_for_long` and `many_voters_win_a_broker_few_batchers_and_cost_no_other_broker_any`. Both failed before.
 
-**The cost.** Beside large peers, an honest broker's many small ones take less of the batching. No encoding changes, and nothing that the log decides. But everyone works the list out
-from the roster, so in such a pool a program from before this may turn to a member that batches no more, and must then try another.
+**The cost.** Beside large peers, an honest broker's many small ones take less of the batching. No encoding changes, and nothing that the log decides. Everyone works the list out
+from the roster. A program from before this would work out another, but the two never meet, since genesis is now at version 9.
 
 **Turned down.** To have each client shuffle the batchers by weight. A transaction that the honest ones had turned back would still have been taken to every liar, and heartbeats and
 payloads would have stayed as they were.
 
-**What it leaves.** The liar above still has five batchers of nine, and each can cost a client up to 3 s. Several brokers that lie have five each. By reading, a peer that
-has heard nothing still polls members by count, so hundreds of silent ones can put off its catching up by a minute or two, unless it has contacts. Neither was tried with real processes.
+**Tried against it.** Every user of the list was read. None takes it for the roster's first members, and no seat's vote depends on it. The simulation's `load` tests pass.
+Each broker that had a batcher keeps one, and the present are counted before the absent, so liars are never all of them unless they were before.
+
+## What it leaves
+
+The liar above still has five batchers of nine, and each can cost a client up to 3 s. These were drawn, with 30% of the stake lying:
+
+| liars | the honest | liars' batchers before | now |
+| --- | --- | --- | --- |
+| one, with 300 voters | 53% in one peer, 17% in 60 | 41 of 64 | 5 of 11 |
+| one, with one voter | 25% in one peer, 45% in 60 | 1 of 62 | 1 of 7 |
+| one, with 300 voters | 45% in one peer, 25% in 300 | 36 of 64 | 36 of 64 |
+| six, with 5 voters each | 54% in three peers, 16% in 30 | 30 of 63 | 30 of 38 |
+| six, with 60 voters each | the same | 39 of 64 | 30 of 38 |
+
+So the rule does nothing where the large peers hold under half, and where several brokers lie it can raise their share, though never their number. It is kept, since
+one broker alone could take 60 of 64. No count for each broker cures this: the batchers would have to be weighed by stake wherever they are used.
+`liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers` is expected to fail. None of this was tried with real processes.
+
+## Silent voters put off catching up
+
+A peer that had heard nothing asked the members in turn, whatever each held. Beside 300 silent voters with a fifth of the stake, it was still behind after 20 s.
+In a pool of over 64, every other turn now goes by stake. The rest still go by count, in case only a small member has the headers.
+
+**The test.** `hundreds_of_silent_voters_with_a_fifth_of_the_stake_do_not_keep_a_peer_behind`, which failed before.
+
+**The cost.** In a large pool, large members are asked more, and a turn through all members takes twice as long. In a small one, 60 silent voters still cost up to 24 s.

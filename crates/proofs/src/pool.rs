@@ -287,6 +287,12 @@ impl Pool {
         self.roster.crews[seat..].iter().step_by(SEATS).copied()
     }
 
+    /// A member by `turn`, each as often as it has places in crews. Those of neighbouring turns are far apart on the line of stake.
+    pub fn by_stake(&self, turn: usize) -> MemberId {
+        let layer = turn / SEATS % (self.roster.crews.len() / SEATS);
+        self.roster.crews[layer * SEATS + spread(turn)]
+    }
+
     /// Every seat that `member` may hold in this epoch.
     pub fn seats_open_to(&self, member: MemberId) -> Seats {
         (0..SEATS).filter(|seat| self.crew(*seat).any(|other| other == member)).collect()

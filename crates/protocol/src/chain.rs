@@ -300,10 +300,17 @@ impl Chain {
     pub fn some_member(&self, lot: usize) -> &Contact {
         let (pool, few) = (self.latest_pool(), lot % 8);
         let members = &pool.roster().members;
+        // A broker can enrol hundreds of silent voters, so in a large pool every other turn goes by stake.
+        let in_turn = |turn: usize| match turn % 2 {
+            _ if members.len() <= SMALL_POOL_MAX => self.own_place() + turn % members.len(),
+            0 => self.own_place() + turn / 2 % members.len(),
+            _ => pool.by_stake(self.own_place() + turn / 2).0.into(),
+        };
         let place = match self.feeder.and_then(|feeder| pool.find(&feeder)) {
-            _ if !self.keeps_to_a_few() => self.own_place() + lot % members.len(),
+            _ if !self.keeps_to_a_few() => in_turn(lot),
             Some(feeder) if few % 2 == 1 => feeder.0.into(),
-            _ => self.own_place() + if few == 0 { lot / 8 % members.len() } else { few / 3 },
+            _ if few == 0 => in_turn(lot / 8),
+            _ => self.own_place() + few / 3,
         };
         &members[place % members.len()].contact
     }
@@ -360,7 +367,8 @@ impl Chain {
         self.ask(now, peer, out);
     }
 
-    fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+    /// Asks `peer` for the next headers, however many others are being asked.
+    pub fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
         if self.is_joining {
             return;
         }

@@ -167,3 +167,17 @@ fn many_voters_win_a_broker_few_batchers_and_cost_no_other_broker_any() {
     // One large peer does not take the work from many small ones that hold more between them.
     assert_eq!(batchers(&[(1, 1), (1, 30), (1, 30)]).iter().sum::<u32>(), 61);
 }
+
+#[test]
+#[should_panic(expected = "liars are most of the batchers")]
+fn liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers() {
+    // The first so many brokers lie.
+    let are_most = |liars: u32, brokers: &[(u32, u32)]| {
+        let pool = found(brokers, settings()).pool().clone();
+        let theirs = pool.batchers().iter().filter(|batcher| pool.member(**batcher).broker.0 < liars);
+        2 * theirs.count() > pool.batchers().len()
+    };
+    let several = are_most(6, &[&[(5, 5); 6][..], &[(18, 1); 3], &[(16, 30)]].concat());
+    let one = are_most(1, &[(30, 100), (45, 1), (25, 30)]);
+    assert!(!several && !one, "liars are most of the batchers: several {several}, one {one}");
+}

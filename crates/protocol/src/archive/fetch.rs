@@ -2,7 +2,7 @@
 //!
 //! Each is asked for again and again until it is there. What no one asks for any more is forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +31,8 @@ use crate::time::{Tick, ms};
 const ASK_AGAIN: Duration = ms(1000);
 /// After a refusal or a lie the next peer is asked at once, but only so many times.
 const QUICK_MISSES_MAX: usize = 8;
+/// So many answers about one bundle's contents are checked at once, or a liar's could keep out the next peer's.
+const CHECKS_MAX: usize = 4;
 const UNWANTED: Duration = ms(4000);
 /// A search for a former block may take longer than its turn. So this many of the oldest wait this long for their next.
 const PAUSED_MAX: usize = 16;
@@ -91,7 +93,9 @@ struct Cataloguing {
     /// The next to ask is first.
     sources: VecDeque<Contact>,
     misses: usize,
-    is_checking: bool,
+    /// Those that have not answered. A question is good for one answer, however late.
+    awaited: BTreeSet<PeerKey>,
+    checks: usize,
 }
 
 pub fn ask(cx: &mut Context, peers: Vec<Contact>, id: AskId, question: Question) {
@@ -192,16 +196,22 @@ impl Fetcher {
     /// This peer's own disk is tried first, since it nearly always has a new epoch's headers.
     pub fn catalog(&mut self, cx: &mut Context, view: &View, bundle: Bundle) -> Option<Arc<Catalog>> {
         let digest = view.digest(bundle)?;
-        let new =
-            || Cataloguing { digest, catalog: None, sources: VecDeque::new(), misses: 0, is_checking: false };
+        let new = || Cataloguing {
+            digest,
+            catalog: None,
+            sources: VecDeque::new(),
+            misses: 0,
+            awaited: BTreeSet::new(),
+            checks: 0,
+        };
         let fetch = wanted((&mut self.catalogs, &mut self.serial), bundle, cx.now.tick, new);
         let own = &mut fetch.state;
-        if own.catalog.is_none() && !own.is_checking && cx.is_time(fetch.ask_at) {
+        if own.catalog.is_none() && own.checks == 0 && cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
             let question = Question::Contents(bundle);
             if own.misses == 0 {
                 let stored = cx.chain.stored.clone();
-                own.is_checking = true;
+                own.checks += 1;
                 cx.out.work(Urgency::Archive, move || {
                     Done::Catalogued(bundle, own_catalog(&stored, bundle, digest).map(Arc::new))
                 });
@@ -215,6 +225,7 @@ impl Fetcher {
                         view.maker(bundle).or(Some(origin(cx, bundle))).filter(|_| !view.is_safe(bundle));
                     own.sources = origin.into_iter().chain(archivists).collect();
                 }
+                own.awaited.extend(own.sources.front().map(|source| source.key));
                 ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
             }
             own.misses += 1;
@@ -380,10 +391,12 @@ impl Fetcher {
             }
         } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
             let (own, federation) = (&mut fetch.state, cx.federation());
+            let is_awaited = own.awaited.remove(&from);
             match answer {
-                Answer::Contents(contents) if own.catalog.is_none() && !own.is_checking => {
+                _ if !is_awaited => {}
+                Answer::Contents(contents) if own.catalog.is_none() && own.checks < CHECKS_MAX => {
                     let digest = own.digest;
-                    own.is_checking = true;
+                    own.checks += 1;
                     cx.out.work(Urgency::Archive, move || {
                         let catalog = contents.check(federation, bundle, digest).ok();
                         Done::Catalogued(
@@ -400,7 +413,8 @@ impl Fetcher {
 
     pub fn catalogued(&mut self, now: Tick, bundle: Bundle, catalog: Option<Arc<Catalog>>) {
         if let Some(Fetch { state, ask_at, .. }) = self.catalogs.get_mut(&bundle) {
-            (state.catalog, state.is_checking) = (catalog, false);
+            (state.catalog, state.checks) =
+                (state.catalog.take().or(catalog), state.checks.saturating_sub(1));
             if state.misses < QUICK_MISSES_MAX {
                 *ask_at = now;
             }
@@ -491,5 +505,41 @@ mod tests {
         }
         let peak = peak_megabytes();
         assert!(peak < 300, "20 answers of {} bytes took it to {peak} MB", lie.len());
+    }
+
+    #[test]
+    fn false_contents_do_not_keep_those_that_were_asked_for_from_being_checked() {
+        let (log, liar, out) = (Log::default(), secret("liar").peer_key(), &mut Effects::default());
+        let (genesis, secret) = (log.genesis.clone(), secret("archivist"));
+        let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
+        let (tick, (voting, serving, favours, options)) = (Tick::default(), Default::default());
+        let chain = &mut Chain::start(tick, key, stored, Height(0), out);
+        let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
+        let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+        let (mut vault, shards) = (proofs::registry::Vault::default(), cx.federation().settings.shards);
+        vault.snapshot = Some((Height(1), Hash::ZERO));
+        let survivors = Vec::from_iter(log.genesis.pool().members().map(|(_, it)| it.contact.clone()));
+        let view =
+            View { height: Height(1), vault, number: Shard(0), shards, contacts: BTreeMap::new(), survivors };
+        let (mut fetcher, bundle) = (Fetcher::default(), Bundle::Snapshot(Shard(0), Height(1)));
+        fetcher.catalog(cx, &view, bundle);
+        fetcher.catalogued(tick, bundle, None);
+        let mut ask_next = |cx: &mut Context| {
+            cx.now.tick = cx.now.tick + ASK_AGAIN;
+            fetcher.catalog(cx, &view, bundle);
+            cx.out.drain().find_map(|effect| match effect {
+                Effect::Send(to, Message::Ask { id, .. }) => Some((to.into_iter().next()?, id)),
+                _ => None,
+            })
+        };
+        let (first, id) = ask_next(cx).unwrap();
+        let (second, _) = (0..20).filter_map(|_| ask_next(cx)).find(|(peer, _)| *peer != first).unwrap();
+        let is_checked = |from| {
+            let (opening, roster) = (Box::new(log.genesis.leaf()), log.genesis.pool().roster().clone());
+            let contents = proofs::bundle::Contents::Epoch { opening, roster, blocks: Default::default() };
+            fetcher.hear(cx, from, id, Answer::Contents(contents.into()));
+            cx.out.drain().any(|effect| matches!(effect, Effect::Work(_)))
+        };
+        assert_eq!([liar, first, first, second].map(is_checked), [false, true, false, true]);
     }
 }

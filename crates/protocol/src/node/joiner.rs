@@ -216,7 +216,8 @@ impl Joiner {
             // Old headers that are handed over one at a time would otherwise pass for the log's own pace.
             if is_growing && !is_current(cx) && cx.now.tick >= self.doubt_at {
                 let member = cx.some_member().key;
-                cx.catch_up(member);
+                // Liars can fill every place that `catch_up` has.
+                cx.chain.ask(cx.now.tick, member, cx.out);
                 self.doubt_at = cx.now.tick + QUIET_MAX;
             }
             return;
