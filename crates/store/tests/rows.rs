@@ -173,27 +173,33 @@ fn a_power_cut_during_a_write_leaves_all_that_came_before_it() {
     }
 }
 
-/// The writes and syncs that `test` makes, with no repeats, if they can be watched.
-fn calls_of(test: &str) -> Option<Vec<&'static str>> {
+/// What `strace` says of `test`, which must pass, when it is given `option`. That is nothing if it cannot be run.
+fn trace_of(test: &str, option: &str) -> Option<String> {
     let trace = tempfile::NamedTempFile::new().unwrap();
     let strace = || {
         let mut command = Command::new("strace");
-        command.args(["-f", "-s0", "-e", "trace=pwrite64,fdatasync,fsync", "-o"]).arg(trace.path());
+        command.args(["-f", "-s0", "-e", option, "-o"]).arg(trace.path());
         command
     };
     if !strace().arg("true").status().is_ok_and(|ended| ended.success()) {
         fixtures::skip("the order of syncs, for lack of strace");
         return None;
     }
-    let watched = strace().arg(std::env::current_exe().unwrap()).arg(test).output();
-    assert!(watched.unwrap().status.success());
+    let watched = strace().arg(std::env::current_exe().unwrap()).arg(test).output().unwrap();
+    assert!(watched.status.success(), "with {option}: {}", String::from_utf8_lossy(&watched.stdout));
+    Some(std::fs::read_to_string(trace.path()).unwrap())
+}
+
+/// The writes and syncs that `test` makes, with no repeats, if they can be watched.
+fn calls_of(test: &str) -> Option<Vec<&'static str>> {
+    let trace = trace_of(test, "trace=pwrite64,fdatasync,fsync")?;
     let call = |line: &str| match line {
         _ if line.contains("fsync(") => Some("name"),
         _ if line.contains("sync(") => Some("sync"),
         _ if line.contains(", 0)") || line.contains(", 4096)") => Some("root"),
         _ => line.contains("pwrite64(").then_some("rows"),
     };
-    let mut calls: Vec<_> = std::fs::read_to_string(trace.path()).unwrap().lines().filter_map(call).collect();
+    let mut calls: Vec<_> = trace.lines().filter_map(call).collect();
     calls.dedup();
     Some(calls)
 }
@@ -222,6 +228,31 @@ fn a_file_that_is_opened_again_takes_more_rows() {
 fn the_root_that_is_found_is_made_durable_before_anything_is_written() {
     let Some(calls) = calls_of("a_file_that_is_opened_again") else { return };
     assert_eq!(calls, [&OPEN[..], &WRITE].concat().repeat(2));
+}
+
+#[test]
+fn two_writes_that_may_fail_leave_another_shard_as_it_was() {
+    let (folder, random) = (tempfile::tempdir().unwrap(), &mut ChaCha12Rng::from_seed([5; 32]));
+    let path = folder.path().join("rows");
+    let file = RowFile::open(&path).unwrap();
+    let root = import(&[&file], Shard(4), in_order(rows(0))).unwrap();
+    for (height, count) in [(1, 20), (2, 500)] {
+        _ = file.write(&[scattered(random, height, count)]);
+    }
+    drop(file);
+    let file = RowFile::open(&path).unwrap();
+    assert!(file.shards().unwrap().contains(&Shard(4)), "the shard is gone");
+    assert_eq!(Tree::over(&*file.rows(Shard(4)).unwrap()).unwrap().root(), root);
+}
+
+/// Those two writes begin at the fourth sync. The fifth follows the naming of a root.
+#[test]
+fn syncs_that_fail_on_a_full_disk_cost_no_rows_that_were_stored_before() {
+    for failing in ["4", "4..5", "5", "5..6", "6", "7"] {
+        let option = format!("inject=fdatasync:error=ENOSPC:when={failing}");
+        let Some(trace) = trace_of("two_writes_that_may_fail", &option) else { return };
+        assert!(trace.contains("INJECTED"));
+    }
 }
 
 #[test]

@@ -50,6 +50,8 @@ impl Extent {
 pub struct Space {
     /// How many roots there have been, and the last.
     root: Option<(u64, Arc<Extent>)>,
+    /// Whether the next root's page may name the root of a commit that failed.
+    may_name_failed_root: bool,
     taken: Vec<(Range<u64>, Weak<Extent>)>,
     /// What was free at the last sweep, in order. The last has no end.
     gaps: Vec<Range<u64>>,
@@ -73,6 +75,12 @@ impl Space {
         self.root.as_ref().map(|(_, root)| root.clone())
     }
 
+    /// The next root's number, and the offset of its page.
+    fn next_root(&self) -> (u64, u64) {
+        let count = self.root.as_ref().map_or(0, |(count, _)| count + 1);
+        (count, count % 2 * PAGE_BYTES)
+    }
+
     pub fn hold(&mut self, extent: &Arc<Extent>) {
         let end = extent.offset + extent.len.next_multiple_of(PAGE_BYTES);
         self.taken.push((extent.offset..end, Arc::downgrade(extent)));
@@ -80,6 +88,12 @@ impl Space {
 
     /// Frees what has been let go, and shortens the file if that was at its end.
     pub fn sweep(&mut self, file: &File) -> io::Result<()> {
+        // A restart would take that root for the newest, so its name must go before its space does.
+        if self.may_name_failed_root {
+            file.write_all_at(&[0; SLOT_BYTES], self.next_root().1)?;
+            file.sync_data()?;
+            self.may_name_failed_root = false;
+        }
         self.taken.retain(|(_, extent)| extent.strong_count() > 0);
         self.taken.sort_by_key(|(pages, _)| pages.start);
         self.gaps.clear();
@@ -108,9 +122,13 @@ impl Space {
 
     /// Makes all that was put durable, and then makes `bytes` the root.
     pub fn commit(&mut self, file: &File, bytes: Vec<u8>) -> io::Result<()> {
-        let root = (self.root.as_ref().map_or(0, |(count, _)| count + 1), self.put(file, bytes)?);
+        let (count, page) = self.next_root();
+        let root = (count, self.put(file, bytes)?);
         file.sync_data()?;
-        file.write_all_at(&seal(FORMAT, encode(&root)), root.0 % 2 * PAGE_BYTES)?;
-        file.sync_data().map(|()| self.root = Some(root))
+        self.may_name_failed_root = true;
+        file.write_all_at(&seal(FORMAT, encode(&root)), page)?;
+        file.sync_data()?;
+        (self.root, self.may_name_failed_root) = (Some(root), false);
+        Ok(())
     }
 }
