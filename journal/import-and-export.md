@@ -30,3 +30,21 @@ The test is `an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is
 
 `--import /dev/stdin` called its first line malformed, and a named pipe hung. The file was opened once to see whether it was a snapshot, which used up its first bytes. Only a regular file is now looked at so, also by `verify`.
 A snapshot is read twice, and so must still be a file. The test is `rows_that_come_through_a_pipe_are_imported_whole`.
+
+## An empty file passed for an import
+
+**How it showed.** An export of 5,836 bytes was cut to every shorter length and imported. All were refused but the empty one: `found` said "It starts with imported rows", and made a federation with none, in which every slot is free.
+A copy to a full disk leaves such a file, and a command that fails leaves such a pipe. Founders whose copies differ would notice, but not those who all have that one.
+
+**The cause.** A file that does not begin as a snapshot is read as lines, and no lines were no error.
+
+**The fix.** An import that has no line is refused. The test is `an_empty_file_is_not_taken_for_an_import`. An export of a federation with no rows is not empty. Lines of JSON have no end mark, so a file of them that is cut between two still passes.
+
+## What was tried against the export
+
+These were on four real peers, and found nothing more.
+
+- One bit was flipped in each byte of that export. The import refused 2,290, and made the same roots from the other 3,546. By reading, those are in the votes and rosters, which only `verify` checks. So an import would also take a file
+  whose header was made up, and [the guide](../docs/freight.md) tells each founder to verify it first.
+- The sync of the file, its renaming and the sync of the folder were each made to fail, and `export` was killed at each. It also ran under a limit on the size of files. It never ended with 0, and the name was either absent or that of a file that verified.
+- Sixteen exports were each begun as soon as a write was confirmed. Ten of those writes were made while a peer was paused. In four that was the exporter's own peer, which in two stayed paused. Each export had its write.

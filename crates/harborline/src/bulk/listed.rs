@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
@@ -57,7 +57,13 @@ impl Listed {
             return Ok(listed);
         }
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
+        let mut lines = BufReader::new(file).lines().peekable();
+        ensure!(
+            lines.peek().is_some(),
+            "{} is empty, as a copy that failed would be: get it again, or leave out --import to start with no rows",
+            path.display()
+        );
+        for (number, line) in (1u64..).zip(lines) {
             let row = line.map_err(Into::into).and_then(|line| parse(&line, owners));
             let row = row.with_context(|| format!("cannot import line {number} of {}", path.display()))?;
             row.into_iter().try_for_each(|row| listed.add(row, shards))?;

@@ -204,6 +204,15 @@ fn rows_that_come_through_a_pipe_are_imported_whole() {
     run(command_in(&dir, "accept west --import /dev/stdin --dir acme").stdin(reader)).says(0, "Accepted");
 }
 
+/// A full disk leaves such a file of an export that is copied to it, and a command that fails leaves such a pipe.
+#[test]
+fn an_empty_file_is_not_taken_for_an_import() {
+    let dir = founder_with_an_import();
+    fs::write(dir.path().join("copy"), "").unwrap();
+    run(&mut command_in(&dir, "found west card --import copy --out other")).says(1, "copy is empty");
+    assert!(!dir.path().join("other").exists());
+}
+
 /// A lone founder whose genesis imports a row.
 fn founder_with_an_import() -> TempDir {
     let dir = tempfile::tempdir().unwrap();
