@@ -119,6 +119,7 @@ where only heirs did. A holder goes later, and one that stops after its heirs ha
 One thing broke. At first every revoked or replaced key was needed until a quorum had heard it. But none can be heard where a lost header cuts off some blocks, or if the machine with its new keys never starts.
 So a holder of a single place could never erase its keys, where it could before. Now only a post of 30 places or more is waited for, which its heirs' silence would have kept needed anyway. A smaller one keeps its post until it is heard,
 and its holder reads its own disk before it stops. `a_holder_of_few_places_that_no_one_can_hear_keeps_its_post_but_need_not_keep_its_keys` fails without that. The log decides nothing otherwise.
+By reading, every key that was needed before the quorum came in still is: that rule is whole, and the wait for a quorum only adds to it. So no disk is given up sooner than it was.
 
 These held, in the log's rules: `a_new_holder_of_a_place_has_not_heard_what_the_last_one_did`, and `a_holder_of_a_damaged_epoch_goes_once_it_has_been_heard_however_few_peers_there_are`, with one, two and four.
 The test of a made-up disclaimer is stricter than it was, since the heir is among its liars, and it fails without the quorum. No test has more disclaimers than a report takes, which would keep a holder for the wrong reason.

@@ -13,7 +13,12 @@ Dropped folders now go into one that is named after the recovery.
 `a_recovery_drops_a_peer_whose_number_was_dropped_before`.
 
 **Its sibling.** `enrol --replacing` was killed once the log had given the peer its new keys and name. The same command then said "no peer named", and left that peer without the sealing keys, and the root key enrolled.
-Now, if the card is enrolled and no peer has the old name, the command warns that it replaces none, and grants the keys. The test is `a_replacement_that_was_cut_short_after_its_order_is_finished_by_the_same_command`.
+Now, if the card is enrolled and no peer has the old name, the command grants the keys. The test is `a_replacement_that_was_cut_short_after_its_order_is_finished_by_the_same_command`.
+
+**What that broke.** At first it then exited with 0, and so it did for a mistyped name with a card that was enrolled, while the key that was meant, which may be stolen, kept its rights.
+It had always done so for a card that `apply` printed from the old peer's own folder, and so with the old key. The registry does not say whose key a card replaced, so neither can be told from a second run.
+Now, if the card's key was enrolled before the run, the command does all that it did, says that it has replaced no key, and exits with 6. That is the cost too: an honest second run exits with 6.
+`a_replacement_does_not_succeed_while_the_key_that_it_was_meant_for_stays_enrolled` got 0 for both before.
 
 **What it costs.** A peer that was cut short between its secrets and its journal starts as one that has lost its data, and votes once it has seen the log move.
 

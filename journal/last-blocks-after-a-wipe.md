@@ -32,6 +32,7 @@ Three small things were met on the same way:
 - A revoked peer answered a read of freight with "Not saved", since a key that is not in the registry got the error of a write that is denied. It now gets the error that
   any other read does. A height that the log has not reached, which an export can name, no longer speaks of saving either. The test is
   `a_revoked_peer_refuses_to_read_freight_without_speaking_of_saving`.
+  By reading, both errors end as denied, and no request key, status, exit code or Python exception looks further. A write that the log denies still gets the old one.
 
 ## What it costs
 

@@ -169,6 +169,7 @@ If that proves the peer gone, it says so with the registry's height, which may b
 At first it was enough that the broker's list lacked the peer. So the library called a peer revoked on a registry from before its enrolment, if the members that answered were behind or lied, and also one that was another broker's.
 By reading the command was safe, since it has found the peer in that list already, and a client takes no older registry. Now the registry must show that the peer's number was given out and that its row is gone, which no hidden row does.
 `a_peer_is_not_called_revoked_on_a_registry_from_before_it_was_enrolled` failed before, and so did the test above with a rival's peer.
+By reading, a member can forge neither half: the count of peers is in the registry's root, a hidden subtree hides each row below it, and no number is given out twice.
 
 ### Keys that kept their turns
 
@@ -194,6 +195,7 @@ Strangers alone never make it wait. Time is summed over turns, and the wait also
 
 **Tried against it.** At first only turns ended the wait. A broker's sixteen links that took no time then drew it out for a thousand turns, and a lying member's steps of just under 1 ms ran between them.
 One honest step of 10 ms waited for 251 of those, where before the fix it had waited for one. Hence the limit by the clock: `a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps` failed without it.
+By reading, that limit only shortens a wait of up to 10 ms' worth of turns, and the link holds no turn and no lock meanwhile.
 
 **The cost.** While brokers' links are busy, an honest member's link whose steps are long has a third to a half of a thread, where beside a few brokers it had nearly all. Each turn takes two more locks.
 Four real peers and 24 clients on six cores, at 3,000 and at 12,000 bookings a second, committed as much as before, with no worse a p99, in two runs of each. No real flood was timed.

@@ -55,6 +55,7 @@ No row was at stake, since losses are reckoned from the new first pool alone, bu
 `a_drafter_lists_the_holders_that_it_knows_though_no_salvage_proves_them` failed before that.
 A salvage that extends the log and leaves out those headers hides nothing, since its headers lead to the drafter's own: `a_salvage_that_extends_the_log_and_proves_nothing_older_hides_no_holders`.
 By reading, only a draft reads a salvage's headers, and it trusts only its own peer's.
+The added headers bring no more shares into a salvage, and a pool that a drafter knows was checked against a header that it trusts, so a liar adds no holder by that either.
 
 **Wrong guesses.** To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
 We also thought that the proof needed a new format of salvage, but its list of headers can carry it.

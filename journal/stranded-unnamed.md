@@ -51,6 +51,7 @@ and `a_list_of_appointments_is_held_to_the_plans_of_its_own_height` no longer al
 
 **What was tried.** On a real peer, a plan was edited between a list's folders and its plans: just after an import, just after a recovery, 80 blocks before the list went on with a plan from before that recovery, and
 with the only keeper killed and restarted. Each list was right for its own height. So was one that named `min_height=1`, after the import and after the recovery.
+By reading, a plan that was deleted or not yet made at that height is no plan, the last of a block's writes counts, and a history that is cut short or older than that height is refused.
 
 **What is left.** An imported plan is in no block, [as with any imported row](recent-heights.md). So its first edit refuses a slow list that spans it: `a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan`.
 By reading, so does the first edit of a plan whose block is gone. The next list has a plan from a recent block, so an owner can do this only once with each. A later plan in its place would bring back the wrong answer.

@@ -30,6 +30,12 @@ use crate::home::{self, Home};
 /// How long `peers` waits for the log to prove its list fresh.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
 
+const NONE_REPLACED: Unfinished = Unfinished(
+    "this run has replaced no key, since the card's was enrolled before it. If an earlier run replaced the peer, \
+     nothing is left to do. If not, its old key is still enrolled: `harborline revoke` it, or replace it by a card \
+     from a new folder",
+);
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Print a code that lets one new peer join your broker
@@ -134,12 +140,11 @@ pub async fn run(command: Command) -> Result<()> {
                 peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
             };
             let is_enrolled = own.find(&key).is_some_and(is_enrolled);
+            // A run that was cut short leaves this, but so does a wrong name, or a card from the stolen folder itself.
+            let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
             let order = match replacing {
                 // A run that was cut short has given that peer the card's name.
-                Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => {
-                    warn!("no peer is named {old} now, so this run replaces none");
-                    None
-                }
+                Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => None,
                 Some(old) => {
                     let id = root.peer(&old).await?;
                     if !force {
@@ -154,6 +159,7 @@ pub async fn run(command: Command) -> Result<()> {
                 Some(height) => say!("{name} is enrolled, at height {height}"),
                 None => say!("{name} is enrolled already, and has the sealing keys"),
             }
+            ensure!(!replaces_no_key, NONE_REPLACED);
         }
         Command::Revoke { peer, force, signer } => {
             let root = signer.open_in_the_roots_turns().await?;

@@ -317,7 +317,26 @@ fn a_replacement_that_was_cut_short_after_its_order_is_finished_by_the_same_comm
     let replace = format!("enrol {bob} --replacing ann --broker b1");
     federation.run(&replace).says(6, "it is enrolled, but");
     federation.out("revoke stray --broker b0");
-    federation.run(&replace).says(0, "has the sealing keys");
+    federation.run(&replace).says(6, "has the sealing keys");
+}
+
+#[test]
+fn a_replacement_does_not_succeed_while_the_key_that_it_was_meant_for_stays_enrolled() {
+    let federation = Federation::start("--peers 2");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let apply = |name| {
+        federation.out(&format!("apply b1 --genesis genesis --contact {contact} --dir {name} --name {name}"))
+    };
+    for name in ["ann", "bob"] {
+        federation.out(&format!("enrol {} --broker b1", apply(name)));
+    }
+    // A wrong name with a card that is enrolled, and a card from the very folder that was stolen.
+    let runs = [("bob", "anne"), ("ann", "ann")].map(|(folder, old)| {
+        federation.run(&format!("enrol {} --replacing {old} --broker b1", apply(folder)))
+    });
+    assert_eq!(runs.each_ref().map(|run| run.code), [Some(6); 2]);
+    runs.iter().for_each(|run| run.says(6, "has replaced no key"));
 }
 
 #[test]
