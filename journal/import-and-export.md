@@ -40,11 +40,29 @@ A copy to a full disk leaves such a file, and a command that fails leaves such a
 
 **The fix.** An import that has no line is refused. The test is `an_empty_file_is_not_taken_for_an_import`. An export of a federation with no rows is not empty. Lines of JSON have no end mark, so a file of them that is cut between two still passes.
 
+**Tried against it.** No document, script or other test imports an empty file. A file of one blank line is refused as malformed. By reading, a line that cannot be read is an error, and not an end.
+`accept` is strict too, but a genesis that an earlier release made from an empty file has a root for each shard, so `accept` wants the import and refuses it. Founders who are midway must run `found` again, without `--import`.
+
+## An import takes a header that was made up
+
+This is open.
+
+**How it shows.** Take two exports, from before and after a booking. Give the later one's header the earlier one's table, and put the earlier rows behind it. `verify` refuses that file. `found --import` and `accept --import` take it, so the new
+federation starts without the booking. The expected failure is `a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported`.
+
+**The cause.** An import holds the rows to the header in the file, and that header to nothing.
+
+**Why the file alone cannot settle it.** A snapshot has neither the genesis of its federation nor that one's identity. Its first roster or landmark can be checked only against the genesis, and so can the votes. Even with a genesis
+in the file, a forger could name a federation of its own, with the true firms' public keys in its table of brokers. To show the founder a height and a date would only repeat what the forger wrote.
+
+**What would close it.** `found --import` would have to demand the founder's own copy of the old genesis file, and do what `verify` does. A snapshot that rests on a landmark also needs the old log, or trust in its witnesses. That has not been built.
+Until then, each founder must verify the file before it signs. `accept` takes only the rows that were signed for. A true but old export passes `verify` too, so look at its height and date.
+
 ## What was tried against the export
 
 These were on four real peers, and found nothing more.
 
-- One bit was flipped in each byte of that export. The import refused 2,290, and made the same roots from the other 3,546. By reading, those are in the votes and rosters, which only `verify` checks. So an import would also take a file
-  whose header was made up, and [the guide](../docs/freight.md) tells each founder to verify it first.
+- One bit was flipped in each byte of that export. The import refused 2,290, and made the same roots from the other 3,546. By reading, those are in the votes and rosters, which only `verify` checks. So an import also takes a file
+  whose header was made up, as above, and [the guide](../docs/freight.md) tells each founder to verify it first.
 - The sync of the file, its renaming and the sync of the folder were each made to fail, and `export` was killed at each. It also ran under a limit on the size of files. It never ended with 0, and the name was either absent or that of a file that verified.
 - Sixteen exports were each begun as soon as a write was confirmed. Ten of those writes were made while a peer was paused. In four that was the exporter's own peer, which in two stayed paused. Each export had its write.

@@ -23,6 +23,13 @@ each of the two writes' syncs alone, and two pairs of them.
 
 **The cost.** One more sync after a failed one.
 
+**Tried against it.** Nothing broke it.
+
+- By reading: space is given out only by `put` and cut off only by `sweep`, and every write sweeps first and ends at its first error. The page that is blanked is the one that the failed commit wrote, and never that of the root
+  in use, whose extents stay held. If the blanking or its sync fails, the write ends before anything is freed, and the next one blanks again. A restart before the blanking finds the failed root whole, and syncs it.
+- With `strace`: the sync after a root's naming, that and the next sync, or the seventh sync was made to fail, each with every one of the 4th to 14th writes failing too, the blanking among them. The other shard was whole whenever the file
+  could be opened. In 6 of those 33 runs the failure fell on the opening's own sync, which refused.
+
 ## What else was tried
 
 - By reading: every extent is held to its checksum when the file is opened and when it is merged. A read of part of a sheet is not, but a keeper serves only what hashes to a certified root, and says that a shard is

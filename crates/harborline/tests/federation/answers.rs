@@ -3,7 +3,11 @@
 
 use std::fs;
 
+use borsh::BorshDeserialize;
+use client::export::MAGIC;
 use client::{Client, Config, Fate, Ticket};
+use proofs::codec::encode;
+use proofs::provenance::Provenance;
 use proofs::transaction::TransactionId;
 use proofs::{Genesis, Hash, SecretKey};
 use rustix::process::Signal;
@@ -247,5 +251,35 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
     ] {
         fs::write(old.path("rows"), row.to_string()).unwrap();
         found(all, "--import rows --held held").says(1, why);
+    }
+}
+
+/// The forgery has the height and date of an export that has a booking, and the rows of one from before it.
+#[test]
+#[should_panic(expected = "a forged snapshot was imported")]
+fn a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported() {
+    let old = Federation::start("--peers 1 --shards 2");
+    let export_after_booking = |slot: &str, name: &str| {
+        has(&old.peers[0].book(slot, name), json!({"result": "booked"}));
+        old.run(&format!("export {name}")).says(0, "");
+        let file = fs::read(old.path(name)).unwrap();
+        let mut rest = &file[MAGIC.len()..];
+        (Provenance::deserialize(&mut rest).unwrap(), rest.to_vec())
+    };
+    let (earlier, rows) = export_after_booking(&format!("{DAY}early"), "earlier");
+    let (mut claim, _) = export_after_booking(SLOT, "later");
+    claim.leaf.header.table = earlier.leaf.header.table;
+    claim.leaf.header.brokers = earlier.leaf.header.brokers;
+    fs::write(old.path("forged"), [encode(&(MAGIC, claim)), rows].concat()).unwrap();
+    old.run("verify later --genesis genesis").says(0, "all 2 keys");
+    old.run("verify forged --genesis genesis").says(1, "proves nothing");
+
+    fs::write(old.path("card"), old.run("card b0 --root new.root --dir new --name office").out).unwrap();
+    let found = |file| old.run(&format!("found west card --shards 2 --import {file} --out {file}.genesis"));
+    found("later").says(0, "imported rows");
+    if found("forged").code == Some(0) {
+        old.run("sign forged.genesis --root new.root").says(0, "has signed");
+        let accepted = old.run("accept forged.genesis --import forged --dir new");
+        assert_ne!(accepted.code, Some(0), "a forged snapshot was imported");
     }
 }
