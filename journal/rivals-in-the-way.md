@@ -35,6 +35,22 @@ The test is `a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_
 **What is left.** A rival can crowd the free cells of the new time, as it can book them. A long booking or move there is too large: `a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that` is expected to fail.
 By reading, a rival can also put its crowd in the very runs that have the cells, by writing it again in each block. And cells that have begun are not written again, since a day would then read them by the present plan.
 
+## A move that was refused had written cells
+
+**How it showed.** A colleague changed a crowded appointment while it was being moved. The move got 409, which says that it wrote nothing. It had written all 96 cells again, as a watch of the facility and each cell's `written_at` showed.
+
+**The cause.** Those writes did not depend on the appointment's record, and the move's answer did not depend on them.
+
+**The fix.** Each of them reads the record, and writes nothing once that has changed. A move that is refused after one of them may have been saved is `NotMoved`, which holds the refusal.
+Over HTTP that is 200 and `failed`, which says only that the move is not saved. A repeat under its request key writes no cell, and gets the refusal itself.
+
+**Tests.** `a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell` failed before. `a_move_that_may_have_written_cells_has_failed_and_gets_no_status_that_says_it_wrote_nothing` has the gateway's part.
+
+**The cost.** Each such write reads one more key. In that race a program gets `failed`, and Python `Refused`, where the status or the exception told the kind of refusal. The words still do.
+
+**What is left.** The writes are still seen, and Python has no exception for a request that wrote and changed nothing. `a_crowded_move_that_is_not_saved_has_written_no_cell` is expected to fail.
+The writes must be saved before the move is sent, so anything may come between. To say unknown would hide that the move is refused for good, and to do without them would let a rival forbid the move.
+
 ## A door that came back was given twice
 
 **How it showed.** A door was left out with an appointment at it, and the slots went from 30 minutes to 5. In that appointment's last ten minutes the door could be added again, and a rival could book its last five.
@@ -70,6 +86,22 @@ An edit reads the present cells in the same way, and names no appointment as str
 The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_other_cells`, `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held` and the random one above.
 
 **The cost.** A day reads the record of each appointment that has begun and was booked before the plan's last edit.
+
+## An appointment that was moved while its day was read was left out
+
+**How it showed.** In a reading of the listing. An appointment of five minutes was stranded at a door that was gone, and the slots had since become 30 minutes. It was moved while the facility's day was being read. The day had it at neither place.
+
+**The cause.** The cells were of one height, and the record that tells their length was of a later one, with the length of the new cells. The old cell was off that grid, and was dropped.
+
+**The fix.** A record that is later than the cells is read again at their height. If keepers no longer hold that, the cell is kept, and its holding is marked `disputed`. To fail instead would let a rival that keeps rewriting its records end every slow listing.
+
+**The test.** `a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_while_the_day_is_read`, for both changes of length and for a height that is gone.
+
+**The cost.** One more round trip for each 256 such records that change during a listing.
+
+**What was tried against it.** Its test fails without it. A record that was *deleted* or spoilt during the listing still took the appointment out of the day, since only a sound record was seen to be later. Any row that is later
+now counts: `a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_read`. By reading, `free` reads no record, and a rival that rewrites its records can make only its own holdings `disputed`, and at most doubles the read.
+Its siblings were in [a broker's own list, and in an edit's](stranded-unnamed.md#answers-that-joined-two-heights).
 
 ## A rival's records kept a day from a slow link
 

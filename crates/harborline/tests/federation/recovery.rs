@@ -320,6 +320,33 @@ fn the_last_booking_outlives_a_second_recovery_that_follows_at_once() {
 }
 
 #[test]
+fn a_draft_leaves_out_the_salvages_of_an_earlier_recovery() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let earlier = salvages(&federation, &federation.peers);
+    federation.run("dev recover").says(0, "resumes it");
+    let all = format!("{earlier} {}", salvages(&federation, &federation.peers));
+    let draft = |salvages: &str| {
+        federation.run(&format!("recover draft {salvages} --accept-loss unproved --dir p0 --out new"))
+    };
+    draft(&earlier).says(1, "for an earlier recovery");
+    draft(&all).says(0, "kept");
+}
+
+#[test]
+fn a_resolution_that_was_signed_before_a_recovery_is_refused_until_it_is_signed_again() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.out("resolution propose change --declare gate");
+    (0..4).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    federation.run("resolution submit change").says(1, "sign it again");
+    (0..3).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
+    federation.run("resolution submit change").says(0, "in effect");
+}
+
+#[test]
 fn a_peer_whose_salvage_is_taken_from_its_folder_stays_retired() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.stop(Signal::TERM);
@@ -487,6 +514,30 @@ fn a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveri
         assert!(federation.path("p0/data").is_symlink(), "its data has left its disk");
     }
     find_the_booking(federation.list(), &booked);
+}
+
+#[test]
+fn a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_linked_data_has() {
+    let mut federation = Federation::start("--peers 4 --shards 1");
+    federation.peers[0].put(json!({"dock/early/key": "work"}));
+    federation.stop(Signal::TERM);
+    fs::rename(federation.path("p0/data"), federation.path("disk")).unwrap();
+    std::os::unix::fs::symlink("../disk", federation.path("p0/data")).unwrap();
+    let retired = federation.path(&salvage(&federation, &federation.peers[0]));
+    let retired = retired.with_extension("").with_extension("");
+    run(Command::new("cp").args(["-a", "p0", "backup"]).current_dir(federation.path(""))).says(0, "");
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    has(&federation.peers[0].book(SLOT, "load L1"), json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    let files = [retired.join("data/blocks-0"), federation.path("p0/data/blocks-0")];
+    let [old, new] = files.each_ref().map(|file| fs::read(file).unwrap());
+
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::rename(federation.path("backup"), federation.path("p0")).unwrap();
+    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+    assert!(fs::read(&files[0]).unwrap() == old, "its old blocks have been written over");
+    assert!(fs::read(&files[1]).unwrap().starts_with(&new), "it has lost its new blocks");
 }
 
 #[test]
