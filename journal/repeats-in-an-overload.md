@@ -15,27 +15,48 @@ Once every answer was late, 5,000 clients' repeats were alone more than the peer
 
 ## The fix
 
-While two of a client's last three answers were late, it leaves four times their middle time, and at most 10 s, before it asks another peer the same question. That is also the gap between the resends that have nothing to show for a loss.
-One question in each gap may go on early, to find out a peer that is slow on purpose. If the client has had a prompt answer within a minute, the lateness is not distance, and its window for reading may shrink to one. No message has changed.
+While two of a client's last three answers were late, its window for reading may shrink to one. It also leaves four times their middle time, and at most 3 s, between the resends that have nothing to show for a loss.
+Distance is not taken for a queue. A peer's answer does not count as late if it has given five, and this one took under twice its quickest. Nor does the window shrink so far for a client that has had no prompt answer for a minute. No message has changed.
 
-| seeds 1 to 6 | before | after |
-| --- | --- | --- |
-| goodput in the overload's last spell | 0 | 1,950 to 5,210 |
-| blocks in the first 10 s after it | 0 | 20 to 36 |
-| refused or failed, from 5 to 10 s after it | 87% to 99% | none in two seeds, and up to 13% |
-| likewise, from 15 to 20 s | 13% to 38% | none |
+| | before (seeds 1 to 6) | the first fix (1 to 6) | now (1 to 4) |
+| --- | --- | --- | --- |
+| goodput in the overload's last spell | 0 | 1,950 to 5,210 | 270 to 2,140 |
+| blocks in the first 10 s after it | 0 | 20 to 36 | 18 to 30 |
+| refused or failed, from 5 to 10 s after it | 87% to 99% | none in two seeds, and up to 13% | 3% to 21% |
+| likewise, from 15 to 20 s | 13% to 38% | none | none |
 
-`an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat` holds it, beside the tests of `Lag`.
+`an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat` holds it, and fails with the fix undone. Beside it are the tests of `Lag`, and the client's `lateness`.
 
-**The price.** Amid late answers, a question to a silent peer can wait for 10 s where it waited for 2, until two prompt answers have come. A transaction that was lost can wait as long for its resend.
-A client whose every answer takes over half a second always has such a gap. After a stall, reading may open from one operation and not from eight, which is three more round trips.
+**The price.** For up to 10 s after late answers, a transaction that was lost can wait 3 s for its resend, unless a later one has got through. After a stall, reading may open from one operation and not from eight, which is three more round trips.
+Reading can also be held to one operation by two lying keepers that answer just before the next is asked, where they could hold it to eight, and for a minute after a peer's route has grown longer than half a second. Those two are from reading the code.
+
+## What was tried against it
+
+The first fix also kept a question from going to another peer, for up to 10 s, and spaced resends as widely. It knew distance only by the client's having had no prompt answer from anyone. Each of these broke it, in virtual time:
+
+| | before any fix | the first fix | now |
+| --- | --- | --- | --- |
+| keepers 700 ms away and other peers near: reads refused, of 100 at five a second | 0 | 68 | 0 |
+| keepers 600 ms away, and one dies: reads refused, of 20, and the slowest | 0, 0.9 s | 5, 4.8 s | 0, 1.4 s |
+| three keepers are late and then fall silent: the slowest read | 2.0 s | 7.8 s | 0.8 s |
+| three keepers go on being late: the slowest read | 0.8 s | 7.8 s | 0.8 s |
+| late answers, and then a partition of 1 s: from its healing to a receipt | 0.6 s | 9.4 s | 0.6 s |
+
+So no question is held back now, and the overload's goodput pays for that. A stall of all answers for 3 s refused no read in any version, with trips of 50 to 600 ms and 10 to 100 reads a second.
+Watches and slow questions are not counted among the late, and every wait ends at its caller's deadline. A restart of every peer was not tried.
+
+These were tried and not kept:
+
+- Holding a question back only once, and no longer once its peer has been outrun. That kept more goodput, but liars still made a read take from 2.6 s to 7 s.
+- Leaving resends as they were before any fix. In one seed of four, refusals were still there 15 s after the overload.
+- Counting only answers over 750 ms or 1 s as late, or only the time beyond a peer's quickest. The overload then outlasted itself by 15 s in some seeds.
 
 ## What is left
 
-**In the simulation,** the first five to ten seconds are still lost, since no batcher sees the queue on the links. So goodput misses its aim, and in four seeds of six refusals outlast the overload by over 5 s.
-The test of that now counts failures too, and has a second seed: with turns and without this fix it would have passed, with nothing refused and nothing booked.
+**In the simulation,** the first five to ten seconds are still lost, since no batcher sees the queue on the links. So goodput misses its aim, and in each of four seeds refusals outlast the overload by over 5 s.
+The test of that now counts failures too, and has a second seed: with turns and without a fix it would have passed, with nothing refused and nothing booked.
 
-These were tried on a draft of the fix, and not kept. Turns were modelled by reading and writing every peer's link before any client's:
+These were tried on a draft of the first fix, and not kept. Turns were modelled by reading and writing every peer's link before any client's:
 
 | | goodput in each spell of the overload | refused from 5 to 10 s after it |
 | --- | --- | --- |
@@ -46,7 +67,7 @@ These were tried on a draft of the fix, and not kept. Turns were modelled by rea
 
 The last is what we would do next. It still misses the aim for goodput, and was not built for real peers. Slowing a client's questions for the tip, and keeping a stuck read's place for longer, gained next to nothing.
 
-**On real peers** the case has two other causes, and this fix removes neither. With it, refusals lasted 13 s, and 10 s with the peers confined as below. As much was committed as before.
+**On real peers** the case has two other causes, and this fix removes neither. With the first fix, refusals lasted 13 s, and 10 s with the peers confined as below. As much was committed as before.
 
 - **The case's overload does not end when the case says.** The load's hundred threads get under two cores between them, and each checks every block's certificate. In two runs, `bench` took up operations 24 s and 27 s after they were due,
   and was still refusing the overload's own at 32.6 s and 31.4 s, where the case takes it to end at 15 s. The last refusal of all came within 0.2 s of that. The case is unchanged.

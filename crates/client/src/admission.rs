@@ -109,9 +109,9 @@ impl Admission {
     }
 
     /// A peer took this long to answer. Reading is held back only for as long as most answers are late.
-    pub fn note_answer(&self, took: Duration) {
+    pub fn note_answer(&self, took: Duration, is_far: bool) {
         let state = &mut *self.state.lock();
-        state.lag.note_answer(took);
+        state.lag.note_answer(took, is_far);
         if took > ANSWER_LATE {
             // Thousands of clients may each be keeping their least in the same queue.
             let least = if state.lag.is_of_a_queue() { 1.0 } else { READING_MIN };
@@ -125,11 +125,6 @@ impl Admission {
     /// See [`Lag::gap`].
     pub fn repeat_gap(&self) -> Duration {
         self.state.lock().lag.gap()
-    }
-
-    /// See [`Lag::allow_repeat`].
-    pub fn allow_repeat(&self, asked: Instant) -> bool {
-        self.state.lock().lag.allow_repeat(asked)
     }
 
     /// Whether any operation is waiting to begin.
@@ -462,7 +457,7 @@ mod tests {
         admission.step_back(Duration::ZERO).await;
         assert!(room(&admission).iter().all(|room| *room <= WINDOW_MIN as usize));
         drop(running);
-        admission.note_answer(2 * ANSWER_LATE);
+        admission.note_answer(2 * ANSWER_LATE, false);
         assert_eq!(room(&admission), [READING_MIN as usize, 5000]);
         sleep(CALM).await;
         assert_eq!(room(&admission), [READING_MAX as usize, 5000]);
@@ -482,7 +477,7 @@ mod tests {
                 let answered = asked.max(*free_at.lock()) + gap;
                 *free_at.lock() = answered;
                 sleep_until(answered).await;
-                admission.note_answer(asked.elapsed());
+                admission.note_answer(asked.elapsed(), false);
                 Some(asked.elapsed())
             });
         }
@@ -507,7 +502,7 @@ mod tests {
                     let answered = asked.max(*free_at.lock()) + gap;
                     *free_at.lock() = answered;
                     sleep_until(answered).await;
-                    both.iter().for_each(|(each, _)| each.note_answer(asked.elapsed()));
+                    both.iter().for_each(|(each, _)| each.note_answer(asked.elapsed(), false));
                     permit.has_read();
                     sleep(agreeing).await;
                     (10..20).contains(&start.elapsed().as_secs()).then_some(agreeing.is_zero())

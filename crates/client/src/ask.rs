@@ -102,13 +102,6 @@ impl Core {
                 pause
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
-            while done.is_none()
-                && !running.is_empty()
-                && Instant::now() < deadline
-                && !self.writes.allow_repeat(now)
-            {
-                done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX)).await;
-            }
             if done.is_none() && !running.is_empty() && hedge.is_none() {
                 // A client that is holding operations back asks twice for only one at a time. That is enough to find out
                 // a peer that is slow on purpose, and would otherwise keep the client's windows shut.
@@ -120,11 +113,14 @@ impl Core {
                 }
             }
             match done {
-                Some((_, asked, Ok(answer))) => {
+                Some((from, asked, Ok(answer))) => {
                     if pace == Pace::Prompt {
                         let took = asked.elapsed();
                         self.answer_time.note(took);
-                        [&self.writes, &self.reads].into_iter().for_each(|each| each.note_answer(took));
+                        let is_far = from.standing.distance.lock().explains(took);
+                        [&self.writes, &self.reads]
+                            .into_iter()
+                            .for_each(|each| each.note_answer(took, is_far));
                     }
                     for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
                         outrun.standing.blame(Blame::SLOW, *earlier);

@@ -1,5 +1,7 @@
 //! How late answers have been. While most are late the peers have a queue, and whatever a client repeats only lengthens it.
 //! Thousands of clients that each repeat a little would keep that queue long for good, however light their load.
+//!
+//! A question is never held back from another peer for this, since liars can be as late as they like.
 
 use std::time::Duration;
 
@@ -12,26 +14,27 @@ const ANSWERS_A_GAP: u32 = 4;
 const GAP_MAX: Duration = Duration::from_secs(10);
 /// A client that has had no prompt answer for this long may only be far away.
 const NEAR_SPELL: Duration = Duration::from_secs(60);
+/// So many answers from one peer show how far away it is.
+const ANSWERS_A_DISTANCE: u8 = 5;
 
 #[derive(Default)]
 pub struct Lag {
-    /// How long the last few answers took.
+    /// How long the last few answers took, or no time where distance explains that.
     answers: [Duration; 3],
     answered_at: Option<Instant>,
     prompt_at: Option<Instant>,
-    repeated_at: Option<Instant>,
 }
 
 impl Lag {
-    pub fn note_answer(&mut self, took: Duration) {
-        self.answers = [self.answers[1], self.answers[2], took];
+    pub fn note_answer(&mut self, took: Duration, is_far: bool) {
+        self.answers = [self.answers[1], self.answers[2], if is_far { Duration::ZERO } else { took }];
         self.answered_at = Some(Instant::now());
         if took <= ANSWER_LATE {
             self.prompt_at = self.answered_at;
         }
     }
 
-    /// How long to leave between repeats. That is no time at all, unless most answers are late.
+    /// How long to leave between resends. That is no time at all, unless most answers are late.
     pub fn gap(&self) -> Duration {
         let mut answers = self.answers;
         answers.sort_unstable();
@@ -44,19 +47,30 @@ impl Lag {
     pub fn is_of_a_queue(&self) -> bool {
         !self.gap().is_zero() && self.prompt_at.is_some_and(|at| at.elapsed() < NEAR_SPELL)
     }
+}
 
-    /// Whether a question may go to one more peer. One in each gap may do so early, which is enough to find out a peer
-    /// that is slow on purpose.
-    pub fn allow_repeat(&mut self, asked: Instant) -> bool {
-        let gap = self.gap();
-        if asked.elapsed() >= gap {
-            return true;
+/// How quickly one peer has been known to answer.
+#[derive(Default)]
+pub struct Distance {
+    answers: u8,
+    /// Its quickest answer, and when one was last prompt or about as quick. A route can grow longer.
+    quickest: Option<(Duration, Instant)>,
+}
+
+impl Distance {
+    /// Notes an answer, and says whether that was late only as this peer's always are.
+    pub fn explains(&mut self, took: Duration) -> bool {
+        if self.quickest.is_some_and(|(_, at)| at.elapsed() >= NEAR_SPELL) {
+            *self = Self::default();
         }
-        let is_due = self.repeated_at.is_none_or(|at| at.elapsed() >= gap);
-        if is_due {
-            self.repeated_at = Some(Instant::now());
+        self.answers = self.answers.saturating_add(1);
+        let (quickest, at) = self.quickest.get_or_insert((took, Instant::now()));
+        *quickest = took.min(*quickest);
+        let (is_late, is_usual) = (took > ANSWER_LATE, took < 2 * *quickest);
+        if is_usual || !is_late {
+            *at = Instant::now();
         }
-        is_due
+        is_late && is_usual && self.answers >= ANSWERS_A_DISTANCE
     }
 }
 
@@ -70,29 +84,27 @@ mod tests {
 
     fn after(answers: &[Duration]) -> Lag {
         let mut lag = Lag::default();
-        answers.iter().for_each(|took| lag.note_answer(*took));
+        answers.iter().for_each(|took| lag.note_answer(*took, false));
         lag
     }
 
-    fn repeats(lag: &mut Lag, asked: Instant) -> usize {
-        (0..100).filter(|_| lag.allow_repeat(asked)).count()
-    }
-
     #[tokio::test(start_paused = true)]
-    async fn while_most_answers_are_late_one_question_in_each_gap_is_repeated_early() {
-        let (mut lag, asked) = (after(&[LATE, LATE]), Instant::now());
-        assert_eq!(repeats(&mut lag, asked), 1);
-        advance(ANSWERS_A_GAP * LATE).await;
-        lag.note_answer(LATE);
-        assert_eq!([repeats(&mut lag, Instant::now()), repeats(&mut lag, asked)], [1, 100]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn neither_a_few_late_answers_nor_old_ones_hold_a_repeat_back() {
-        assert_eq!(repeats(&mut after(&[Duration::ZERO, Duration::ZERO, 60 * LATE]), Instant::now()), 100);
-        let mut lag = after(&[60 * LATE; 3]);
+    async fn there_is_a_gap_while_most_answers_are_late_and_none_for_a_few_or_old_ones() {
+        assert_eq!(after(&[LATE, LATE]).gap(), ANSWERS_A_GAP * LATE);
+        assert_eq!(after(&[Duration::ZERO, Duration::ZERO, 60 * LATE]).gap(), Duration::ZERO);
+        let lag = after(&[60 * LATE; 3]);
         advance(GAP_MAX).await;
-        assert_eq!(repeats(&mut lag, Instant::now()), 100);
+        assert_eq!(lag.gap(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_was_near_is_taken_to_be_far_only_after_a_minute_of_steady_answers() {
+        let mut distance = Distance::default();
+        distance.explains(Duration::ZERO);
+        assert!((0..10).all(|_| !distance.explains(LATE)));
+        advance(NEAR_SPELL).await;
+        assert_eq!([LATE; 5].map(|took| distance.explains(took)), [false, false, false, false, true]);
+        assert!(!distance.explains(2 * LATE));
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
+use crate::lag::Distance;
 use crate::remote::{Remote, Source};
 
 /// How long a batcher that has said that it is busy counts as that.
@@ -64,12 +65,13 @@ pub struct Standing {
     busy_until: AtomicU64,
     /// When it was last blamed, and the transactions that it is suspected of swallowing.
     record: Mutex<(Option<Instant>, VecDeque<Suspected>)>,
+    pub distance: Mutex<Distance>,
 }
 
 impl Standing {
     pub fn new() -> Self {
-        let (blamed_until, busy_until, record) = Default::default();
-        Self { born: Instant::now(), blamed_until, busy_until, record }
+        let (blamed_until, busy_until, record, distance) = Default::default();
+        Self { born: Instant::now(), blamed_until, busy_until, record, distance }
     }
 
     fn left_ms(&self, now: Instant) -> u64 {

@@ -70,7 +70,7 @@ impl Resends {
     fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool, gap: Duration) -> bool {
         if self.overtaker > Some(sent + 2 * patience) {
             true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP.max(gap)) {
+        } else if self.probed.is_none_or(|last| last.elapsed() >= gap.clamp(PROBE_GAP, RESEND_MAX)) {
             self.probed = Some(Instant::now());
             true
         } else if is_busy {

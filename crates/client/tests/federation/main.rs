@@ -7,6 +7,7 @@ mod harness;
 mod hindrances;
 mod joining;
 mod lagging;
+mod lateness;
 mod reads;
 mod referrals;
 mod request_keys;

@@ -1,0 +1,116 @@
+//! Late answers make a client read and resend less. That must not leave it with liars, the dead or a lost transaction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use harborline_client::{Client, Error};
+use parking_lot::Mutex;
+use proofs::Height;
+use protocol::Message;
+use protocol::message::{Answer, Question};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Federation, broker_of, key, put};
+
+const A: &str = "dock/d/0800";
+const SECOND: Duration = Duration::from_secs(1);
+const NEVER: Duration = Duration::from_secs(3600);
+
+/// How long each keeper takes over a read, in the order in which they were first asked.
+type Delays = Arc<Mutex<[Duration; 4]>>;
+
+async fn client_of_slow_keepers(federation: &Federation, at_first: Duration) -> (Client, Delays) {
+    let (delays, mut asked) = (Delays::new(Mutex::new([at_first; 4])), Vec::new());
+    let set = delays.clone();
+    let client = federation.slow_client(move |peer, message| {
+        if matches!(message, Message::Ask { question: Question::Keeper(_), .. }) && !asked.contains(&peer) {
+            asked.push(peer);
+        }
+        let is_read = matches!(message, Message::Answer { answer: Answer::Keeper(_), .. });
+        let place = asked.iter().position(|each| *each == peer).filter(|_| is_read);
+        place.map_or(Duration::ZERO, |place| set.lock()[place])
+    });
+    read(&client).await.unwrap();
+    (client, delays)
+}
+
+async fn read(client: &Client) -> Result<Duration, Error> {
+    let began = Instant::now();
+    client.get(&[key(A)], Height(1)).await.map(|_| began.elapsed())
+}
+
+/// Begins a read every `gap`. Returns how many failed, and the longest that any other took.
+async fn keep_reading(client: &Client, count: u32, gap: Duration) -> (usize, Duration) {
+    let all = join_all((0..count).map(async |nth| {
+        sleep(gap * nth).await;
+        read(client).await
+    }));
+    let all = all.await;
+    (all.iter().filter(|each| each.is_err()).count(), all.into_iter().flatten().max().unwrap_or_default())
+}
+
+/// Every keeper is late with three reads.
+async fn be_late(client: &Client, delays: &Delays, by: Duration) {
+    *delays.lock() = [by; 4];
+    assert_eq!(keep_reading(client, 3, Duration::ZERO).await.0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keepers_that_are_late_on_purpose_do_not_keep_a_client_from_the_honest_one() {
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
+    be_late(&client, &delays, 3 * SECOND).await;
+    *delays.lock() = [8 * SECOND, 8 * SECOND, 8 * SECOND, Duration::ZERO];
+    let (failed, slowest) = keep_reading(&client, 120, SECOND / 2).await;
+    assert!(failed == 0 && slowest < 4 * SECOND, "{failed} of 120 reads failed, and one took {slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keepers_that_were_late_and_fall_silent_do_not_hold_a_read_up() {
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
+    be_late(&client, &delays, 3 * SECOND).await;
+    *delays.lock() = [NEVER, NEVER, NEVER, Duration::ZERO];
+    let (failed, slowest) = keep_reading(&client, 10, SECOND / 10).await;
+    assert!(failed == 0 && slowest < 4 * SECOND, "{failed} of 10 reads failed, and one took {slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_dead_keeper_delays_a_far_clients_reads_by_under_a_second() {
+    const FAR: Duration = Duration::from_millis(600);
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, FAR).await;
+    keep_reading(&client, 10, SECOND).await;
+    delays.lock()[0] = NEVER;
+    let (failed, slowest) = keep_reading(&client, 20, SECOND / 4).await;
+    assert!(failed == 0 && slowest < FAR + SECOND, "{failed} of 20 reads failed, and one took {slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_keepers_are_far_is_refused_no_read_though_other_peers_are_near() {
+    let (client, _) = client_of_slow_keepers(&Federation::start().await, SECOND * 7 / 10).await;
+    let (failed, _) = keep_reading(&client, 100, SECOND / 5).await;
+    assert_eq!(failed, 0, "of 100 reads, five a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_has_its_receipt_within_five_seconds_of_a_healing_though_answers_were_late_before() {
+    let (federation, mut all) = (Federation::start().await, Vec::new());
+    for seconds in [1, 4] {
+        let (delay, heals) = (Arc::new(Mutex::new(Duration::ZERO)), Arc::new(Mutex::new(Instant::now())));
+        let (late, cut) = (delay.clone(), heals.clone());
+        let client = federation.slow_client(move |_, message| {
+            let is_cut = Instant::now() < *cut.lock();
+            if let (true, Message::Submit { transactions, .. }) = (is_cut, message) {
+                *transactions = Default::default();
+            }
+            if is_cut { NEVER } else { *late.lock() }
+        });
+        let broker = broker_of(&client, 0);
+        put(&broker, A, "L1").await;
+        *delay.lock() = 3 * SECOND;
+        keep_reading(&client, 3, Duration::ZERO).await;
+        (*delay.lock(), *heals.lock()) = (Duration::ZERO, Instant::now() + seconds * SECOND);
+        put(&broker, A, "L2").await;
+        all.push(heals.lock().elapsed());
+    }
+    assert!(all.iter().all(|took| *took < 5 * SECOND), "{all:?}");
+}
