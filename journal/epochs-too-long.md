@@ -9,3 +9,6 @@
 **The cost.** A genesis with longer epochs is refused.
 
 **Test.** `harborline`: `an_epoch_that_is_too_long_to_archive_is_refused`.
+
+**What was tried against it.** An epoch of 32,000 blocks, each with a next pool, a descendant's votes and a proof of 41 hashes, took 61,955,051 bytes with a small roster, and was decoded again. The largest roster adds under 1 MiB.
+It was not sent over a link. By reading, a genesis is held to the limit both when it is made and when it is read.

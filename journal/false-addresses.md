@@ -16,4 +16,7 @@
 
 **The cost.** The first call through a relay takes about four more round trips. A peer whose port another peer had for a while is called again within about as long.
 
+**What was tried against it,** by reading only. A key that calls, to end its address's rest, pays a handshake for each call that it provokes. One that changes its address pays a transaction, and the rests then double again.
+Many spellings of one true relay each get an endpoint, within the 256, and their broker gives way first. Naming another's relay [does harm](shares-of-links.md).
+
 **What is left.** The bounds were first not [shared by broker](shares-of-links.md). Each of a broker's keys can still hold one socket, though never one of the store's files.

@@ -16,6 +16,8 @@ At the end of a story, the oracle rebuilds from the archive every epoch that any
 **A test was changed.** The first of those asked that `archived` rise past the lost epoch. But `status` promises that every epoch up to that one is in the archive, and seats would have dropped an epoch that may only be
 waiting for them. It now asks that all forty epochs but the lost one are listed as safe, that `archived` does not pass it, and that it does once the epoch is found.
 
-**What it does not do.** A run of over 63 lost epochs in one vault still holds that vault up.
+**A long run of lost epochs still ended it.** A vault looked only at the next 64 epochs, and at the first 64 that it had passed over. Now it also looks at 64 more, from a place that is drawn by the height.
+That at most doubles the cost of a look, and changes what the log decides only while a vault has over 64 such epochs. It is part of genesis 9. `a_long_run_of_lost_epochs_does_not_end_pruning` fails without it.
+That test is of the registry alone: no story has archivists seek so many lost epochs.
 
 **What was tried against it.** The script passed on 20 other seeds. By reading, the list of safe epochs never forgets its newest stretch, so pruning goes on past any number of gaps.

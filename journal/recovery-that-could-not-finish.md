@@ -20,6 +20,8 @@ over the old ones. That peer lost its journal, and its pieces of both logs. Now 
 beside six states of the disk, with the genesis of either of two recoveries. Two of those 48 did harm, since the disk had no such file. If an earlier release had moved the files, the old ones were written over as before.
 If the disk had been replaced since, or cleared of the old blocks, the new federation's journal and blocks were filed as the old one's. So `accept` now also reads whose journal is there. It leaves the new federation's files
 where they are, and refuses those of a third. The same test has both cases. A disk that has neither that file nor a journal is still taken for the old federation's.
+A later reading looked for a recovery that this refuses wrongly: one cut short amid the move or amid making the new `data`, and one whose journal is missing, damaged or of another version. Each goes on.
+Two are now refused after the salvage has been given: a `data` that has gone back to a still earlier federation, and a journal that the disk cannot read. `accept` goes on once that `data`, or that journal, is moved away.
 
 **The cost.** To remove such a `data` removes the peer's pieces of the old blocks too, as the loss of that disk would.
 

@@ -20,4 +20,6 @@ And the bounds on callers were fixed numbers, whose sum was well over a usual li
 **Tried against it.** Thirty-two slow readers held a whole budget, and left each other receiver 16 KB. Now each may hold only as much as is still free
 (`slow_readers_leave_another_receiver_as_much_room_as_each_of_them_has`).
 
-**What is left.** That share falls to 16 KB once there are thousands of slow readers, and relayed links are then slow. Each caller also has about 128 KB of buffers.
+**What is left** is a known issue. That share is under half of a link's window with a thousand slow readers, and falls to 16 KB with thousands, so relayed links are then slow
+(`a_thousand_slow_readers_leave_another_receiver_half_of_a_links_window`). Strangers do that only to strangers, and one broker's keys can do it to all known peers. Shares by broker would cure the second, but only a member knows whose each key is.
+No fix has been tried. Each caller also has about 128 KB of buffers.

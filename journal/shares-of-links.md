@@ -18,4 +18,11 @@ kept a member from calling anyone else's peers, and a client with 256 files coul
 
 **Also considered.** Always displacing the oldest endpoint would let one broker's calls break everyone's links.
 
-**What is left.** Four brokers together can hold all checks, and eight all look-ups. Messages among members are bounded by key, since they are shared among many links and a broker has only its stake's part of a pool.
+**What was tried against it.** Reading found that one broker can still hold up calls through another's relay, if that goes by a name. A relay is locked while it is checked, and the check waits up to three seconds for one of its *caller's* look-ups.
+So a rival whose own look-ups are all stuck names the same relay. By reading, an endpoint that it opens there also goes on using its look-ups.
+
+**What is left.** That is a known issue (`an_owner_with_slow_names_does_not_keep_another_from_a_relay_that_both_name`). So is that four brokers together can hold all checks (`four_owners_silent_relays_hold_up_no_one_elses`),
+and eight all look-ups (`eight_owners_slow_names_hold_up_no_one_elses`). Two cures fail on paper, and neither was built. If a relay's look-ups were charged to no one, one broker could hold all 128 again.
+If each owner always had one turn, there would be no bound on threads outside the pool, where each key is an owner.
+
+Messages among members are bounded by key, since they are shared among many links and a broker has only its stake's part of a pool.

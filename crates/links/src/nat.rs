@@ -384,4 +384,41 @@ mod tests {
             assert_eq!(via(bad), None, "{bad:?}");
         }
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "its relay is never checked")]
+    async fn four_owners_silent_relays_hold_up_no_one_elses() {
+        let config = crate::Config::new(SecretKey::from_seed([1; 32]), FederationId(proofs::Hash::ZERO));
+        let nat = Nat::new(&config, CancellationToken::new());
+        let listen = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let silent = [(); CHECKS_MAX].map(|()| listen());
+        let relays = silent.each_ref().map(|relay| relay.local_addr().unwrap().to_string());
+        let (owners, mut stuck) = ([(); 4].map(|()| Arc::<Owner>::default()), Vec::new());
+        for (relay, owner) in relays.iter().zip(owners.iter().cycle()) {
+            let mut checking = Box::pin(tokio::task::unconstrained(nat.endpoint_at(relay, owner)));
+            assert!(checking.as_mut().now_or_never().is_none());
+            stuck.push(checking);
+        }
+        // Its port is closed, so a check would end at once.
+        let (relay, owner) = (listen().local_addr().unwrap().to_string(), Arc::default());
+        let checked = timeout(Duration::from_secs(1), nat.endpoint_at(&relay, &owner)).await;
+        assert!(checked.is_ok(), "its relay is never checked");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the relay stays locked")]
+    async fn an_owner_with_slow_names_does_not_keep_another_from_a_relay_that_both_name() {
+        let config = crate::Config::new(SecretKey::from_seed([1; 32]), FederationId(proofs::Hash::ZERO));
+        let nat = Nat::new(&config, CancellationToken::new());
+        let ([rival, honest], mut stuck) = ([(); 2].map(|()| Arc::<Owner>::default()), Vec::new());
+        for (sender, receiver) in (0..CHECKS_MAX).map(|_| std::sync::mpsc::channel::<()>()) {
+            let mut asking = Box::pin(tokio::task::unconstrained(rival.look_up(move || receiver.recv())));
+            assert!(asking.as_mut().now_or_never().is_none());
+            stuck.push((sender, asking));
+        }
+        let mut checking = Box::pin(tokio::task::unconstrained(nat.endpoint_at("localhost:1", &rival)));
+        assert!(checking.as_mut().now_or_never().is_none());
+        let checked = timeout(Duration::from_secs(1), nat.endpoint_at("localhost:1", &honest)).await;
+        assert!(checked.is_ok(), "the relay stays locked");
+    }
 }

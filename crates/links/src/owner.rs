@@ -136,4 +136,18 @@ mod tests {
         assert!(!places.has_one_for(&ann, 2) && places.take(&cat, 2).is_some());
         assert_eq!(held.map(|place| place.displaced.is_cancelled()), [false, true]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "its name is never looked up")]
+    async fn eight_owners_slow_names_hold_up_no_one_elses() {
+        let (slow, mut stuck) = ([(); 8].map(|()| Owner::default()), Vec::new());
+        for owner in slow.iter().cycle().take(LOOKUPS_MAX) {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            let mut asking = Box::pin(tokio::task::unconstrained(owner.look_up(move || receiver.recv())));
+            assert!(asking.as_mut().now_or_never().is_none());
+            stuck.push((sender, asking));
+        }
+        let found = tokio::time::timeout(Duration::from_secs(1), Owner::default().look_up(|| ())).await;
+        assert!(found.is_ok(), "its name is never looked up");
+    }
 }

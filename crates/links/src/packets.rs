@@ -166,13 +166,14 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn slow_readers_leave_another_receiver_as_much_room_as_each_of_them_has() {
+    /// How many bytes a relay holds for one more receiver, beside this many that read slowly.
+    fn room_beside(readers: u16) -> usize {
         let (backlog, frame) = (Arc::<Backlog>::default(), vec![0; 32 << 10]);
-        let fill = |receiver| {
-            VecDeque::from_iter(std::iter::from_fn(|| backlog.hold(&frame, PeerKey([receiver; 32]), false)))
+        let fill = |receiver: u16| {
+            let key = PeerKey(std::array::from_fn(|at| receiver.to_le_bytes()[at % 2]));
+            VecDeque::from_iter(std::iter::from_fn(|| backlog.hold(&frame, key, false)))
         };
-        let mut slow = Vec::from_iter((1..=64).map(fill));
+        let mut slow = Vec::from_iter((1..=readers).map(fill));
         // The library hangs up on a receiver that reads nothing.
         for _ in 0..64 {
             for (receiver, waiting) in (1..).zip(&mut slow) {
@@ -180,7 +181,19 @@ mod tests {
                 waiting.append(&mut fill(receiver));
             }
         }
-        let room = fill(0).len() * frame.len();
+        fill(0).len() * frame.len()
+    }
+
+    #[test]
+    fn slow_readers_leave_another_receiver_as_much_room_as_each_of_them_has() {
+        let room = room_beside(64);
+        assert!(room >= 256 << 10, "it has room for {room} bytes");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has room for")]
+    fn a_thousand_slow_readers_leave_another_receiver_half_of_a_links_window() {
+        let room = room_beside(1000);
         assert!(room >= 256 << 10, "it has room for {room} bytes");
     }
 }

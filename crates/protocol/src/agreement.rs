@@ -172,3 +172,29 @@ impl Agreement {
         (has_standing && !contradicts && self.cast.insert((round, motion))).then_some(motion)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn finding_a_parent_takes_no_longer_after_days_of_skipped_rounds() {
+        let cost_after = |rounds| {
+            let opening = fixtures::Log::default().genesis.leaf().id();
+            let mut agreement = Agreement::new(opening, Height(1000));
+            (1..=rounds).for_each(|round| agreement.learn(Round(round), Motion::Skip));
+            let cost = |_| {
+                let began = Instant::now();
+                assert_eq!(agreement.parent(), Some((Round(0), opening)));
+                began.elapsed()
+            };
+            (0..8).map(cost).min().unwrap()
+        };
+        let [early, late] = [100, 50_000].map(cost_after);
+        fixtures::may_fail("it has slowed", || {
+            assert!(late < 10 * early, "it has slowed from {early:?} to {late:?}");
+        });
+    }
+}

@@ -2,17 +2,18 @@
 //!
 //! Every refusal is JSON that says what to change, whichever layer made it.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
-use axum::body::to_bytes;
+use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Extension, FromRequest, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Ending;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofs::BadKey;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
@@ -27,8 +28,10 @@ use super::{DOCUMENT, Shared, console};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
-/// For the requests of all tokens together.
+/// For the requests and the unread answers of all tokens together.
 const BODIES_BYTES_MAX: usize = 512 << 20;
+/// A connection may hold this much of an answer uncharged.
+const PIECE_BYTES: usize = 64 << 10;
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
 
@@ -150,13 +153,36 @@ pub async fn admit(
     let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
     request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
+    let is_read = request.method().is_safe();
     let response = in_json(next.run(request).await).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
         let until_revoked =
             |body: axum::body::Body| body.into_data_stream().take_until(grant.revoked.cancelled_owned());
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
-    Ok(response)
+    paid_until_read(response, gateway.body_bytes.share(&grant.body_bytes), is_read).await
+}
+
+/// Charges a long answer to `share` until its caller has taken it. Only a read is refused for want of room, since a
+/// writer must hear what became of its write.
+async fn paid_until_read(response: Response, mut share: Share, is_read: bool) -> Result<Response, Refusal> {
+    let length = response.body().size_hint().exact().map(|length| length as usize);
+    let Some(length) = length.filter(|length| *length > PIECE_BYTES) else { return Ok(response) };
+    if !is_read {
+        share.take(length);
+    } else if !share.grow(length, BODIES_BYTES_MAX) {
+        return Err(Refusal::too_many("unread answers"));
+    }
+    let (mut parts, body) = response.into_parts();
+    parts.headers.insert(CONTENT_LENGTH, length.into());
+    let whole = to_bytes(body, length).await;
+    let whole = whole.map_err(|why| Refusal(StatusCode::GATEWAY_TIMEOUT, why.to_string()))?;
+    // Each piece is a copy, since a slice would keep all of the answer after it had ceased to be paid for.
+    let pieces = (0..length).step_by(PIECE_BYTES).map(move |start| {
+        let _paid = &share;
+        Ok::<_, Infallible>(Bytes::copy_from_slice(&whole[start..length.min(start + PIECE_BYTES)]))
+    });
+    Ok(Response::from_parts(parts, axum::body::Body::from_stream(stream::iter(pieces))))
 }
 
 /// The router refuses some requests by itself, in plain text or with no words at all.
@@ -214,5 +240,27 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
         }
         let malformed = |why| Refusal::bad(format!("the body is not what {DOCUMENT} describes: {why}"));
         serde_json::from_slice(&bytes).map(Self).map_err(malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::shares::Total;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_answer_is_paid_for_until_it_is_read_and_only_a_reads_is_refused() {
+        let (all, own) = (Total::default(), Total::default());
+        let long = Vec::from_iter((0..3 * PIECE_BYTES + 1).map(|at| (at % 251) as u8));
+        let answer = |is_read| paid_until_read(long.clone().into_response(), all.share(&own), is_read);
+        let mut held = all.share(&own);
+        held.take(BODIES_BYTES_MAX / 2 - 1);
+        let (read, written) = (answer(true).await.unwrap(), answer(false).await.unwrap());
+        for unread in [read, written] {
+            assert_eq!(answer(true).await.unwrap_err().0, StatusCode::SERVICE_UNAVAILABLE);
+            assert_eq!(unread.headers()[CONTENT_LENGTH], long.len().to_string());
+            assert!(to_bytes(unread.into_body(), usize::MAX).await.unwrap() == long);
+        }
+        assert!(answer(true).await.is_ok());
     }
 }

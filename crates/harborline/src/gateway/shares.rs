@@ -26,10 +26,15 @@ impl Share {
         let [all, held] = self.totals.each_ref().map(|total| total.0.load(Relaxed));
         let has_room = held == 0 || held + all < max;
         if has_room {
-            self.amount += amount;
-            self.totals.iter().for_each(|total| _ = total.0.fetch_add(amount, Relaxed));
+            self.take(amount);
         }
         has_room
+    }
+
+    /// For what cannot be refused. The token is then refused more all the sooner.
+    pub fn take(&mut self, amount: usize) {
+        self.amount += amount;
+        self.totals.iter().for_each(|total| _ = total.0.fetch_add(amount, Relaxed));
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Shard,
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
 const LAPSES_MAX: u8 = 3;
-/// How many epochs that are not safe a vault looks at, beyond one that is overdue, and among those that it has passed over.
+/// How many epochs in a row a vault looks at, beyond one that is overdue, and among those that it has passed over.
 const UNSAFE_EPOCHS_MAX: usize = 64;
 const VAULTS_A_BLOCK_MAX: u64 = 16;
 /// A snapshot is renewed after as many epochs as there are vaults, and no fewer than this.
@@ -372,17 +372,28 @@ impl Draft<'_> {
     /// One that is overdue may be lost, so it is passed over for any later one. It is still sought, and its seats keep it.
     fn promote_epochs(&self, number: Shard, vault: &mut Vault) {
         let is_held = |vault: &Vault, order| vault.vouching(|post| post.epochs.has(order)).is_quorum();
-        let reach = |vault: &Vault| if self.is_overdue(number, vault) { UNSAFE_EPOCHS_MAX } else { 1 };
-        while let Some(order) = (vault.safe..vault.epochs()).take(reach(vault)).find(|at| is_held(vault, *at))
-        {
+        let next = |vault: &Vault| {
+            let reach = if self.is_overdue(number, vault) { usize::MAX } else { 1 };
+            self.looked_at(|| (vault.safe..vault.epochs()).take(reach)).find(|order| is_held(vault, *order))
+        };
+        while let Some(order) = next(vault) {
             vault.saved.add(order..order + 1);
             vault.safe = order + 1;
         }
-        for order in vault.saved.lacking(0..vault.safe).take(UNSAFE_EPOCHS_MAX) {
+        for order in Vec::from_iter(self.looked_at(|| vault.saved.lacking(0..vault.safe))) {
             if is_held(vault, order) {
                 vault.saved.add(order..order + 1);
             }
         }
+    }
+
+    /// The first few of `orders`, and as many more from a place that changes with the height. So a look costs little, and
+    /// no run of lost epochs hides those after it for good.
+    fn looked_at<I: Iterator<Item = u32>>(&self, orders: impl Fn() -> I) -> impl Iterator<Item = u32> {
+        let further = orders().count().saturating_sub(1) / UNSAFE_EPOCHS_MAX;
+        let drawn = Hash::of("unsafe epochs", &self.height).number().checked_rem(further as u64);
+        let later = orders().skip((1 + drawn.unwrap_or(0) as usize) * UNSAFE_EPOCHS_MAX);
+        orders().take(UNSAFE_EPOCHS_MAX).chain(later.take(UNSAFE_EPOCHS_MAX))
     }
 
     fn promote_snapshot(&self, vault: &mut Vault) {

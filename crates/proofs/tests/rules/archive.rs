@@ -777,6 +777,20 @@ fn an_epoch_that_is_lost_does_not_end_pruning() {
     assert!(holed.registry.archive().archived > Epoch(40) && unsafe_epochs(&holed).is_empty());
 }
 
+#[test]
+fn a_long_run_of_lost_epochs_does_not_end_pruning() {
+    let mut archive = Archive { lost: 150, ..Archive::new(&[(1, 1); 4]) };
+    archive.work(170 * archive.settings.epoch_blocks);
+    let lacking = Vec::from_iter(archive.registry.safe_epochs().lacking(1..166));
+    assert_eq!(lacking, Vec::from_iter(1..=150), "the epochs after the run do not count as archived");
+
+    // The seats of the run's last epochs have come back.
+    archive.lost = 140;
+    archive.work(40);
+    assert_eq!(archive.registry.safe_epochs().lacking(1..166).count(), 140);
+    assert_eq!(archive.registry.archive().archived, Epoch(0));
+}
+
 /// The keepers then have the only copy of that epoch's writes, and whoever would replace them may be lying.
 #[test]
 fn no_keeper_is_let_go_for_a_snapshot_from_before_an_epoch_that_is_lost() {

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
 use super::{Finish, Siege, allow_many_files};
-use crate::harness::{DAY, Federation, PATIENCE, Peer, has};
+use crate::harness::{DAY, Federation, PATIENCE, Peer, eventually, has};
 
 /// The most files that many systems let a process have.
 const FILES: u64 = 4096;
@@ -134,6 +134,25 @@ fn a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_
     held[63].write_all(b" ").and_then(|()| held[63].read_exact(&mut status)).unwrap();
     assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 503"));
     book(ann, || {});
+}
+
+#[test]
+fn a_token_that_holds_its_share_of_memory_is_refused_long_reads_and_no_other_token_is() {
+    let federation = Federation::start("--peers 1");
+    let (ann, thief) = (&federation.peers[0], federation.token("stolen", "book"));
+    let (path, value) = (format!("/v1/keys/{DAY}0"), "\u{1}".repeat(16_000));
+    has(&ann.book(&format!("{DAY}0"), &value), json!({"result": "booked"}));
+    let head = format!(
+        "POST /v1/bookings HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\
+        content-length: 6000000\r\n\r\n",
+        thief.token
+    );
+    let all_but_a_byte = head + &" ".repeat(5_999_999);
+    let _held = Vec::from_iter((0..64).map(|_| call(ann, &all_but_a_byte)));
+    let is_refused = || thief.ask(&format!("GET {path}"), &[], "").0 == 503;
+    eventually("its long answer is refused", || is_refused().then_some(()));
+    thief.get("/v1/status");
+    assert!(ann.get(&path)["value"] == value, "another token's answer is not whole");
 }
 
 #[test]
