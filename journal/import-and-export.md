@@ -43,26 +43,33 @@ A copy to a full disk leaves such a file, and a command that fails leaves such a
 **Tried against it.** No document, script or other test imports an empty file. A file of one blank line is refused as malformed. By reading, a line that cannot be read is an error, and not an end.
 `accept` is strict too, but a genesis that an earlier release made from an empty file has a root for each shard, so `accept` wants the import and refuses it. Founders who are midway must run `found` again, without `--import`.
 
-## An import takes a header that was made up
+## An import took a header that was made up
 
-This is open.
+**How it showed.** Take two exports, from before and after a booking. Give the later one's header the earlier one's table, and put the earlier rows behind it. `verify` refused that file. `found --import` and `accept --import` took it, so the new
+federation started without the booking.
 
-**How it shows.** Take two exports, from before and after a booking. Give the later one's header the earlier one's table, and put the earlier rows behind it. `verify` refuses that file. `found --import` and `accept --import` take it, so the new
-federation starts without the booking. The expected failure is `a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported`.
-
-**The cause.** An import holds the rows to the header in the file, and that header to nothing.
+**The cause.** An import held the rows to the header in the file, and that header to nothing.
 
 **Why the file alone cannot settle it.** A snapshot has neither the genesis of its federation nor that one's identity. Its first roster or landmark can be checked only against the genesis, and so can the votes. Even with a genesis
 in the file, a forger could name a federation of its own, with the true firms' public keys in its table of brokers. To show the founder a height and a date would only repeat what the forger wrote.
 
-**What would close it.** `found --import` would have to demand the founder's own copy of the old genesis file, and do what `verify` does. A snapshot that rests on a landmark also needs the old log, or trust in its witnesses. That has not been built.
-Until then, each founder must verify the file before it signs. `accept` takes only the rows that were signed for. A true but old export passes `verify` too, so look at its height and date.
+**The fix.** `found` and `accept` take an export only with `--exported-from`, the founder's own copy of the old genesis file. Before they write anything they run `verify`'s check, and print the federation, height and date.
+The import then reads the file again, and refuses it if it is no longer of that block. The old federation is usually dead, so no log is asked, and an export that rests on a landmark needs `--trust-witnesses`.
+`dev --import` and `roots` check nothing, as before. The tests are `a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported` and
+`an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusting_its_witnesses`.
+
+**The same rows as lines.** A genesis holds only roots, and lines of JSON can make those of a forged export. No mark in the genesis would help, since the forger would have it made from the lines.
+So `--exported-from` refuses anything but an export, and without that flag both commands say that nothing vouches for the rows. A founder who restores from lines all the same takes them on trust.
+
+**An upgrade.** An export is the way from a release whose genesis files this one refuses. So `--exported-from` reads an earlier version as if it were the present one. A file that is laid out otherwise does not hash to its own identity, and is refused.
+
+**The cost.** A flag, which a script that restores must add, and one more reading of the export. A founder who has no copy of the old genesis file must get one from someone that it trusts. A true but old export still passes, so look at its height and date.
 
 ## What was tried against the export
 
 These were on four real peers, and found nothing more.
 
-- One bit was flipped in each byte of that export. The import refused 2,290, and made the same roots from the other 3,546. By reading, those are in the votes and rosters, which only `verify` checks. So an import also takes a file
-  whose header was made up, as above, and [the guide](../docs/freight.md) tells each founder to verify it first.
+- One bit was flipped in each byte of that export. The import refused 2,290, and made the same roots from the other 3,546. By reading, those are in the votes and rosters, which only `verify` then checked. So an import also took a file
+  whose header was made up, as above.
 - The sync of the file, its renaming and the sync of the folder were each made to fail, and `export` was killed at each. It also ran under a limit on the size of files. It never ended with 0, and the name was either absent or that of a file that verified.
 - Sixteen exports were each begun as soon as a write was confirmed. Ten of those writes were made while a peer was paused. In four that was the exporter's own peer, which in two stayed paused. Each export had its write.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{BrokerId, Key, Shard, Shards, Value, Writer};
+use proofs::{BrokerId, Hash, Key, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 use serde::Deserialize;
 
@@ -46,13 +46,19 @@ fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
 }
 
 impl Listed {
-    pub fn new(path: &Path, shards: Shards, wanted: &[bool], owners: &mut Owners) -> Result<Self> {
+    pub fn new(
+        path: &Path,
+        verified: Option<Hash>,
+        shards: Shards,
+        wanted: &[bool],
+        owners: &mut Owners,
+    ) -> Result<Self> {
         let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
-        if snapshot::is_one(path) {
+        if verified.is_some() || snapshot::is_one(path) {
             listed
-                .add_snapshot(path, shards, owners)
+                .add_snapshot(path, verified, shards, owners)
                 .with_context(|| format!("cannot import {}", path.display()))?;
             return Ok(listed);
         }
@@ -71,8 +77,14 @@ impl Listed {
         Ok(listed)
     }
 
-    fn add_snapshot(&mut self, path: &Path, shards: Shards, owners: &mut Owners) -> Result<()> {
-        let old = snapshot::brokers(path)?;
+    fn add_snapshot(
+        &mut self,
+        path: &Path,
+        verified: Option<Hash>,
+        shards: Shards,
+        owners: &mut Owners,
+    ) -> Result<()> {
+        let (front, old) = snapshot::read_front(path)?;
         owners.check_same_firms(&old)?;
         let add = |Row { key, value, writer, .. }| {
             let was = old.broker(writer.broker).with_context(|| format!("{key} has no broker"))?;
@@ -82,7 +94,12 @@ impl Listed {
             }
             Ok(())
         };
-        snapshot::read_to_restore(path, add).map(drop)
+        let block = snapshot::read_to_restore(path, add)?.leaf.id().root;
+        ensure!(
+            block == front.leaf.id().root && verified.is_none_or(|verified| verified == block),
+            "it changed while it was being read"
+        );
+        Ok(())
     }
 
     fn add(&mut self, row: Row, shards: Shards) -> Result<()> {

@@ -35,6 +35,9 @@ pub struct Source {
     /// with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
+    /// The root of the log whose last block `import` was verified to be of. The file must still be of that one.
+    #[arg(skip)]
+    pub verified: Option<Hash>,
 }
 
 type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;
@@ -70,7 +73,7 @@ impl Source {
         alike.keys().copied().flatten().for_each(|shard| wanted[usize::from(shard.0)] = true);
         let source: Box<dyn ByShard> = match (self.keys, &self.import) {
             (Some(keys @ 1..), _) => Box::new(Made::new(keys, shards, &wanted)),
-            (_, Some(path)) => Box::new(Listed::new(path, shards, &wanted, &mut owners)?),
+            (_, Some(path)) => Box::new(Listed::new(path, self.verified, shards, &wanted, &mut owners)?),
             _ => return Ok(Vec::new()),
         };
 

@@ -46,9 +46,9 @@ fn open(path: &Path) -> Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
-/// The brokers of the federation that the snapshot was taken from.
-pub fn brokers(path: &Path) -> Result<Registry> {
-    Ok(export::read_front::<anyhow::Error>(&mut open(path)?)?.1)
+/// See [`export::read_front`].
+pub fn read_front(path: &Path) -> Result<(Provenance, Registry)> {
+    export::read_front(&mut open(path)?)
 }
 
 /// Whether the file claims to be a snapshot, of any version. A pipe is taken for none, since it can be read only once.

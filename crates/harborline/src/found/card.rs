@@ -12,7 +12,8 @@ use proofs::identity::Signature;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::{BrokerId, FederationId, Genesis, Hash, Shards, Time};
 
-use crate::bulk::{LostRoots, Owners, Source};
+use super::import::Origin;
+use crate::bulk::{LostRoots, Owners};
 use crate::home::{self, Home, Secrets};
 use crate::roll::code;
 use crate::roll::join::Newcomer;
@@ -56,10 +57,12 @@ pub struct Found {
     /// A power of two that can never be changed. Allow one for every two million keys
     #[arg(long, default_value_t = 64)]
     shards: usize,
-    /// Start with the rows in this file, which every founder must have. It is a snapshot from `export`, or has lines of
-    /// {"key": ..., "value": ...}, with "broker": NAME for each row in a held namespace
+    /// Start with the rows in this file, which every founder must have. It is a snapshot from `export`, which needs
+    /// --exported-from, or has lines of {"key": ..., "value": ...}, with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
+    #[command(flatten)]
+    origin: Origin,
     /// Import this broker's rows though its root key is new. It cannot read the old loads, and its old request keys for
     /// freight can book again
     #[arg(long, value_name = "BROKER", requires = "import")]
@@ -181,7 +184,7 @@ pub fn found(args: &Found) -> Result<()> {
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
     let registry = Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?;
-    let rows = Source { keys: None, import: args.import.clone() };
+    let rows = args.origin.check(args.import.clone())?;
     let owners = Owners::new(Some(&registry), LostRoots::Only(&args.lost_root));
     let imported = List::first_of(rows.preload(owners, shards, &[], None)?);
     let genesis = Genesis::new(Founding {

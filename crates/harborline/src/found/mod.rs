@@ -5,6 +5,7 @@
 
 mod card;
 mod describe;
+mod import;
 
 use std::path::{Path, PathBuf};
 
@@ -15,7 +16,8 @@ use proofs::{Genesis, Hash};
 use rayon::prelude::*;
 
 pub use self::describe::describe;
-use crate::bulk::{Founder, LostRoots, Owners, Source};
+use self::import::Origin;
+use crate::bulk::{Founder, LostRoots, Owners};
 use crate::home::{self, Home, Secrets};
 use crate::roll::root::Signer;
 
@@ -46,9 +48,11 @@ pub enum Command {
         /// For a recovery, the old log's last blocks, as `harborline recover draft` wrote them
         #[arg(long, value_name = "FILE")]
         blocks: Option<PathBuf>,
-        /// For a founding, the file of first rows that `harborline found` was given
+        /// For a founding, the file of first rows that `harborline found` was given. An export needs --exported-from
         #[arg(long, value_name = "FILE", conflicts_with = "blocks")]
         import: Option<PathBuf>,
+        #[command(flatten)]
+        origin: Origin,
         /// The peer's folder
         #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
         dir: PathBuf,
@@ -77,7 +81,7 @@ pub fn run(command: Command) -> Result<()> {
             home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }
-        Command::Accept { copies, blocks, import, dir } => {
+        Command::Accept { copies, blocks, import, origin, dir } => {
             let (genesis, home) = (combine(&copies)?, Home::at(dir));
             ensure!(
                 home.exists(),
@@ -90,7 +94,7 @@ pub fn run(command: Command) -> Result<()> {
                 Some(_) => {
                     crate::recover::accept(&home, &genesis, blocks.as_deref(), crate::recover::Age::Unknown)?
                 }
-                None => accept(&home, &genesis, import)?,
+                None => accept(&home, &genesis, import, &origin)?,
             }
             say!(
                 "Accepted federation {}. Start the peer with `harborline peer --dir {}`.",
@@ -171,7 +175,7 @@ pub fn enter(home: &Home, genesis: &Genesis) -> Result<()> {
     home.set_genesis(&genesis.to_file())
 }
 
-fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()> {
+fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Origin) -> Result<()> {
     let secrets = home.secrets()?;
     ensure!(!home.has_genesis(), "nothing changed: {} is in a federation already", home.dir().display());
     ensure!(
@@ -190,9 +194,10 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
         "nothing changed: this peer's card in that file is forged, and has another's voting key. Tell the other \
          founders, and run `harborline found` with your own copy of the card"
     );
+    let rows = origin.check(import)?;
     home.make_data(genesis.id(), |data| {
         let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
-        let roots = Source { keys: None, import }.preload(
+        let roots = rows.preload(
             Owners::new(Some(genesis.registry()), LostRoots::Any),
             genesis.federation().settings.shards,
             &[founder],

@@ -148,7 +148,7 @@ fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     Ok((committed.under, words + "\nIt may have been changed since, which `harborline history` would show."))
 }
 
-fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
+pub fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     let mut keys = 0u64;
     let count = |_| {
         keys += 1;
@@ -162,7 +162,7 @@ fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     ))
 }
 
-fn whose_word(block: &Vouched) -> String {
+pub fn whose_word(block: &Vouched) -> String {
     let landmark = block
         .landmark
         .map(|height| format!("most of the stake's signatures of the landmark at height {height}"));

@@ -31,7 +31,7 @@ pub struct Peer {
 /// Founds a federation and leaves it stopped, with each peer behind a forwarder if this system allows that.
 pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires>)> {
     let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
-    let rows = Source { keys: args.keys, import: None };
+    let rows = Source { keys: args.keys, ..Source::default() };
     // Liars can be relays only if payloads are coded, which at torture's rates few would be.
     let (liars, whole_payloads_kib) = (args.liars, (args.liars > 0.0).then_some(8));
     let flags = dev::Args { dir, peers, brokers, rows, liars, whole_payloads_kib, ..Default::default() };

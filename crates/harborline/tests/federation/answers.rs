@@ -230,10 +230,11 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
     }
     let found = |cards: &str, rest: &str| ran(&format!("found west {cards} --shards 2 --out all {rest}"));
     let all = "abel.card b0.card b1.card";
-    found(all, "--import snapshot --held held").says(0, "");
+    found(all, "--import snapshot --exported-from genesis --held held").says(0, "");
     firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
     let _peers = firms.map(|firm| {
-        ran(&format!("accept all --import snapshot --dir {firm}")).says(0, "Accepted");
+        ran(&format!("accept all --import snapshot --exported-from genesis --dir {firm}"))
+            .says(0, "Accepted");
         Running::start(&mut command(&format!("peer --dir {firm}")))
     });
     ran("status --wait 100 --dir b0").says(0, "is serving");
@@ -242,8 +243,9 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
     ran(&format!("delete {slot} --dir b0")).says(5, "another broker holds");
 
     fs::remove_file(old.path("all")).unwrap();
-    found("abel.card b0.card", "--import snapshot --held held").says(1, &format!("{slot} is b1's"));
-    found(all, "--import snapshot").says(1, &format!("{slot} is in a namespace"));
+    found("abel.card b0.card", "--import snapshot --exported-from genesis --held held")
+        .says(1, &format!("{slot} is b1's"));
+    found(all, "--import snapshot --exported-from genesis").says(1, &format!("{slot} is in a namespace"));
     for (row, why) in [
         (json!({"key": slot, "value": "L1"}), "name its broker"),
         (json!({"key": slot, "value": "L1", "broker": 1}), "by its name"),
@@ -256,7 +258,6 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
 
 /// The forgery has the height and date of an export that has a booking, and the rows of one from before it.
 #[test]
-#[should_panic(expected = "a forged snapshot was imported")]
 fn a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported() {
     let old = Federation::start("--peers 1 --shards 2");
     let export_after_booking = |slot: &str, name: &str| {
@@ -274,12 +275,39 @@ fn a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported() 
     old.run("verify later --genesis genesis").says(0, "all 2 keys");
     old.run("verify forged --genesis genesis").says(1, "proves nothing");
 
+    let mut old = old;
+    old.stop(Signal::TERM);
     fs::write(old.path("card"), old.run("card b0 --root new.root --dir new --name office").out).unwrap();
-    let found = |file| old.run(&format!("found west card --shards 2 --import {file} --out {file}.genesis"));
-    found("later").says(0, "imported rows");
-    if found("forged").code == Some(0) {
-        old.run("sign forged.genesis --root new.root").says(0, "has signed");
-        let accepted = old.run("accept forged.genesis --import forged --dir new");
-        assert_ne!(accepted.code, Some(0), "a forged snapshot was imported");
+    let found = |rest: &str| old.run(&format!("found west card --shards 2 --out west --import {rest}"));
+    let accept = |rest: &str| old.run(&format!("accept west --dir new --import {rest}"));
+    // The forgery's rows, as lines.
+    let row = json!({"key": format!("{DAY}early"), "value": "earlier", "broker": "b0"});
+    fs::write(old.path("lines"), row.to_string()).unwrap();
+    let refusals = [
+        ("forged", "Give --exported-from"),
+        ("later", "Give --exported-from"),
+        ("forged --exported-from genesis", "proves nothing"),
+        ("forged --exported-from genesis --trust-witnesses", "proves nothing"),
+        ("lines --exported-from genesis", "Get the export itself"),
+    ];
+    for (rest, why) in refusals {
+        found(rest).says(1, why);
+        assert!(!old.path("west").exists());
     }
+    found("lines").says(0, "nothing vouches for its rows");
+    old.run("sign west --root new.root").says(0, "has signed");
+    refusals.iter().for_each(|(rest, why)| accept(rest).says(1, why));
+    accept("later --exported-from west").says(1, "proves nothing");
+    accept("later --exported-from genesis").says(1, "the same file");
+
+    // An export is also the way from a release whose genesis files are of an earlier version.
+    let mut genesis = fs::read(old.path("genesis")).unwrap();
+    let id = Genesis::from_file(&genesis).unwrap().id();
+    genesis[b"harborline\0".len()] = 8;
+    fs::write(old.path("older"), genesis).unwrap();
+    fs::remove_file(old.path("west")).unwrap();
+    found("later --exported-from older")
+        .says(0, &format!("{id}. later has all 2 keys that had a value at height"));
+    old.run("sign west --root new.root").says(0, "has signed");
+    accept("later --exported-from genesis").says(0, "Accepted");
 }

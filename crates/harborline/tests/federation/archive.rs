@@ -5,6 +5,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use borsh::BorshDeserialize;
+use client::export::MAGIC;
 use proofs::bls::VotingSecret;
 use proofs::codec::{decode, encode};
 use proofs::provenance::{Provenance, ReceiptFile};
@@ -108,18 +110,45 @@ fn a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block() {
     federation.run("verify forged --genesis genesis --trust-witnesses").says(0, "landmark");
 }
 
-/// The same receipt, with no votes. The only broker's witness signs its very block as a landmark.
+#[test]
+fn an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusting_its_witnesses() {
+    let mut old = Federation::start("--peers 1 --epoch-blocks 4 --shards 1");
+    let height = old.peers[0].book(SLOT, "L1")["height"].as_u64().unwrap();
+    while old.peers[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(height + 20) {}
+    old.out("export whole");
+    let [whole, genesis] = ["whole", "genesis"].map(|name| fs::read(old.path(name)).unwrap());
+    let mut rows = &whole[MAGIC.len()..];
+    let claim =
+        on_a_landmark(Provenance::deserialize(&mut rows).unwrap(), &genesis, old.peers[0].secret("voting"));
+    fs::write(old.path("late"), [&encode(&(MAGIC, claim)), rows].concat()).unwrap();
+    old.stop(rustix::process::Signal::TERM);
+
+    fs::write(old.path("card"), old.run("card b0 --root new.root --dir new --name office").out).unwrap();
+    let needs_trust = |command: &str| {
+        let command = format!("{command} --import late --exported-from genesis");
+        old.run(&command).says(1, "add --trust-witnesses");
+        old.run(&format!("{command} --trust-witnesses")).says(0, "signatures of the landmark");
+    };
+    needs_trust("found west card --shards 1 --out west");
+    old.run("sign west --root new.root").says(0, "has signed");
+    needs_trust("accept west --dir new");
+}
+
 fn rest_on_a_landmark(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<u8> {
     let mut receipt: ReceiptFile = decode(&receipt[ReceiptFile::MAGIC.len()..]).unwrap();
-    let Provenance { leaf, tie, .. } = receipt.provenance;
+    receipt.provenance = on_a_landmark(receipt.provenance, genesis, witness);
+    receipt.to_file()
+}
+
+/// The same claim, with no votes. The only broker's witness signs its very block as a landmark.
+fn on_a_landmark(Provenance { leaf, tie, .. }: Provenance, genesis: &[u8], witness: [u8; 32]) -> Provenance {
     let (block, brokers) = (leaf.id(), leaf.header.brokers);
     let digest = landmark::digest(Genesis::from_file(genesis).unwrap().id(), block, brokers);
     let (no_drift, hops, signers) = (0u16, 1u8, (1u16, 1u8));
     let signature = VotingSecret::from_seed(witness).sign(&digest);
     let route = decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();
     let landmark = Some(Box::new((route, leaf.clone())));
-    receipt.provenance = Provenance { landmark, epochs: Default::default(), leaf, tie };
-    receipt.to_file()
+    Provenance { landmark, epochs: Default::default(), leaf, tie }
 }
 
 #[test]

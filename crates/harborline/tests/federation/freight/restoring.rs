@@ -699,7 +699,9 @@ fn restore<'a>(old: &'a Federation, lost: &[&str]) -> (impl Fn(&str) -> Ran + us
         let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
         fs::write(old.path(&format!("{firm}.card")), card.out).unwrap();
     }
-    let mut found = "found west b0.card b1.card --shards 2 --out all --import snapshot".to_owned();
+    let mut found =
+        "found west b0.card b1.card --shards 2 --out all --import snapshot --exported-from genesis"
+            .to_owned();
     for firm in lost {
         ran(&found).says(1, "old request keys for freight can book again");
         found += &format!(" --lost-root {firm}");
@@ -707,7 +709,8 @@ fn restore<'a>(old: &'a Federation, lost: &[&str]) -> (impl Fn(&str) -> Ran + us
     ran(&found).says(0, "");
     firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
     let peers = firms.map(|firm| {
-        ran(&format!("accept all --import snapshot --dir {firm}")).says(0, "Accepted");
+        ran(&format!("accept all --import snapshot --exported-from genesis --dir {firm}"))
+            .says(0, "Accepted");
         Running::start(&mut command(&format!("peer --dir {firm}")))
     });
     firms.iter().for_each(|firm| ran(&format!("status --wait 100 --dir {firm}")).says(0, "is serving"));
