@@ -38,3 +38,6 @@ could keep a peer from filling, auditing or reading that bundle. Now a question 
 
 **The test.** `false_contents_do_not_keep_those_that_were_asked_for_from_being_checked`, which failed before. It drives the fetcher alone. **The cost.** A slow peer's late answer may be
 checked beside another's.
+
+**Tried against it.** A fetcher alone was given 2,000 random runs of false, repeated, late and unasked answers, slow checks, and searches that were forgotten with checks under way. After each it asked again within 3 s, and checked the answer.
+By reading, liars can save up their answers to fill the four checks, but need four questions for each honest answer that they keep out.

@@ -21,3 +21,8 @@ That at most doubles the cost of a look, and changes what the log decides only w
 That test is of the registry alone: no story has archivists seek so many lost epochs.
 
 **What was tried against it.** The script passed on 20 other seeds. By reading, the list of safe epochs never forgets its newest stretch, so pruning goes on past any number of gaps.
+
+Against the long run, a registry alone was given six random histories of over 3,000 epochs, with 40 short stretches held and the rest lost. In three of them, a quarter of the places claimed every epoch.
+No epoch was listed as safe unless a quorum held it, the list stayed at 16 stretches, and the newest that was held became safe. A block took about 0.2 ms with no epoch lost, and no longer with 10,000,
+though a vault's turn still walks every epoch that it has passed over. By reading, the draw rests on the height alone, and a holder is let go for what its heirs hold, not for what is safe.
+A wrong guess: the vault seemed stuck beside the liar, but that experiment had silenced the relieved posts, which go on filling.

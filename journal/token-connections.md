@@ -28,4 +28,7 @@ Closing a revoked token's connections at once would race with a caller's next re
 A read that finds no room is told 503. A write's answer is charged and never refused, since its caller must hear it. With 200 unread listings of 5.8 MB a peer took 1.2 GB before, and 370 MB after. That costs one more copy of each long answer. The tests are
 `a_token_that_holds_its_share_of_memory_is_refused_long_reads_and_no_other_token_is`, which fails without it, and `a_long_answer_is_paid_for_until_it_is_read_and_only_a_reads_is_refused`.
 
+**Tried against that,** with one real peer. Long listings, histories and calendars came whole, with their lengths, and `HEAD` gave the same lengths. So did a key's value over HTTP/1.0 and in a pipeline. HTTP/2 is not served.
+Bookings' answers of 167 KB came whole, with a request key and without. A token that left 47 listings unread was refused long reads, and a booking before it was acted on. Its share was free once it hung up, and idle connections held none.
+
 **What is left** is a known issue, found by reading. Three things are still bounded only by connection: the rows that a watch holds, answers that are still being made, and the answers to writes that were let in together. No fix has been tried.
