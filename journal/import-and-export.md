@@ -65,6 +65,15 @@ So `--exported-from` refuses anything but an export, and without that flag both 
 
 **The cost.** A flag, which a script that restores must add, and one more reading of the export. A founder who has no copy of the old genesis file must get one from someone that it trusts. A true but old export still passes, so look at its height and date.
 
+**Tried against it.** These were with the program, and none founded a federation on wrong rows.
+
+- An export of 5,286 bytes was cut at 757 places, and given one more byte. `found` refused each. With one bit flipped in each byte, it refused 5,259 and made the very same genesis file from 27. By their place, 25 of those are in a list of the seats that voted, and two are a run's number of its shard, which an import does not use.
+- `found` took true exports with no rows, at height 0, after one recovery and after two, of a federation that began from lines or from an export, and of the release with genesis files of version 8, before and after its recoveries. `accept` was run on some of these, and took them.
+  A peer's own `genesis` served, and so did one that was cut behind its front.
+- An export is refused with the genesis file from the other side of a recovery, as one that proves nothing. One from before a recovery needs the file in a peer's `retired-` folder, which the guide did not say, and now does.
+- An export through a pipe is refused with `--exported-from`. So is a file that is not there, though as one that `export` did not write.
+- With the check skipped, both tests fail.
+
 ## What was tried against the export
 
 These were on four real peers, and found nothing more.
