@@ -15,10 +15,11 @@ Once every answer was late, 5,000 clients' repeats were alone more than the peer
 
 ## The fix
 
-While two of a client's last three answers were late, its window for reading may shrink to one. It also leaves four times their middle time, and at most 3 s, between the resends that have nothing to show for a loss.
+While two of a client's last three answers were late, and one in the last 10 s took over 2 s, its window for reading may shrink to one.
+While two of three were late it also leaves four times their middle time, and at most 3 s, between the resends that have nothing to show for a loss, unless a receipt has come since the last.
 Distance is not taken for a queue. A peer's answer does not count as late if it has given five, and this one took under twice its quickest. Nor does the window shrink so far for a client that has had no prompt answer for a minute. No message has changed.
 
-| | before (seeds 1 to 6) | the first fix (1 to 6) | now (1 to 4) |
+| | before (seeds 1 to 6) | the first fix (1 to 6) | the second (1 to 4) |
 | --- | --- | --- | --- |
 | goodput in the overload's last spell | 0 | 1,950 to 5,210 | 270 to 2,140 |
 | blocks in the first 10 s after it | 0 | 20 to 36 | 18 to 30 |
@@ -27,14 +28,32 @@ Distance is not taken for a queue. A peer's answer does not count as late if it 
 
 `an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat` holds it, and fails with the fix undone. Beside it are the tests of `Lag`, and the client's `lateness`.
 
-**The price.** For up to 10 s after late answers, a transaction that was lost can wait 3 s for its resend, unless a later one has got through. After a stall, reading may open from one operation and not from eight, which is three more round trips.
-Reading can also be held to one operation by two lying keepers that answer just before the next is asked, where they could hold it to eight, and for a minute after a peer's route has grown longer than half a second. Those two are from reading the code.
+**The price.** While answers are late and no receipt comes, a client resends only every 3 s. After a stall, reading may open from one operation and not from eight, which is three more round trips.
+
+## Two bugs that the fix brought
+
+The second fix shrank the window to one for any late answers, and spaced resends whatever had come since. Each row is a test in `lateness`, in virtual time. The first column is of the same code with both limits put back as they were before any fix.
+
+| | before any fix | the second fix | now |
+| --- | --- | --- | --- |
+| answers are 800 ms late, and then a batcher dies: a write that otherwise takes 43 ms | 0.85 s | 3.0 s | 0.85 s |
+| two keepers answer just before the third is asked: reads refused, of 100 at five a second | 0 | 70 | 0 |
+| the route to the keepers grows to 700 ms: likewise | 0 | 68 | 0 |
+
+So a receipt now ends the wait between resends, since it shows that the log is moving. And the window goes under eight only within 10 s of an answer that took over 2 s, which a question that may go to every keeper does not wait for while one is prompt.
+With seed 1, goodput in the overload's last spell is 600, 30 blocks follow in 10 s, 3% are refused from 5 to 10 s after it, and none later. Other seeds were not measured again.
+
+The small window is needed. With a least window of 8 the log was still stopped when the overload had ended, and the overload's test fails with 6 too. With 3, 4 or 5 it passes, but 4 and 5 recover later, and any of them only moves the load at which reads are refused.
+
+**Still open.** After an answer that did take over 2 s, answers of 700 ms hold reading to one operation for 10 s, and 46 of those 100 reads are refused. `a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_light_load` shows that, and is expected to fail.
+By reading, two lying keepers can bring about such an answer once a client's window is full, since most of its questions then wait 2 s for a second peer, and so can prolong this.
+We judge the old bug the worse. It took no liar, it stopped the log for everyone, and it kept itself up. What is left takes a stall or two liars, touches only the clients that meet them, and refuses plainly, with nothing written.
 
 ## What was tried against it
 
 The first fix also kept a question from going to another peer, for up to 10 s, and spaced resends as widely. It knew distance only by the client's having had no prompt answer from anyone. Each of these broke it, in virtual time:
 
-| | before any fix | the first fix | now |
+| | before any fix | the first fix | the second |
 | --- | --- | --- | --- |
 | keepers 700 ms away and other peers near: reads refused, of 100 at five a second | 0 | 68 | 0 |
 | keepers 600 ms away, and one dies: reads refused, of 20, and the slowest | 0, 0.9 s | 5, 4.8 s | 0, 1.4 s |

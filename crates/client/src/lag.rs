@@ -9,6 +9,10 @@ use tokio::time::Instant;
 
 /// An answer takes one round trip and no agreement, so one that takes this long has been in a queue.
 pub const ANSWER_LATE: Duration = Duration::from_millis(500);
+/// A question that may go to every keeper has reached the fourth well before this, however liars time their answers.
+const ANSWER_STALLED: Duration = Duration::from_secs(2);
+/// For this long after such an answer, late ones are taken to be of the same queue.
+const STALL_SPELL: Duration = Duration::from_secs(10);
 /// An answer tells of the queue as it was, and a queue that is growing is by then several times as long.
 const ANSWERS_A_GAP: u32 = 4;
 const GAP_MAX: Duration = Duration::from_secs(10);
@@ -23,6 +27,8 @@ pub struct Lag {
     answers: [Duration; 3],
     answered_at: Option<Instant>,
     prompt_at: Option<Instant>,
+    /// When an answer last took over [`ANSWER_STALLED`].
+    stalled_at: Option<Instant>,
 }
 
 impl Lag {
@@ -31,6 +37,8 @@ impl Lag {
         self.answered_at = Some(Instant::now());
         if took <= ANSWER_LATE {
             self.prompt_at = self.answered_at;
+        } else if took > ANSWER_STALLED && !is_far {
+            self.stalled_at = self.answered_at;
         }
     }
 
@@ -43,9 +51,12 @@ impl Lag {
         if is_late { gap } else { Duration::ZERO }
     }
 
-    /// Whether most answers are late, and not for the distance.
+    /// Whether most answers are late, and one was lately far too late for distance or timing to explain.
     pub fn is_of_a_queue(&self) -> bool {
-        !self.gap().is_zero() && self.prompt_at.is_some_and(|at| at.elapsed() < NEAR_SPELL)
+        let is_within = |at: Option<Instant>, spell| at.is_some_and(|at| at.elapsed() < spell);
+        !self.gap().is_zero()
+            && is_within(self.prompt_at, NEAR_SPELL)
+            && is_within(self.stalled_at, STALL_SPELL)
     }
 }
 
@@ -109,6 +120,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn distance_is_not_taken_for_a_queue() {
-        assert!(after(&[Duration::ZERO, LATE, LATE]).is_of_a_queue() && !after(&[LATE; 3]).is_of_a_queue());
+        assert!(after(&[Duration::ZERO, 3 * LATE, LATE]).is_of_a_queue());
+        assert!(!after(&[3 * LATE; 3]).is_of_a_queue());
+        assert!(!after(&[Duration::ZERO, LATE, LATE]).is_of_a_queue());
     }
 }

@@ -54,6 +54,8 @@ struct Resends {
     /// When the newest transaction to have got a receipt was sent.
     overtaker: Option<Instant>,
     probed: Option<Instant>,
+    /// Whether a receipt has come since then. The log is then moving, however late answers have been.
+    has_moved: bool,
     /// Those that have not paid for a resend yet.
     receipts: u32,
 }
@@ -61,6 +63,7 @@ struct Resends {
 impl Resends {
     fn note_receipt(&mut self, sent: Instant) {
         self.overtaker = self.overtaker.max(Some(sent));
+        self.has_moved = true;
         self.receipts = (self.receipts + 1).min(SAVED_RESENDS_MAX * RECEIPTS_A_RESEND);
     }
 
@@ -68,10 +71,11 @@ impl Resends {
     /// a few are, fewer still if the batchers are busy or late answers ask for a `gap`, and the rest once something sent
     /// well after them has got through.
     fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool, gap: Duration) -> bool {
+        let gap = if self.has_moved { PROBE_GAP } else { gap.clamp(PROBE_GAP, RESEND_MAX) };
         if self.overtaker > Some(sent + 2 * patience) {
             true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= gap.clamp(PROBE_GAP, RESEND_MAX)) {
-            self.probed = Some(Instant::now());
+        } else if self.probed.is_none_or(|last| last.elapsed() >= gap) {
+            (self.probed, self.has_moved) = (Some(Instant::now()), false);
             true
         } else if is_busy {
             false

@@ -114,3 +114,65 @@ async fn a_write_has_its_receipt_within_five_seconds_of_a_healing_though_answers
     }
     assert!(all.iter().all(|took| *took < 5 * SECOND), "{all:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_dead_batcher_delays_a_write_by_under_a_second_just_after_a_stall() {
+    let (federation, mut took) = (Federation::start().await, Vec::new());
+    for dies in [false, true] {
+        let fault = Arc::new(Mutex::new((Duration::ZERO, false)));
+        let (set, mut dead) = (fault.clone(), None);
+        let client = federation.slow_client(move |peer, message| {
+            let (late, dies) = *set.lock();
+            if let Message::Submit { transactions, .. } = message
+                && dies
+                && *dead.get_or_insert(peer) == peer
+            {
+                *transactions = Default::default();
+            }
+            if dead == Some(peer) { NEVER } else { late }
+        });
+        let broker = broker_of(&client, 0);
+        for _ in 0..5 {
+            put(&broker, A, "L1").await;
+        }
+        *fault.lock() = (SECOND * 8 / 10, false);
+        tokio::join!(keep_reading(&client, 3, Duration::ZERO), put(&broker, A, "L2"));
+        *fault.lock() = (Duration::ZERO, dies);
+        let began = Instant::now();
+        put(&broker, A, "L3").await;
+        took.push(began.elapsed());
+    }
+    assert!(took[1] < took[0] + SECOND, "with all alive, and with one dead: {took:?}");
+}
+
+/// The third keeper is asked after 833 ms. The first answers just before, so neither liar is ever outrun.
+#[tokio::test(start_paused = true)]
+async fn two_keepers_that_time_their_answers_get_no_read_of_a_light_load_refused() {
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
+    *delays.lock() = [SECOND * 3 / 10; 4];
+    keep_reading(&client, 20, SECOND).await;
+    *delays.lock() = [SECOND * 8 / 10, SECOND * 8 / 10, Duration::ZERO, Duration::ZERO];
+    let (failed, _) = keep_reading(&client, 100, SECOND / 5).await;
+    assert_eq!(failed, 0, "reads were refused, of 100 at five a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_route_has_just_grown_longer_is_refused_no_read_of_a_light_load() {
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
+    *delays.lock() = [SECOND * 7 / 10; 4];
+    let (failed, _) = keep_reading(&client, 100, SECOND / 5).await;
+    assert_eq!(failed, 0, "reads were refused, of 100 at five a second");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads were refused")]
+async fn a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_light_load() {
+    let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
+    *delays.lock() = [3 * SECOND; 4];
+    let stall = async {
+        sleep(2 * SECOND).await;
+        *delays.lock() = [SECOND * 7 / 10; 4];
+    };
+    let ((failed, _), ()) = tokio::join!(keep_reading(&client, 100, SECOND / 5), stall);
+    assert_eq!(failed, 0, "reads were refused, of 100 at five a second");
+}
