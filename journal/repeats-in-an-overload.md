@@ -19,14 +19,14 @@ While two of a client's last three answers were late, and one in the last 10 s t
 While two of three were late it also leaves four times their middle time, and at most 3 s, between the resends that have nothing to show for a loss, unless a receipt has come since the last.
 Distance is not taken for a queue. A peer's answer does not count as late if it has given five, and this one took under twice its quickest. Nor does the window shrink so far for a client that has had no prompt answer for a minute. No message has changed.
 
-| | before (seeds 1 to 6) | the first fix (1 to 6) | the second (1 to 4) |
-| --- | --- | --- | --- |
-| goodput in the overload's last spell | 0 | 1,950 to 5,210 | 270 to 2,140 |
-| blocks in the first 10 s after it | 0 | 20 to 36 | 18 to 30 |
-| refused or failed, from 5 to 10 s after it | 87% to 99% | none in two seeds, and up to 13% | 3% to 21% |
-| likewise, from 15 to 20 s | 13% to 38% | none | none |
+| | before (seeds 1 to 6) | the first fix (1 to 6) | the second (1 to 4) | now (1 to 8) |
+| --- | --- | --- | --- | --- |
+| goodput in the overload's last spell | 0 | 1,950 to 5,210 | 270 to 2,140 | 0 to 600 |
+| blocks in the first 10 s after it | 0 | 20 to 36 | 18 to 30 | 13 to 30 |
+| refused or failed, from 5 to 10 s after it | 87% to 99% | none in two seeds, and up to 13% | 3% to 21% | 3% to 42% |
+| likewise, from 15 to 20 s | 13% to 38% | none | none | none in five seeds, and up to 10% |
 
-`an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat` holds it, and fails with the fix undone. Beside it are the tests of `Lag`, and the client's `lateness`.
+`an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat` holds it, and fails with the fix undone. Its seed is 1, the best of the eight: seeds 2, 5 and 7 would miss its limit of no refusal after 15 s. Beside it are the tests of `Lag`, and the client's `lateness`.
 
 **The price.** While answers are late and no receipt comes, a client resends only every 3 s. After a stall, reading may open from one operation and not from eight, which is three more round trips.
 
@@ -41,7 +41,8 @@ The second fix shrank the window to one for any late answers, and spaced resends
 | the route to the keepers grows to 700 ms: likewise | 0 | 68 | 0 |
 
 So a receipt now ends the wait between resends, since it shows that the log is moving. And the window goes under eight only within 10 s of an answer that took over 2 s, which a question that may go to every keeper does not wait for while one is prompt.
-With seed 1, goodput in the overload's last spell is 600, 30 blocks follow in 10 s, 3% are refused from 5 to 10 s after it, and none later. Other seeds were not measured again.
+The overload pays for that. In seeds 2, 5 and 7, refusals end 15 to 20 s after it, where with the second fix they ended within 15 s, and in seed 7 within 10 s. Most of that is from waiting for an answer of over 2 s:
+with only the receipt's rule undone, all three still refused after 15 s. With seed 2, the log is moving within 5 s, where with both limits put back it books nothing for 15 s, and still refuses after 25 s.
 
 The small window is needed. With a least window of 8 the log was still stopped when the overload had ended, and the overload's test fails with 6 too. With 3, 4 or 5 it passes, but 4 and 5 recover later, and any of them only moves the load at which reads are refused.
 
@@ -64,6 +65,20 @@ The first fix also kept a question from going to another peer, for up to 10 s, a
 So no question is held back now, and the overload's goodput pays for that. A stall of all answers for 3 s refused no read in any version, with trips of 50 to 600 ms and 10 to 100 reads a second.
 Watches and slow questions are not counted among the late, and every wait ends at its caller's deadline. A restart of every peer was not tried.
 
+The present code was then run beside itself with both limits put back, in virtual time, with reads alone and with writes that read first. The fault was a stall of all answers, the loss of all messages, or a pause of one keeper. Each case ran once.
+
+| trips | a second | the fault | refused now, and not before |
+| --- | --- | --- | --- |
+| steady, of 20, 300 or 550 ms | 5 and 20 | each, for 3 s | none |
+| steady, of 150, 450 or 700 ms | 5 | each, for 3 s, but with writes no loss, and at 700 ms no stall | none |
+| of 20 to 700 ms, and up to 60% more | 5 and 10 | a stall of 3 s | none |
+| of 20 to 450 ms, and up to 30% more | 5 | a stall or a loss, of 8 s | none |
+| anywhere from 20 to 120 ms | 5 and 10 | a stall of 3 s | none |
+| anywhere from 150 to 900 ms | 5 and 10 | a stall of 3 s | **55 of 160 writes** at 10 a second, and no read |
+
+The last is the bug that is [still open](#two-bugs-that-the-fix-brought), and shows that answers need only be uneven for it. Where none was refused, the slowest operation took at most 1.2 s longer than before.
+A far client is refused with or without the fix, and with no fault: with trips of 550 ms and 20 reads a second, 88 of 320 are. Every answer is then late, which holds reading to eight operations.
+
 These were tried and not kept:
 
 - Holding a question back only once, and no longer once its peer has been outrun. That kept more goodput, but liars still made a read take from 2.6 s to 7 s.
@@ -72,7 +87,7 @@ These were tried and not kept:
 
 ## What is left
 
-**In the simulation,** the first five to ten seconds are still lost, since no batcher sees the queue on the links. So goodput misses its aim, and in each of four seeds refusals outlast the overload by over 5 s.
+**In the simulation,** nearly all of the overload's 15 s are still lost, since no batcher sees the queue on the links. Goodput over them is 80 to 370 a second, of a capacity of 11,000. In each of eight seeds refusals outlast the overload by over 5 s, and in none by over 20 s.
 The test of that now counts failures too, and has a second seed: with turns and without a fix it would have passed, with nothing refused and nothing booked.
 
 These were tried on a draft of the first fix, and not kept. Turns were modelled by reading and writing every peer's link before any client's:
