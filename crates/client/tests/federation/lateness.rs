@@ -176,3 +176,11 @@ async fn a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_li
     let ((failed, _), ()) = tokio::join!(keep_reading(&client, 100, SECOND / 5), stall);
     assert_eq!(failed, 0, "reads were refused, of 100 at five a second");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads were refused")]
+async fn a_far_client_is_refused_none_of_twenty_reads_a_second() {
+    let (client, _) = client_of_slow_keepers(&Federation::start().await, SECOND * 55 / 100).await;
+    let (failed, _) = keep_reading(&client, 320, SECOND / 20).await;
+    assert_eq!(failed, 0, "reads were refused, of 320 at twenty a second");
+}
