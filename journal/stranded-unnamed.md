@@ -33,10 +33,13 @@ These were found by reading, and each test failed before its fix.
 | --- | --- | --- | --- |
 | An appointment was moved to another door, and its old door was then left out. A list that was being read showed it as stranded, which it never was. A change of time zone could likewise move it out of a list that was "proved complete" | The records were of the list's height, and the plans of a later one | A plan that has been written since is read again at that height | `a_list_of_appointments_is_held_to_the_plans_of_its_own_height` |
 | A list called a door lost that was held at its height, and could miss one that was lost then | So were the cells | The same | `an_appointment_is_held_to_the_cells_of_its_own_height` |
-| An edit with `strand`, sent again under its key, named as stranded a booking that a later plan had allowed | The present cells were held to the edit's own plan | The cells are read with the plan of their height, and what that allows is left out | `an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows` |
+| An edit with `strand`, sent again under its key, named as stranded a booking that a later plan had allowed | The present cells were held to the edit's own plan | The cells are read with the plan of their height, and a later booking that this allows is left out | `an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows` |
 
 **The cost.** One more round trip if a plan or a cell changes during a list or a look-up, and one more for an edit with `strand`. A list, a look-up or a calendar that takes over 64 blocks also takes a history and a block for each
 plan that was written meanwhile. If cells or records were, it is answered as before, by the cells of a later height. An edit that is sent again once its facility has no usable plan is "unknown".
+
+**What the third fix broke at first.** It left out all that the present plan allowed. So once a later edit had put a door back, the first edit, sent again under its key, no longer named what it had stranded there.
+The outside check found that, in `freight-4` with seed 9303. What was booked before the edit is now kept: `an_edit_that_is_sent_again_names_what_it_stranded_though_a_later_plan_allows_that` fails without that.
 
 **What was read and found sound.** A day's and `free`'s plan and cells, a run and its pallets, the lists of facilities and runs, an appointment's history, the holders in a "taken", and the command line's pages of a list and of a history.
 Loads and brokers' names are read at later heights, but do not change.

@@ -168,20 +168,22 @@ impl Freight {
             ..Facility::new(&checked, self.broker_name().into(), self.version_of(height, &checked.plan))
         };
         if stranding == Stranding::Allow {
-            let stranded = Box::pin(self.at_least(height).still_stranded(&checked)).await;
+            let stranded = Box::pin(self.at_least(height).stranded_by(&checked, height)).await;
             facility.stranded = stranded.map_err(|_| Error::unlisted("the appointments that it strands"))?;
         }
         Ok(saved.with(facility))
     }
 
-    /// What the `saved` plan strands. It may have been replaced since, so the cells are read by the plan of their own
-    /// height, and whatever that allows is left out.
-    async fn still_stranded(&self, saved: &Schedule) -> Result<Vec<Holding>, Error> {
+    /// What the plan that was `saved` at `saved_at` strands. It may have been replaced since, so the cells are read by the
+    /// plan of their own height, and whatever has been booked since and is allowed by that is left out.
+    async fn stranded_by(&self, saved: &Schedule, saved_at: Height) -> Result<Vec<Holding>, Error> {
         let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
         let (published, cells, height) = self.survey(&saved.id.to_string(), |_| Ok(ahead)).await?;
         let (present, planned) = (&published.schedule, published.row.position.height);
         let mut stretches = self.stretches_as_booked(present, planned, &cells, height).await?;
-        stretches.retain(|each| present.strands_rest(&each.door, each.span, self.now()).is_some());
+        stretches.retain(|each| {
+            each.written <= saved_at || present.strands_rest(&each.door, each.span, self.now()).is_some()
+        });
         self.stranded(saved, stretches, present, planned).await
     }
 

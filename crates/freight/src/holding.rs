@@ -51,6 +51,8 @@ pub struct Stretch {
     pub span: Span,
     pub holder: BrokerId,
     pub id: Option<Id>,
+    /// Where the oldest of its cells was written.
+    pub written: Height,
     pub is_disputed: bool,
 }
 
@@ -90,7 +92,7 @@ pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row
 
 fn join(schedule: &Schedule, cells: Vec<Cell>) -> Vec<Stretch> {
     let (mut stretches, mut latest) = (Vec::<Stretch>::new(), BTreeMap::new());
-    for Cell { door, start, minutes, holder, id, is_disputed, .. } in cells {
+    for Cell { door, start, minutes, holder, id, written, is_disputed } in cells {
         if start.floor(minutes) != start {
             continue;
         }
@@ -98,12 +100,13 @@ fn join(schedule: &Schedule, cells: Vec<Cell>) -> Vec<Stretch> {
         match latest.get(&whose).and_then(|last: &usize| stretches.get_mut(*last)) {
             Some(last) if last.span.end == start => {
                 last.span.end = span.end;
+                last.written = last.written.min(written);
                 last.is_disputed |= is_disputed;
             }
             _ => {
                 latest.insert(whose, stretches.len());
                 let door = schedule.door(&door).cloned().unwrap_or(door);
-                stretches.push(Stretch { door, span, holder, id, is_disputed });
+                stretches.push(Stretch { door, span, holder, id, written, is_disputed });
             }
         }
     }

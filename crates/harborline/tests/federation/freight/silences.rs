@@ -335,6 +335,20 @@ fn an_edit_that_is_sent_again_does_not_call_stranded_what_a_later_plan_allows() 
 }
 
 #[test]
+fn an_edit_that_is_sent_again_names_what_it_stranded_though_a_later_plan_allows_that() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let stranded = acme.appoint(with(wish("F", "08:00", 30, "L1"), json!({"door": "A"})));
+    for _ in 0..2 {
+        let (request, key) = ("PUT /v1/facilities/F?strand=true", [("Idempotency-Key", "only B")]);
+        let answer = acme.ask(request, &key, &plan(&["B"]).to_string()).1;
+        assert_eq!(answer["stranded"][0]["id"], json!(stranded), "{answer}");
+        acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    }
+}
+
+#[test]
 fn a_calendar_finds_its_facility_however_that_is_spaced() {
     let federation = Federation::start("");
     let acme = &federation.peers[1];
