@@ -264,3 +264,45 @@ These have [turns for links](many-clients.md#turns-by-who-a-link-is), [proofs th
 | 16, 20,000 | 13,530, 13,869 | 2,277, 2,163 | 38.1, 37.9 | 18,916, 11,555 |
 
 No cost showed. But the host was busy, and both commits were overloaded at the high rates, so those rows settle nothing.
+
+## From a584d2d to ef5b93b2
+
+Three runs each, alternately, with release builds and no warm-up, of `RATE_4=20000 RATE_16=12000 scripts/booking-path`. The high rates are lower than before, since the usual ones overloaded both commits last time.
+Three changes between these commits are on a booking's path: one room for all peers' large answers, a member's link that gives way after a long step, and [a client that slows its resends amid late answers](repeats-in-an-overload.md).
+Other fixes came with them, and they were measured only together. Each cell has the median and the range. Waits are in ms, and CPU is in µs for a commit at each peer.
+
+| | a584d2d | ef5b93b2 |
+| --- | --- | --- |
+| 4 peers at 100: p50 | 135 (132 to 136) | 135 (135 to 135) |
+| p99 | 237 (234 to 241) | 234 (234 to 234) |
+| CPU | 1,104 (1,002 to 1,110) | 1,054 (1,016 to 1,064) |
+| 16 peers at 100: p50 | 148 (141 to 153) | 145 (142 to 145) |
+| p99 | 251 (242 to 255) | 245 (242 to 246) |
+| CPU | 799 (730 to 819) | 776 (734 to 785) |
+| 4 peers at 20,000: committed | 18,693 (17,978 to 19,080) | 18,898 (18,377 to 19,098) |
+| p50 | 367 (281 to 557) | 395 (274 to 469) |
+| p99 | 1,032 (422 to 1,212) | 799 (414 to 1,343) |
+| CPU | 58.5 (58.1 to 59.1) | 57.1 (56.6 to 58.2) |
+| 16 peers at 12,000: committed | 11,032 (10,481 to 11,449) | 11,236 (10,819 to 11,457) |
+| p50 | 436 (299 to 623) | 485 (297 to 618) |
+| p99 | 1,180 (483 to 1,925) | 1,434 (442 to 1,679) |
+| CPU | 37.6 (35.7 to 39.3) | 36.9 (36.2 to 38.1) |
+| gateway: a read that names no height, p50 | 303 (301 to 307) | 301 (301 to 302) |
+| a read that names a height, p50 | 3.3 (2.9 to 3.9) | 3.5 (2.8 to 3.7) |
+| a booking of plain keys with a fallback and no request key, p50 | 511 (505 to 517) | 507 (504 to 517) |
+| a keyed appointment at one door, p50 | 507 (502 to 507) | 505 (505 to 509) |
+| the same again, p50 | 6.7 (6.4 to 6.9) | 6.7 (6.4 to 6.7) |
+| keyed, at any door, p50 | 505 (503 to 508) | 507 (507 to 509) |
+| no request key, at one door, p50 | 524 (512 to 525) | 518 (515 to 548) |
+| no request key, at any door, p50 | 509 (509 to 510) | 508 (504 to 511) |
+| the cores' wait for their host, s | 91 (55 to 122) | 87 (56 to 103) |
+
+**No cost showed.** No median here is worse than the worst old run. In every run the check passed, and no booking failed or ended unknown.
+
+**But the host was busy, so a loss of a few percent is not ruled out, and the waits at the high rates settle little.** The cores waited 55 to 122 s for their host in each run of 37 s, where a quiet host gives a few seconds.
+At the high rates the new p50 is 30 to 50 ms longer, and with 16 peers the p99 is 250 ms longer. But the old commit's own p50 varied twofold, and its p99 up to fourfold.
+The host grew quieter as the runs went on, and the new commit ran second in each pair, so its slightly better rates and CPU are not a gain.
+
+The last pair is the fairest, with waits for the host of 55 and 56 s. There the high rates were within 0.1% of each other, and the p50 was 281 and 274 with 4 peers, and 299 and 297 with 16. That is only one pair.
+
+The script provokes no large answer, flood or lasting overload, so this is not what the three changes cost when they act. The highest rate was not measured, and these rows cannot be compared with those at 38,000 and 20,000 above.

@@ -5,6 +5,57 @@ A violation that is called a known issue here may have been fixed since.
 
 ## The runs
 
+[The outside check](../outside/README.md) was run on **a584d2d**, once for each seed, with a debug build, on cores that other tests shared. Nine parts found nothing, with seeds 9100 to 9108: `keys-4`, `freight-4`, `keys-16`, `freight-16`,
+`recovery`, `recovery-edits`, `old-disks`, `torture-churn` and `power-cuts-4`. The runbook's stories, told by hand with commands killed midway, **found two bugs**: [a recovery's last blocks after a wipe](last-blocks-after-a-wipe.md),
+and [a `rekey` that was cut short](rekey-cut-short.md).
+
+[The outside check](../outside/README.md) was run on **448b76b**, once for each seed, with a debug build, on cores that other tests shared. So it says nothing of speed. It found no lost data, no wrong answer and no crash.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4`, `keys-16` | 8411, 8412 | 17,524 and 52,330 calls | nothing |
+| `freight-4`, `freight-16` | 8413, 8414 | 5,341 and 7,375 calls | nothing |
+| `recovery`, `recovery-edits` | 8415, 8416 | 3,827 and 8,624 calls | nothing |
+| `old-disks` | 8417 | 4,792 calls | nothing |
+| `power-cuts-4` | 8418 | 42,383 operations | nothing |
+| `torture-churn`, `torture-gateways` | 8419, 8420 | 60,712 and 64,517 operations | nothing |
+
+`torture-destroy` and `cases` were stopped unfinished, for lack of time. Afterwards `torture-destroy` (seed 8779), `power-cuts-16` (6125) and 27 of 28 cases passed, and `refused_after_overload` failed. Before that it was run in the same way on **4a1228e**.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4` | 8816 | 15,873 calls | nothing |
+| `freight-16` | 3864 | 6,967 calls | nothing |
+| `recovery`, `recovery-edits` | 2490, 3709 | 3,393 and 8,644 calls, and four recoveries | nothing |
+| `old-disks` | 4314 | 3,022 calls | nothing |
+| `power-cuts-16` | 2787 | 53,160 operations, 23 cuts | nothing |
+| `torture-churn` | 6140 | 58,034 operations | nothing |
+| `cases` | | 28 cases | `refused_after_overload` **failed**, which is a [known issue](../README.md#known-issues). In two more runs of each commit, refusals lasted 25 s or more on this one, and 13 s and 25 s or more on 36090c2. The machine was too busy to tell whether it has got worse |
+
+And on **36090c2**.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4`, `keys-16`, `keys-40` | 8523, 7502, 7501 | 24,025, 48,477 and 83,789 calls | nothing |
+| `freight-4` | 3069, 7511 | 10,403 calls | nothing |
+| `freight-16` | 2961 | 7,350 calls | nothing |
+| `recovery` | 8341, 7514 | 7,513 calls | nothing |
+| `recovery-edits` | 1665, 7522 | 16,646 calls | nothing |
+| `old-disks` | 7513 | 3,646 calls | nothing |
+| `power-cuts-4`, `power-cuts-16` | 7512, 8979 | 41,665 and 53,270 operations | nothing |
+| `torture-churn`, `torture-gateways`, `torture-destroy` | 6324, 7503, 7504 | 60,376, 57,104 and 115,213 operations | nothing |
+| `cases` | 7536, 7515 | 27 cases | `refused_after_overload` **failed** both times, which is a [known issue](../README.md#known-issues). Refusals lasted all of the 25 s for which it looks |
+| by hand | | 24 returns of three peers with parts of their disks rolled back | **One stuck for good,** since [only a block's voters were asked for its state](only-voters-were-asked.md). That is fixed, and is now a case |
+
+| other check | commit | what it found |
+| --- | --- | --- |
+| `torture --peers 300 --liars 5 --seed 10 --longest 8 --rate 100 --burst 2000` | 36090c2 | nothing, in 29,063 operations. A booking waited 21 s across the kill of all, with a debug build |
+| The 9,811 of the simulation's seeds 1 to 10,000 that have up to 40 founders. [All 10,000](#the-runs) last ran on b6f621c | 36090c2 | nothing |
+| 168 seeds of `--lifetime`, from 1,301 on. [Some earlier seeds](#the-runs) show known issues | 36090c2 | nothing |
+| 56 seeds of `--lifetime`, from 1,501 on | 4a1228e | nothing |
+| All 22 fuzzers, for ten minutes each on a busy machine | 36090c2, 448b76b | nothing. `node`, the slowest, ran only 3,367 and 4,546 inputs |
+| `cargo xtask test --skip-nothing` in a fresh clone | 4a1228e | It passed, in 36 minutes on a busy machine |
+
 [The outside check](../outside/README.md) was run on **aa301ce**, once for each seed, with a debug build. Three parts at a time shared ten cores with other tests, and the machine's load was 8 to 115 on 32 cores.
 So it says nothing of speed. It found no lost data and no wrong answer. Later commits changed runs that are offered again, founders' cards, `stop`, and who signs landmarks. `keys-40` was last run on 457296c.
 

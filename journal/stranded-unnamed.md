@@ -58,3 +58,10 @@ By reading, a plan that was deleted or not yet made at that height is no plan, t
 
 **What is left.** An imported plan is in no block, [as with any imported row](recent-heights.md). So its first edit refuses a slow list that spans it: `a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan`.
 By reading, so does the first edit of a plan whose block is gone. The next list has a plan from a recent block, so an owner can do this only once with each. A later plan in its place would bring back the wrong answer.
+
+## A repeat's list
+
+After the fix for a door that is put back, `freight-4` passed with seed 9303, whose record had that case again. 22 stories were then told by hand to this program and to a584d2d's, and every first answer was the same.
+But a repeat's `stranded` is worked out from the present cells, and not stored. It leaves out what has since been cancelled or moved, or has had all of its cells written again at a door that is back.
+It names a later booking that a later edit has stranded, and spells a door as the present plan does. `an_edit_that_is_sent_again_names_the_same_appointments_though_one_has_been_cancelled` is expected to fail.
+No fix was built. The list has no bound, so it does not fit in a request key's row, and keepers do not hold the cells of an old height.

@@ -349,6 +349,20 @@ fn an_edit_that_is_sent_again_names_what_it_stranded_though_a_later_plan_allows_
 }
 
 #[test]
+#[should_panic(expected = "the repeat names other appointments")]
+fn an_edit_that_is_sent_again_names_the_same_appointments_though_one_has_been_cancelled() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let id = acme.appoint(with(wish("F", "08:00", 30, "L1"), json!({"door": "A"})));
+    let (request, key) = ("PUT /v1/facilities/F?strand=true", [("Idempotency-Key", "only B")]);
+    let edit = || acme.ask(request, &key, &plan(&["B"]).to_string()).1["stranded"].clone();
+    let first = edit();
+    acme.expect(200, &format!("DELETE /v1/appointments/{id}"), json!(null));
+    assert_eq!(edit(), first, "the repeat names other appointments");
+}
+
+#[test]
 fn a_calendar_finds_its_facility_however_that_is_spaced() {
     let federation = Federation::start("");
     let acme = &federation.peers[1];
