@@ -2,29 +2,34 @@
 
 mod fuzz;
 mod outside;
+mod queue;
 mod recorders;
+mod rust;
 
-use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Mutex;
-use std::thread::{self, available_parallelism};
+use std::thread::available_parallelism;
 use std::time::Instant;
+use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Parser;
 
+use crate::queue::{Job, Lane, Report, Times};
+use crate::rust::Kind;
+
 const NETWORKS: &str = "HARBORLINE_TEST_NETWORKS";
+/// The Python package needs an interpreter to build, so it has jobs of its own.
+const WORKSPACE: &str = "--workspace --exclude harborline-python --locked";
+const TIMES: &str = "xtask/times.txt";
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Check the format, run the lints, and run every test and every example in the documentation
-    Test {
-        /// Fail if this machine lacks what some test needs
-        #[arg(long)]
-        skip_nothing: bool,
-    },
+    Test(Test),
+    /// Check the format, and run the Rust tests that need neither the program's processes nor the simulator
+    Quick,
     /// Fuzz every decoder, verifier and role. Needs nightly Rust and `cargo install --locked cargo-fuzz`
     Fuzz(fuzz::Args),
     /// Record real peers under load and faults, and hold the record against outside/promises.md. Needs root
@@ -32,79 +37,118 @@ enum Task {
     Outside(recorders::Args),
 }
 
-/// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
-/// A siege keeps eight cores busy and allows no refusal, so the sieges have the machine to themselves.
-const STEPS: [(&str, &str); 5] = [
-    ("format", "fmt --all --check"),
-    ("lints", "clippy --all-targets --locked -- --deny warnings"),
-    ("tests", "test --locked --no-fail-fast -- --skip attacks:: --skip ::exhaustion::"),
-    ("attacks on real peers", "test --locked --test federation -- attacks:: --skip ::exhaustion::"),
-    ("tests that can starve a machine", "test --locked --test federation -- ::exhaustion::"),
-];
+#[derive(Default, clap::Args)]
+struct Test {
+    /// Run only the jobs whose names contain one of these, and the jobs that those need
+    only: Vec<String>,
+    /// Fail if this machine lacks what some test needs
+    #[arg(long)]
+    skip_nothing: bool,
+    /// Write the slow jobs' times to xtask/times.txt, by which later runs start the longest first
+    #[arg(long, conflicts_with = "only")]
+    record_times: bool,
+}
 
-/// What is checked, and the commands that check it. They may run at the same time.
-type Step = (&'static str, Vec<Command>);
-
-/// About what one test's federation keeps busy.
-const CORES_A_COMMAND: usize = 4;
+/// Jobs that may run at the same time. A phase starts when the one before has ended.
+type Phase = (&'static str, Vec<Job>);
 
 fn main() -> Result<()> {
+    let root = root()?;
     match Task::parse() {
-        Task::Test { skip_nothing } => test(skip_nothing),
+        Task::Test(args) => test(&root, &args),
+        Task::Quick => quick(&root),
         Task::Fuzz(args) => fuzz::run(&args),
-        Task::Outside(args) => recorders::run(&root()?, &args),
+        Task::Outside(args) => recorders::run(&root, &args),
     }
 }
 
-fn test(skip_nothing: bool) -> Result<()> {
+fn quick(root: &Path) -> Result<()> {
+    let mut jobs = take(&mut rust::tests(root)?, Kind::Quick);
+    jobs.push(format());
+    run(root, vec![("the quick tests", jobs)], &Test::default(), false, Vec::new())
+}
+
+fn test(root: &Path, args: &Test) -> Result<()> {
     let mut skipped = Vec::new();
     let has_networks = can_make_networks();
     if !has_networks {
         skipped.push("the federation behind NAT, for lack of root, iproute2 or nftables".into());
     }
-    let root = root()?;
-    let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, vec![cargo(arguments)])));
-    steps.extend(outside::steps(&root, &mut skipped));
-    steps.extend(outside::checkers(&root, &mut skipped));
-    steps.extend(recorders::step(&root, has_networks, &mut skipped));
-    if !skip_nothing {
+    let lints = cargo(&format!("clippy {WORKSPACE} --all-targets -- --deny warnings"));
+    let mut jobs = vec![
+        format(),
+        Job::new("lints", Lane::Timed { cores: 1 }, lints),
+        Job::new("examples in comments", Lane::Timed { cores: 1 }, cargo(&format!("test {WORKSPACE} --doc"))),
+    ];
+    jobs.extend(outside::jobs(root, &mut skipped));
+    jobs.extend(outside::checkers(root, &mut skipped));
+    jobs.extend(recorders::jobs(root, has_networks, &mut skipped));
+    if !args.skip_nothing {
         skipped.push("the documents' examples that take minutes: give --skip-nothing".into());
     }
-    ensure!(!skip_nothing || skipped.is_empty(), "this would skip {}", skipped.join("; and "));
+    ensure!(!args.skip_nothing || skipped.is_empty(), "this would skip {}", skipped.join("; and "));
 
-    let mut report = Vec::new();
-    for (name, mut commands) in steps {
-        eprintln!("==> {name}");
-        let start = Instant::now();
-        for command in &mut commands {
-            command.current_dir(&root);
-            command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SKIP_NOTHING", "1")));
-            command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
-        }
-        run_all(commands).with_context(|| format!("failed: {name}"))?;
-        report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));
-    }
-    report.extend(skipped.iter().map(|what| format!("SKIPPED: {what}")));
-    println!("\n{}", report.join("\n"));
-    Ok(())
+    let start = Instant::now();
+    let mut tests = rust::tests(root)?;
+    let mut notes = Vec::from_iter(skipped.iter().map(|what| format!("SKIPPED: {what}")));
+    notes.push(format!("{} s: the build", start.elapsed().as_secs()));
+    let (sieges, exhausting) = (take(&mut tests, Kind::Siege), take(&mut tests, Kind::Exhaustion));
+    jobs.extend(tests.into_iter().map(|(_, job)| job));
+    let phases = vec![
+        ("lints and tests", jobs),
+        ("attacks on real peers", sieges),
+        ("tests that can starve a machine", exhausting),
+    ];
+    run(root, phases, args, has_networks, notes)
 }
 
-/// Starts each command as soon as there are cores for it. None outlives a failure.
-fn run_all(commands: Vec<Command>) -> Result<()> {
-    let waiting = Mutex::new(commands.into_iter());
-    let next = || waiting.lock().expect("nothing panics under the lock").next();
-    let work = || {
-        while let Some(mut command) = next() {
-            let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
-            ensure!(status.success(), "{command:?}");
+fn format() -> Job {
+    Job::new("format", Lane::Untimed, cargo("fmt --all --check"))
+}
+
+fn take(tests: &mut Vec<(Kind, Job)>, kind: Kind) -> Vec<Job> {
+    tests.extract_if(.., |(each, _)| *each == kind).map(|(_, job)| job).collect()
+}
+
+/// Keeps the jobs that have one of `words` in their names, and those that they need. With no words it keeps all.
+fn select(jobs: &mut Vec<Job>, words: &[String]) {
+    let is_named = |job: &Job| words.is_empty() || words.iter().any(|word| job.name.contains(word));
+    let earlier = |name: &&str| jobs.iter().find(|job| job.name == *name)?.after;
+    let chains = jobs.iter().filter(|job| is_named(job)).map(|job| std::iter::successors(job.after, earlier));
+    let needed = Vec::from_iter(chains.flatten());
+    jobs.retain(|job| is_named(job) || needed.contains(&&*job.name));
+}
+
+fn run(
+    root: &Path,
+    phases: Vec<Phase>,
+    args: &Test,
+    has_networks: bool,
+    mut notes: Vec<String>,
+) -> Result<()> {
+    let (times, mut report) = (Times::parse(&fs::read_to_string(root.join(TIMES))?), Report::default());
+    for (name, mut jobs) in phases {
+        select(&mut jobs, &args.only);
+        println!("==> {name}: {} jobs", jobs.len());
+        let start = Instant::now();
+        for Job { command, .. } in &mut jobs {
+            if command.get_current_dir().is_none() {
+                command.current_dir(root);
+            }
+            command.envs(args.skip_nothing.then_some(("HARBORLINE_TEST_SKIP_NOTHING", "1")));
+            command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
         }
-        Ok(())
-    };
-    let at_once = available_parallelism()?.get().div_ceil(CORES_A_COMMAND);
-    thread::scope(|scope| {
-        let workers = Vec::from_iter((0..at_once).map(|_| scope.spawn(work)));
-        workers.into_iter().try_for_each(|worker| worker.join().expect("it does not panic"))
-    })
+        report.run(jobs, &times, available_parallelism()?.get());
+        notes.push(format!("{} s: {name}", start.elapsed().as_secs()));
+    }
+    if args.record_times {
+        fs::write(root.join(TIMES), report.times())?;
+    }
+    notes.extend(report.failed.iter().map(|name| format!("FAILED: {name}")));
+    println!("\n{}\n{} passed, {} failed", notes.join("\n"), report.passed.len(), report.failed.len());
+    ensure!(report.failed.is_empty(), "some checks failed");
+    ensure!(!report.passed.is_empty(), "no job has such a name");
+    Ok(())
 }
 
 /// Where the system lets any user be root in namespaces of their own, that will do.

@@ -7,14 +7,18 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::{Step, cargo};
+use crate::cargo;
+use crate::queue::{Job, Lane};
 
 const BROWSER: &str = "HARBORLINE_TEST_BROWSER";
 const BROWSERS: [&str; 4] = ["chromium", "chromium-browser", "google-chrome", "google-chrome-stable"];
 const PYTHONS: [&str; 5] = ["python3", "python3.14", "python3.13", "python3.12", "python3.11"];
 
-/// The steps that this machine can run. What it cannot is added to `skipped`.
-pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
+/// A federation, and a browser or a recorder beside it.
+pub const DRIVEN: Lane = Lane::Timed { cores: 2 };
+
+/// The jobs that this machine can run. What it cannot is added to `skipped`.
+pub fn jobs(root: &Path, skipped: &mut Vec<String>) -> Vec<Job> {
     let Some(python) = python() else {
         let what = "the tests of the Python package, the console and the OpenAPI document";
         skipped.push(format!("{what}, for lack of Python 3.11 or later with its venv module"));
@@ -32,9 +36,9 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
 
     let mut lints = cargo("clippy --package harborline-python --locked -- --deny warnings");
     lints.env("PYO3_PYTHON", &own_python);
+    let pip = |what| module(&format!("pip install --quiet --disable-pip-version-check {what}"));
     // Built as the tests were, the package shares most of their work.
-    let mut install =
-        module("pip install --quiet --disable-pip-version-check -r tests/requirements.txt ./clients/python");
+    let mut install = pip("./clients/python");
     install.env("MATURIN_PEP517_ARGS", "--profile dev --locked");
     let browser = env::var_os(BROWSER).map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path));
     let names = std::fs::read_dir(root.join("tests")).expect("the source has tests").flatten();
@@ -48,17 +52,20 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
         let mut tests = module(&format!("pytest tests/{file}"));
         tests.env("HARBORLINE_TEST_PROGRAM", target.join("debug/harborline"));
         tests.envs(browser.as_ref().map(|browser| (BROWSER, browser)));
-        tests
+        Job::new(format!("tests/{file}"), DRIVEN, tests).after("the Python package")
     };
-    vec![
-        ("a virtual environment", vec![make]),
-        ("lints of the Python package", vec![lints]),
-        ("installing the Python package", vec![install]),
-        ("tests from outside", files.iter().map(test).collect()),
-    ]
+    let step = |name, command| Job::new(name, Lane::Timed { cores: 1 }, command);
+    let mut jobs = vec![
+        step("a virtual environment", make),
+        step("Python's tools", pip("-r tests/requirements.txt")).after("a virtual environment"),
+        step("the Python package", install).after("Python's tools"),
+        step("lints of the Python package's Rust", lints).after("the Python package"),
+    ];
+    jobs.extend(files.iter().map(test));
+    jobs
 }
 
-pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Step> {
+pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Job> {
     let Some(go) = on_path("go") else {
         skipped.push(
             "Porcupine and sumdb/tlog, the checkers that were written elsewhere, for lack of Go".into(),
@@ -68,7 +75,7 @@ pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Step> {
     let mut tests = Command::new("sh");
     tests.args(["-c", "cd checkers && exec \"$0\" test -count=1 ."]).arg(go);
     tests.env("HARBORLINE_TEST_PROGRAM", target(root).join("debug/harborline"));
-    Some(("checkers that were written elsewhere", vec![tests]))
+    Some(Job::new("checkers that were written elsewhere", DRIVEN, tests))
 }
 
 pub fn python() -> Option<&'static str> {

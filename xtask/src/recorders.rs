@@ -5,8 +5,9 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::outside::{python, target};
-use crate::{Step, cargo};
+use crate::cargo;
+use crate::outside::{DRIVEN, python, target};
+use crate::queue::Job;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +30,7 @@ pub fn run(root: &Path, args: &Args) -> Result<()> {
 }
 
 /// The checkers' own tests, and a short run of each. What this machine cannot run is added to `skipped`.
-pub fn step(root: &Path, has_networks: bool, skipped: &mut Vec<String>) -> Option<Step> {
+pub fn jobs(root: &Path, has_networks: bool, skipped: &mut Vec<String>) -> Vec<Job> {
     let succeeds = |program, words: &[&str]| {
         Command::new(program).args(words).output().is_ok_and(|ran| ran.status.success())
     };
@@ -37,7 +38,7 @@ pub fn step(root: &Path, has_networks: bool, skipped: &mut Vec<String>) -> Optio
         |python: &_| succeeds(*python, &["-c", "import lzma, zoneinfo; zoneinfo.ZoneInfo('UTC')"]);
     let Some(python) = python().filter(has_zones) else {
         skipped.push("the outside check, for lack of Python 3.11 or later, or of time zone data".into());
-        return None;
+        return Vec::new();
     };
     let mut parts = vec!["self-tests"];
     // The firewall tells peers apart by their groups, and only the real root has more than one.
@@ -46,12 +47,12 @@ pub fn step(root: &Path, has_networks: bool, skipped: &mut Vec<String>) -> Optio
     } else {
         skipped.push("the outside check's short runs, for lack of root, iproute2 or nftables".into());
     }
-    let command = |part| {
+    let job = |part| {
         let mut command = driver(python, root, "debug");
         command.args(["--seed", "1", part]);
-        command
+        Job::new(format!("the outside check's {part}"), DRIVEN, command)
     };
-    Some(("the outside check", parts.into_iter().map(command).collect()))
+    parts.into_iter().map(job).collect()
 }
 
 fn driver(python: &str, root: &Path, profile: &str) -> Command {

@@ -48,12 +48,11 @@ fn with_lying_keepers(seed: u64, count: usize) -> Plan {
     plan
 }
 
-/// A machine with 30 cores or more runs 300 seeds, of which three have 300 peers.
+/// Three of these seeds have 300 peers.
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let (_, failures) =
-        run_plans((1..=(10 * cores as u64).min(300)).map(Plan::new).collect(), cores, |_, _, _| {});
+    let (_, failures) = run_plans((1..=300).map(Plan::new).collect(), cores, |_, _, _| {});
     assert!(
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
@@ -703,7 +702,7 @@ fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
+    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(30);
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -18,7 +18,13 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 "#;
 
 /// Those in a group go on from each other, in one shell.
-const GROUPS: [&[&str]; 2] = [&["README.md"], &["docs/first-day.md", "docs/runbook.md"]];
+const GROUPS: [&[&str]; 5] = [
+    &["README.md"],
+    &["docs/first-day.md", "docs/runbook.md"],
+    &["docs/office.md"],
+    &["docs/programs.md"],
+    &["docs/promises.md"],
+];
 
 /// Only the flags of such an example are checked, unless `cargo xtask test --skip-nothing` asks for more.
 const SLOW: &str = "# takes minutes";
@@ -161,16 +167,40 @@ fn the_first_day_works_with_two_brokers_and_the_laptop_behind_nat() {
     assert!(settings.contains("address = \"via/acme.example:7400"), "{settings}");
 }
 
+fn follow_alone(page: &str) {
+    if examples(page).contains("curl ") && Command::new("curl").arg("--version").output().is_err() {
+        return fixtures::skip(&format!("{page}, for lack of curl"));
+    }
+    follow(&[page]).0.says(0, "");
+}
+
+#[test]
+fn the_office_guide_works() {
+    follow_alone(GROUPS[2][0]);
+}
+
+#[test]
+fn the_guide_for_programs_works() {
+    follow_alone(GROUPS[3][0]);
+}
+
+#[test]
+fn the_example_among_the_promises_works() {
+    follow_alone(GROUPS[4][0]);
+}
+
+/// The pages in `folder` and below it.
+fn pages(folder: &str) -> Vec<String> {
+    let paths = fs::read_dir(root().join(folder))
+        .unwrap()
+        .map(|entry| format!("{folder}/{}", entry.unwrap().file_name().display()));
+    let all = paths.flat_map(|path| if root().join(&path).is_dir() { pages(&path) } else { vec![path] });
+    all.filter(|path| path.ends_with(".md")).collect()
+}
+
 #[test]
 fn the_other_documents_work() {
-    let pages = fs::read_dir(root().join("docs"))
-        .unwrap()
-        .map(|page| format!("docs/{}", page.unwrap().file_name().display()));
-    for page in pages.filter(|page| page.ends_with(".md") && !GROUPS.concat().contains(&page.as_str())) {
-        if examples(&page).contains("curl ") && Command::new("curl").arg("--version").output().is_err() {
-            fixtures::skip(&format!("{page}, for lack of curl"));
-            continue;
-        }
-        follow(&[&page]).0.says(0, "");
+    for page in pages("docs").iter().filter(|page| !GROUPS.concat().contains(&page.as_str())) {
+        follow_alone(page);
     }
 }
