@@ -8,7 +8,7 @@ use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Key, Position, Value};
 
-use crate::{Broker, Done, Error, Evidence, Place, Request, Tx, leaves};
+use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -167,8 +167,8 @@ impl Request<'_> {
         let Booking { any_of, replaces, .. } = booking;
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
         need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
-        if any_of.len() > 1 {
-            self.read_fresh_first().await?;
+        if any_of.len() > 1 && self.may_be_stale() {
+            self = self.fresh();
         }
         let keys: Vec<_> =
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
@@ -187,7 +187,7 @@ impl Request<'_> {
         let (value, position, is_repeat) = match value {
             // Only a marker that was planted can say so.
             Found::Free(choice) | Found::Own(choice, _) if choice >= any_of.len() => {
-                return Err(Error::KeyReused { key: request_key.unwrap_or_default().into() });
+                return Err(Error::key_reused(request_key, FirstUse::NotSaved));
             }
             Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
             Found::Taken => (Booked::Taken, position, is_repeat),

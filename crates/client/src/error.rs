@@ -69,8 +69,8 @@ pub enum Error {
     Declined(String),
     #[error("Not saved: {key} does not hold a whole number that this can be added to. Check the key.")]
     NotACounter { key: Key },
-    #[error("Not saved: request key {key:?} was used for a different request. Give each request its own.")]
-    KeyReused { key: String },
+    #[error("Nothing changed: request key {key:?} was used for a different request, {first}.")]
+    KeyReused { key: String, first: FirstUse },
 
     #[error("Nothing changed: no peer gave an answer. Of {peer}: {trouble}. Try again shortly.")]
     Unanswered { peer: String, trouble: Trouble },
@@ -96,6 +96,20 @@ pub enum Error {
     Fork { ours: BlockId, theirs: BlockId },
     #[error("Nothing changed: this client cannot keep its certified height in {}: {why}.", path.display())]
     HeaderFile { path: PathBuf, why: String },
+}
+
+/// What became of the request that first used a request key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FirstUse {
+    #[error(
+        "which was saved at height {0}. If that is the request you mean, do not send it under a new key. Only a new \
+         request needs its own"
+    )]
+    Saved(Height),
+    #[error("which saved nothing. Give each request its own key")]
+    NotSaved,
+    #[error("which may have been saved. Look at what it would have written before you use a new key")]
+    Unknown,
 }
 
 /// The kinds of error that a program must tell apart.
@@ -143,6 +157,10 @@ impl Error {
             | Self::KeyReused { .. } => Ending::Invalid,
             _ => Ending::Failed,
         }
+    }
+
+    pub fn key_reused(request_key: Option<&str>, first: FirstUse) -> Self {
+        Self::KeyReused { key: request_key.unwrap_or_default().to_owned(), first }
     }
 
     /// What a request that has a key is told when one of its calls meets `trouble`. What that says of nothing having

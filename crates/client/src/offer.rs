@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::Row;
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key, Value, codec};
+use proofs::{Folder, Height, Key, Value};
 
-use crate::{At, Done, Error, Evidence, Request, Tx};
+use crate::{Done, Error, Evidence, Request, Tx};
 
 /// One way for a transaction to commit. The seats take the first choice whose `takes` are all unchanged.
 #[derive(Clone, Debug)]
@@ -33,19 +33,6 @@ impl Tx {
     /// The height that this transaction reads at, once it has read anything.
     pub fn height(&self) -> Option<Height> {
         self.header().map(|header| header.height)
-    }
-
-    /// The most bytes that it takes to prove who holds `keys`, which a transaction must do to write them. Rivals can
-    /// make that large, by writing keys with names close to these.
-    pub async fn holders_bytes(&self, keys: &[Key]) -> Result<usize, Error> {
-        self.fetch(keys.iter()).await?;
-        let ((core, deadline), mut bytes) = (self.reader(), 0);
-        for (shard, places) in core.by_shard(keys) {
-            let keys = Vec::from_iter(places.into_iter().map(|place| keys[place].clone()));
-            let at = At::Exactly(self.height().expect("the keys have been read"));
-            bytes += codec::encode(&core.read_shard(shard, &keys, at, deadline).await?.proof).len();
-        }
-        Ok(bytes)
     }
 
     /// Makes any write in `folder` a conflict, for a caller that pages through the folder at [`Self::height`].

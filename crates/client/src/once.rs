@@ -9,23 +9,22 @@
 //! marker held, and a result that was stored by a key that is no longer enrolled counts only if its transaction wrote
 //! what the result says. An export tells of no keys and no transactions, so an imported result is held to imported rows.
 
+use std::pin::pin;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::try_join;
+use futures::future::{BoxFuture, Either, maybe_done, pending, select, try_join};
 use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::read::{ProvenHistory, ProvenRow};
+use proofs::read::{ListProof, ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction;
-use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
+use proofs::{Folder, Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::{At, Broker, Client, Done, Error, Request, Tx};
+use crate::{At, Broker, Client, Done, Error, FirstUse, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
-/// A call goes back to store the refusal of its transaction this often. Once is enough, unless a held key keeps
-/// changing hands.
-const REFUSALS_MAX: usize = 3;
 /// How many blocks are searched for a marker's first value. Only a thief's deletions can come before it.
 const BLOCKS_SEARCHED_MAX: usize = 8;
 
@@ -41,6 +40,17 @@ pub struct Evidence<'a, T> {
     /// Whether a transaction's writes bear it out, if they can tell.
     pub is_borne_out: &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync),
 }
+
+/// A place where a request key's marker may lie, for a layer that hides request keys from other brokers.
+pub struct MarkerPlace {
+    pub key: Key,
+    /// Each digest by which a marker there may know the request. There is at least one, and a new marker has the first.
+    pub forms: Vec<Hash>,
+}
+
+/// Gives at least one place. A new marker goes in the first, and the transaction must read whatever keeps one from being
+/// begun in any of the others.
+pub type Namer<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<Vec<MarkerPlace>, Error>> + Sync);
 
 /// Its value begins with one of two digests of the request, which says whether a result or a refusal follows.
 struct Marker<'a> {
@@ -61,11 +71,13 @@ enum Ended<T> {
     New(Vec<T>),
     Earlier(T, Position),
     Refused(Error),
+    /// The key was used there for a different request.
+    Another(Position),
 }
 
 /// An error that is an answer to the request, and no trouble of one call's. A marker stores this, so the order is fixed.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Refusal {
+pub(crate) enum Refusal {
     Conflict(String, Height),
     TooOld(Height),
     TooNew(Height),
@@ -92,7 +104,7 @@ impl Request<'_> {
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        let unnamed = |tx: Tx| {
+        let unnamed = |tx: Tx, _| {
             let body = body(tx.clone());
             async move {
                 tx.fetch(keys.iter()).await?;
@@ -107,6 +119,7 @@ impl Request<'_> {
         };
         match value {
             Ended::Refused(error) => Err(error),
+            Ended::Another(at) => Err(Error::key_reused(self.key, Box::pin(self.broker.client.first_use(at)).await)),
             Ended::Earlier(value, at) => Ok(Done { value, receipt, position: Some(at), is_repeat: true }),
             Ended::New(mut results) => {
                 Ok(Done { value: results.swap_remove(self.chosen), receipt, position, is_repeat: false })
@@ -128,42 +141,51 @@ impl Request<'_> {
         F: Future<Output = Result<Vec<T>, Error>>,
     {
         let (broker, is_abort_final, body) = (self.broker, !self.retries, &Mutex::new(body));
-        let marker = &Marker::new(&broker.client.broker_name(broker.id().await?).await?, name, forms)?;
-        let (guard, mut refused, mut refusals) = (self.guard, None::<Refusal>, 0);
-        loop {
-            let last = refused.as_ref();
-            let attempt = |tx: Tx| async move {
-                tx.fetch(keys.iter().filter(|_| last.is_none()).chain([&marker.key])).await?;
-                if let Some(guard) = guard {
-                    guard(tx.clone()).await?;
-                }
-                if let Some(row) = tx.row(&marker.key)
-                    && let Some(ended) = Box::pin(marker.ending(broker, row, evidence)).await?
-                {
-                    return Ok(ended);
-                }
-                if let Some(refusal) = last
-                    && (is_abort_final || refusal.stands(&tx, broker).await?)
-                {
-                    return marker.refuse(&tx, refusal.clone());
-                }
-                // They were left out above if there was a refusal to store, which has turned out not to stand.
-                tx.fetch(keys.iter()).await?;
-                // A body may write before it first awaits, so it is not even called until the marker is found empty.
-                let results = body.lock()(tx.clone());
-                let error = match results.await.and_then(|results| one_for_each_choice(&tx, results)) {
-                    Ok(results) => return marker.store(&tx, results),
-                    Err(error) => error,
-                };
-                marker.refuse(&tx, Refusal::of(error, false)?)
+        let (broker_name, namer) = (&broker.client.broker_name(broker.id().await?).await?, self.namer);
+        let attempt = |tx: Tx, last: Option<Refusal>| async move {
+            let markers = match namer {
+                Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
+                    Marker::new(name, place.key, &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))))
+                })),
+                None => vec![Marker::new(name, marker_key(broker_name, name)?, forms)],
             };
-            match self.run(attempt).await {
-                // A transaction that is refused leaves no marker, so another must.
-                Err(error) if refusals < REFUSALS_MAX => refused = Some(Refusal::of(error, !self.retries)?),
-                ended => return ended,
+            let marker = &markers[0];
+            let earlier = async {
+                let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
+                tx.fetch(if last.is_none() { keys } else { &[] }.iter().chain(&places)).await?;
+                Marker::ending_among(&markers, &tx, broker, evidence).await
+            };
+            // A body may write before it first awaits, so it is not even called until it is wanted.
+            let mut results = pin!(maybe_done(async {
+                tx.fetch(keys.iter()).await?;
+                let results = body.lock()(tx.clone());
+                one_for_each_choice(&tx, results.await?)
+            }));
+            let ahead = async {
+                if namer.is_some() && last.is_none() {
+                    results.as_mut().await;
+                }
+                pending::<std::convert::Infallible>().await
+            };
+            let earlier = match select(pin!(earlier), pin!(ahead)).await {
+                Either::Left((earlier, _)) => earlier?,
+            };
+            if let Some(ended) = earlier {
+                tx.withdraw_writes();
+                return Ok(ended);
             }
-            (self.retries, refusals) = (true, refusals + 1);
-        }
+            if let Some(refusal) = &last
+                && (is_abort_final || refusal.stands(&tx, broker).await?)
+            {
+                return marker.refuse(&tx, refusal.clone());
+            }
+            results.as_mut().await;
+            match results.take_output().expect("the body has ended") {
+                Ok(results) => marker.store(&tx, results),
+                Err(error) => marker.refuse(&tx, Refusal::of(error, false)?),
+            }
+        };
+        self.run(attempt).await
     }
 
     /// Like [`crate::Broker::transact`], with this request's options. Under a request key the result is stored,
@@ -186,15 +208,6 @@ impl Request<'_> {
 }
 
 impl Broker {
-    /// Whether the marker whose row is `newest` has ever held a value. A thief can delete one that never has.
-    pub async fn is_used(&self, newest: Row) -> Result<bool, Error> {
-        if newest.value.is_some() {
-            return Ok(true);
-        }
-        let history = self.client.history(&newest.key, newest.position.height).await?;
-        Ok(self.first_value(&newest.key, &history).await?.is_some())
-    }
-
     /// The row that first gave `marker` a value, and its block.
     async fn first_value(&self, marker: &Key, history: &ProvenHistory) -> Result<Option<(Row, Body)>, Error> {
         let heights = history.heights();
@@ -269,6 +282,31 @@ impl Client {
         Ok(changed_anything(&body, position))
     }
 
+    /// What became of the request whose marker was written at `position`.
+    async fn first_use(&self, position: Position) -> FirstUse {
+        if position.height == Height(0) {
+            return FirstUse::Unknown;
+        }
+        match self.changed_anything(position).await {
+            Ok(true) => FirstUse::Saved(position.height),
+            Ok(false) => FirstUse::NotSaved,
+            Err(_) => FirstUse::Unknown,
+        }
+    }
+
+    /// The key of every marker in `folder` at `min_height`, deleted ones included, and perhaps of some later ones.
+    pub async fn markers_in(&self, folder: &Folder, min_height: Height) -> Result<Vec<Key>, Error> {
+        let (core, at, mut keys, mut after) = (&self.core, At::AtLeast(min_height), Vec::new(), None);
+        loop {
+            let (_, page) = core.proven_page(folder, after.as_ref(), at, ListProof::ROWS_MAX, core.deadline()).await?;
+            keys.extend(page.rows().iter().map(|row| &row.key).chain(page.deleted()).cloned());
+            after = page.next().cloned();
+            if after.is_none() {
+                return Ok(keys);
+            }
+        }
+    }
+
     /// The block at `height`, which may be from before a recovery.
     pub async fn any_body(&self, height: Height) -> Result<Body, Error> {
         Ok(match self.genesis().predecessor() {
@@ -305,15 +343,44 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
     Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 
+/// The result in a marker's `value`, whichever request stored it.
+pub fn stored_result<T: BorshDeserialize>(value: &Value) -> Option<T> {
+    codec::decode(value.as_bytes().get(DIGEST_BYTES..)?).ok()
+}
+
+/// A value from which [`stored_result`] reads `result`, and which no request takes for its own.
+pub fn unnamed_result(result: &impl BorshSerialize) -> Result<Value, Error> {
+    Ok(Value::new(codec::encode(&([0u8; DIGEST_BYTES], result)))?)
+}
+
 impl<'a> Marker<'a> {
-    fn new(broker: &str, name: &'a str, forms: &[impl BorshSerialize]) -> Result<Self, Error> {
+    fn new(name: &'a str, key: Key, forms: &[impl BorshSerialize]) -> Self {
         let digests = |form| {
             let done = Hash::of("request", form);
             let [done, refused] =
                 [done, Hash::of("refused request", &done)].map(|digest| std::array::from_fn(|i| digest.0[i]));
             Digests { done, refused }
         };
-        Ok(Self { name, key: marker_key(broker, name)?, digests: forms.iter().map(digests).collect() })
+        Self { name, key, digests: forms.iter().map(digests).collect() }
+    }
+
+    /// The ending that one of a request's `markers` holds. They have been fetched.
+    async fn ending_among<T: BorshDeserialize>(
+        markers: &[Self],
+        tx: &Tx,
+        broker: &Broker,
+        evidence: &Evidence<'_, T>,
+    ) -> Result<Option<Ended<T>>, Error> {
+        let mut endings = Vec::new();
+        for (place, marker) in markers.iter().enumerate() {
+            if let Some(row) = if place == 0 { tx.row(&marker.key) } else { tx.closed_marker(&marker.key) } {
+                endings.extend(Box::pin(marker.ending(broker, row, evidence)).await?);
+            }
+        }
+        if endings.len() > 1 {
+            return Err(Error::unsettled("a stolen key has left a second record of this request key"));
+        }
+        Ok(endings.pop())
     }
 
     /// The request's ending, if it has had one. `newest` is the marker's row.
@@ -368,7 +435,7 @@ impl<'a> Marker<'a> {
             Vec::from_iter(body.rows(row.position.height).filter(|each| each.position == row.position));
         match is_borne_out(&row, &writes) {
             Some(true) => Ok(Some(self.stored_in(&row))),
-            Some(false) => Ok(Some(self.reused())),
+            Some(false) => Ok(Some(Ended::Another(row.position))),
             None => Err(unknown(UNPROVED)),
         }
     }
@@ -380,12 +447,8 @@ impl<'a> Marker<'a> {
         match (done.map(codec::decode), refused.map(codec::decode::<Refusal>)) {
             (Some(Ok(result)), _) => Ended::Earlier(result, row.position),
             (_, Some(Ok(refusal))) => Ended::Refused(refusal.into()),
-            _ => self.reused(),
+            _ => Ended::Another(row.position),
         }
-    }
-
-    fn reused<T>(&self) -> Ended<T> {
-        Ended::Refused(Error::KeyReused { key: self.name.to_owned() })
     }
 
     fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
@@ -409,7 +472,7 @@ impl<'a> Marker<'a> {
 
 impl Refusal {
     /// Gives back any error that is no refusal.
-    fn of(error: Error, is_abort_final: bool) -> Result<Self, Error> {
+    pub(crate) fn of(error: Error, is_abort_final: bool) -> Result<Self, Error> {
         Ok(match error {
             Error::Conflict { name, changed_at } if is_abort_final => Self::Conflict(name, changed_at),
             Error::TooOld { read_height } if is_abort_final => Self::TooOld(read_height),

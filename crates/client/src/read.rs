@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use proofs::codec::List;
-use proofs::read::{KnownRuns, ListProof, ProvenRow, ReadProof};
+use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
 use proofs::row::Row;
 use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
 pub use protocol::keeper::At;
@@ -220,6 +220,18 @@ impl Core {
         limit: usize,
         deadline: Instant,
     ) -> Result<Listing, Error> {
+        let (header, page) = self.proven_page(folder, after, at, limit, deadline).await?;
+        Ok(Listing { header, rows: page.rows().to_vec(), next: page.next().cloned() })
+    }
+
+    pub async fn proven_page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, ProvenPage), Error> {
         let limit = limit.min(ListProof::ROWS_MAX) as u16;
         let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
         let check = |answer, table| match answer {
@@ -231,8 +243,7 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&folder.hash());
-        let (header, page) = self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
-        Ok(Listing { header, rows: page.rows().to_vec(), next: page.next().cloned() })
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
     }
 
     /// Gets an answer that passes `check` against the shard table at a height that suits `at`. Unless that

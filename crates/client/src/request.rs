@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, SignedTransaction};
 use proofs::{Height, Key, PeerKey, Position, SecretKey};
@@ -14,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::OVERLOADED;
 use crate::client::RESPITE;
 use crate::fate::Doubt;
+use crate::once::{Namer, Refusal};
 use crate::pen::Pen;
 use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
 
@@ -21,6 +21,9 @@ const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
 /// It also stops depending on the values of occupied choices that keep being rewritten.
 const BACKOFFS_MAX: u32 = 4;
+/// A request with a key goes back to store the refusal of its transaction this often. Once is enough, unless a held key
+/// keeps changing hands.
+const REFUSALS_MAX: usize = 3;
 
 /// A client, and a key that writes for one broker. Cheap to clone, and a busy one's clones share signatures.
 #[derive(Clone)]
@@ -30,14 +33,12 @@ pub struct Broker {
     pub(crate) key: PeerKey,
 }
 
-type Guard<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<(), Error>> + Sync);
-
 /// Set any options, and then say what is to be done.
 #[must_use]
 pub struct Request<'a> {
     pub(crate) broker: &'a Broker,
     pub(crate) key: Option<&'a str>,
-    pub(crate) guard: Option<Guard<'a>>,
+    pub(crate) namer: Option<Namer<'a>>,
     pub(crate) makes_offers: bool,
     pub(crate) retries: bool,
     pub(crate) is_literal: bool,
@@ -50,8 +51,6 @@ pub struct Request<'a> {
     pub(crate) chosen: usize,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
-    /// Fixed when it is first admitted.
-    deadline: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,7 +65,16 @@ pub struct Done<T> {
 }
 
 /// What a body returned, and what there is to send.
-type Prepared<T> = Result<(T, Option<(Offer, SignedTransaction)>), Error>;
+type Ready<T> = (T, Option<(Offer, SignedTransaction)>);
+
+/// Why an attempt's reads must be made again after a proof of freshness.
+#[derive(Clone, Copy)]
+struct Staleness {
+    /// The caller accepts no answer that rests on reads which are old and which the seats have not checked.
+    spoils_answers: bool,
+    /// No proof has been had, so a body that asks for one can send nothing.
+    is_unproved: bool,
+}
 
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
@@ -84,7 +92,7 @@ impl Broker {
         Request {
             broker: self,
             key: None,
-            guard: None,
+            namer: None,
             makes_offers: true,
             retries: true,
             is_literal: false,
@@ -94,17 +102,16 @@ impl Broker {
             chosen: 0,
             attempts: None,
             think: Duration::ZERO,
-            deadline: None,
         }
     }
 
     /// Runs `body` and commits what it wrote, running it afresh after each conflict. If it reads and then writes
     /// nothing, or refuses, it is run again on a state that is proved fresh, and that is the answer.
-    pub async fn transact<T, F>(&self, body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    pub async fn transact<T, F>(&self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.request().run(body).await
+        self.request().run(|tx, _| body(tx)).await
     }
 }
 
@@ -116,9 +123,16 @@ impl<'a> Request<'a> {
         Self { key: Some(key), ..self }
     }
 
-    /// Under a request key, no result or refusal is stored or believed unless `guard` passes, in the same transaction.
-    pub fn guard(self, guard: Guard<'a>) -> Self {
-        Self { guard: Some(guard), ..self }
+    /// Has `namer` say, in each attempt, where the request key's marker lies and which digests stand for this request.
+    /// The body then starts while the marker is being read, so it must do nothing but read and write its transaction.
+    pub fn named_by(self, namer: Namer<'a>) -> Self {
+        Self { namer: Some(namer), ..self }
+    }
+
+    /// Proves freshness before the first read, so that every read reflects every write that was confirmed before the
+    /// request began. A body that is sure to call [`Tx::send_only_if_fresh`] then runs once, and not twice.
+    pub fn fresh(self) -> Self {
+        Self { must_be_fresh: true, ..self }
     }
 
     /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its
@@ -151,51 +165,66 @@ impl<'a> Request<'a> {
         Self { min_height, ..self }
     }
 
-    pub(crate) async fn run<T, F>(&mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    /// The one loop that retries a request. Under a request key, a transaction that is refused leaves no marker, so
+    /// `body` is run again with that refusal, to store it.
+    pub(crate) async fn run<T, F>(
+        &mut self,
+        mut body: impl FnMut(Tx, Option<Refusal>) -> F,
+    ) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
+        // A request does not hold the limiter's room, or spend its own patience, while it waits for this proof.
+        if self.must_be_fresh {
+            self.prove_fresh(core.deadline()).await?;
+        }
         let mut permit = core.writes.enter(self.broker.key).await?;
-        let deadline = *self.deadline.get_or_insert(core.deadline() + self.think);
+        let deadline = core.deadline() + self.think;
         let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
+        let (mut refused, mut refusals) = (None, 0);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
             }
-            // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let earlier = (losses >= BACKOFFS_MAX).then_some(&occupied);
-            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, &mut body, earlier))).await;
-            let may_be_stale = self.may_be_stale();
-            self.must_be_fresh |= tx.needs_fresh_reads() && !self.is_literal;
-            let is_too_soon = self.must_be_fresh && !self.is_fresh && matches!(prepared, Ok((_, Some(_))));
-            if may_be_stale && is_unchecked(&tx, &prepared) || is_too_soon {
-                core.fresh_height(deadline).await?;
-                self.is_fresh = true;
-                continue;
+            if self.must_be_fresh {
+                tx.send_only_if_fresh();
             }
+            let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());
+            let body = |tx| body(tx, refused.clone());
+            // Reading takes far more memory than the wait that follows, so that is given back at once.
+            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
+            self.must_be_fresh |= tx.needs_fresh_reads();
+            let Some(prepared) = prepared.transpose() else {
+                self.prove_fresh(deadline).await?;
+                continue;
+            };
             let error = match self.attempt(&tx, prepared, deadline).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
             let pause = match error {
-                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => Duration::ZERO,
+                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => Some(Duration::ZERO),
                 Error::Conflict { .. } | Error::TooOld { .. } => {
-                    core.up_to(BACKOFF_MIN * ((1 << losses) - 1))
+                    Some(core.up_to(BACKOFF_MIN * ((1 << losses) - 1)))
                 }
-                Error::Overloaded { .. } => RESPITE + core.up_to(RESPITE),
+                Error::Overloaded { .. } => Some(RESPITE + core.up_to(RESPITE)),
                 // The seats judge who holds a key as of the read, and their denial has proved a fresh height.
-                Error::Held { .. } if may_be_stale && self.retries => continue,
-                _ if error.may_pass() => RESPITE,
-                _ => return Err(error),
+                Error::Held { .. } if staleness.spoils_answers && self.retries => continue,
+                _ => error.may_pass().then_some(RESPITE),
             };
-            if !(self.retries || error.may_pass()) || Instant::now() + pause + RESPITE >= deadline {
-                return Err(error);
-            }
-            if !pause.is_zero() {
-                sleep(pause).await;
+            let may_retry = self.retries || error.may_pass();
+            match pause.filter(|pause| may_retry && Instant::now() + *pause + RESPITE < deadline) {
+                Some(Duration::ZERO) => {}
+                Some(pause) => sleep(pause).await,
+                None if self.key.is_some() && refusals < REFUSALS_MAX => {
+                    refused = Some(Refusal::of(error, !self.retries)?);
+                    (self.retries, refusals) = (true, refusals + 1);
+                    continue;
+                }
+                None => return Err(error),
             }
             losses += 1;
             tx.occupied().into_iter().for_each(|(key, at)| _ = occupied.entry(key).or_insert(at));
@@ -203,27 +232,26 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// For a request that is sure to need a proof of freshness. It then reads only once, and does not hold the limiter's
-    /// room, or spend its own patience, while it waits.
-    pub(crate) async fn read_fresh_first(&mut self) -> Result<(), Error> {
-        if self.may_be_stale() {
-            let core = &self.broker.client.core;
-            core.fresh_height(core.deadline()).await?;
-            self.is_fresh = true;
-        }
+    async fn prove_fresh(&mut self, deadline: Instant) -> Result<(), Error> {
+        self.broker.client.core.fresh_height(deadline).await?;
+        self.is_fresh = true;
         Ok(())
     }
 
     /// Whether an attempt's reads may be older than its caller can accept. Under a request key every answer is one
     /// that the log holds, however old the read that led to it.
-    fn may_be_stale(&self) -> bool {
+    pub(crate) fn may_be_stale(&self) -> bool {
         !self.is_fresh && !self.is_literal && self.key.is_none() && self.min_height == Height(0)
+    }
+
+    fn staleness(&self) -> Staleness {
+        Staleness { spoils_answers: self.may_be_stale(), is_unproved: !self.is_fresh && !self.is_literal }
     }
 
     async fn attempt<T>(
         &mut self,
         tx: &Tx,
-        prepared: Prepared<T>,
+        prepared: Result<Ready<T>, Error>,
         deadline: Instant,
     ) -> Result<Done<T>, Error> {
         let core = &self.broker.client.core;
@@ -266,35 +294,45 @@ impl<'a> Request<'a> {
         Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
     }
 
+    /// Runs `body`, and signs what it wrote. There is no result if its reads must first be proved fresh, and nothing has
+    /// then been signed.
     async fn prepare<T, F>(
         broker: &Broker,
         tx: &Tx,
-        body: &mut impl FnMut(Tx) -> F,
+        body: impl FnOnce(Tx) -> F,
         occupied: Option<&BTreeMap<Key, Position>>,
-    ) -> Prepared<T>
+        staleness: Staleness,
+    ) -> Result<Option<Ready<T>>, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let Broker { client, pen, .. } = broker;
-        let value = body(tx.clone()).await?;
-        if let Some(earlier) = occupied {
-            tx.bear_with_rewrites(earlier);
+        let has_read_too_soon = || staleness.spoils_answers && tx.header().is_some();
+        let prepared = async {
+            let value = body(tx.clone()).await?;
+            if let Some(earlier) = occupied {
+                tx.bear_with_rewrites(earlier);
+            }
+            // The seats check no read if nothing is sent. And they pass over a choice that has changed, though the
+            // change may be this very booking, made through another client.
+            let is_too_soon = match tx.has_offer() {
+                true if staleness.is_unproved && tx.needs_fresh_reads() => true,
+                true => staleness.spoils_answers && tx.choice_count() > 1,
+                false => has_read_too_soon(),
+            };
+            client.core.unforked()?;
+            if is_too_soon {
+                return Ok(None);
+            }
+            let Some(offer) = tx.offer().await? else { return Ok(Some((value, None))) };
+            client.core.unforked()?;
+            let signed = pen.sign(client.genesis().id(), &offer).await?;
+            Ok::<_, Error>(Some((value, Some((offer, signed)))))
+        };
+        match prepared.await {
+            Err(refusal) if matches!(refusal.ending(), Ending::Invalid | Ending::Denied) && has_read_too_soon() => Ok(None),
+            prepared => prepared,
         }
-        let offer = tx.offer().await?;
-        client.core.unforked()?;
-        let Some(offer) = offer else { return Ok((value, None)) };
-        let signed = pen.sign(client.genesis().id(), &offer).await?;
-        Ok((value, Some((offer, signed))))
-    }
-}
-
-/// Whether an attempt would end on reads that the seats do not check. They check none if nothing is sent. And they
-/// pass over a choice that has changed, though the change may be this very booking, made through another client.
-fn is_unchecked<T>(tx: &Tx, prepared: &Prepared<T>) -> bool {
-    match prepared {
-        Ok((_, Some((offer, _)))) => offer.choices.len() > 1,
-        Ok((_, None)) => tx.header().is_some(),
-        Err(error) => tx.header().is_some() && matches!(error.ending(), Ending::Invalid | Ending::Denied),
     }
 }
 

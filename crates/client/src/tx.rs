@@ -169,6 +169,11 @@ impl Tx {
         draft.rows.get(key).expect("the key has been fetched").row().cloned()
     }
 
+    /// The same for a marker that can no longer be begun. Its key stays out of the transaction, and so out of the block.
+    pub(crate) fn closed_marker(&self, key: &Key) -> Option<Row> {
+        self.0.draft.lock().rows.get(key).expect("the key has been fetched").row().cloned()
+    }
+
     /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed. Those keys are named
     /// as read in the choice alone, so that a lost race for one falls through to the next choice.
     ///
@@ -307,8 +312,17 @@ impl Tx {
         self.0.draft.lock().header.clone()
     }
 
+    /// Whether there is anything to write or to certify.
+    pub(crate) fn has_offer(&self) -> bool {
+        let draft = self.0.draft.lock();
+        !draft.writes.is_empty() || !draft.choices.is_empty() || draft.needs_certifying
+    }
+
     /// What is to be signed, unless there is nothing to write or to certify.
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
+        if !self.has_offer() {
+            return Ok(None);
+        }
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
             let Draft {
@@ -320,12 +334,8 @@ impl Tx {
                 dropped,
                 restless,
                 overwrites,
-                needs_certifying,
                 ..
             } = &mut *draft.lock();
-            if writes.is_empty() && choices.is_empty() && !*needs_certifying {
-                return Ok(None);
-            }
             let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
             checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));
             let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };

@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, Tx};
+use harborline_client::{Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, Tx};
 use proofs::codec::List;
 use proofs::registry::{Card, Order};
 use proofs::transaction::Read;
@@ -231,7 +231,7 @@ async fn a_refusal_under_a_key_stands_once_its_cause_has_gone() {
     let (broker, _) = federation.broker(0);
     for name in ["held", "theirs", "add", "body", "submit"] {
         let other = broker.request().key(name).book(&booking(&[B], "L1")).await;
-        assert_eq!(other.err(), Some(Error::KeyReused { key: name.into() }));
+        assert_eq!(other.err(), Some(Error::key_reused(Some(name), FirstUse::NotSaved)));
     }
 }
 

@@ -24,6 +24,7 @@ pub struct ListProof {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvenPage {
     rows: Vec<Row>,
+    deleted: Vec<Key>,
     next: Option<Key>,
     height: Height,
     /// How many rows it had, tombstones included, and the most bytes that its keeper can have read for them.
@@ -34,6 +35,11 @@ impl ProvenPage {
     /// The keys that hold a value, in order. There may be none, and still be a next page.
     pub fn rows(&self) -> &[Row] {
         &self.rows
+    }
+
+    /// The keys in this page's range whose last write deleted them.
+    pub fn deleted(&self) -> &[Key] {
+        &self.deleted
     }
 
     /// The key that the next page comes after, or `None` if the folder certainly ends here.
@@ -134,6 +140,7 @@ impl ListProof {
             self.rows.iter().map(Row::bytes).sum::<usize>() + replaced * (Value::BYTES_MAX + 2),
         );
         let rows = self.rows.iter().filter(|row| row.value.is_some()).cloned().collect();
-        Ok(ProvenPage { rows, next: last_row.map(|row| row.key.clone()), height: self.height(), size })
+        let deleted = self.rows.iter().filter(|row| row.value.is_none()).map(|row| row.key.clone()).collect();
+        Ok(ProvenPage { rows, deleted, next: last_row.map(|row| row.key.clone()), height: self.height(), size })
     }
 }

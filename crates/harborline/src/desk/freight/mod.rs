@@ -138,10 +138,8 @@ impl HowOnce {
     /// Whether the answer is that the request key has been used for another request.
     fn is_reuse(&self, ran: &Result<ExitCode>) -> bool {
         let refused = ran.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
-        self.request_key.as_ref().zip(refused).is_some_and(|(key, refused)| {
-            refused.words
-                == client::Error::KeyReused { key: key.trim_matches([' ', '\t']).into() }.to_string()
-        })
+        self.request_key.is_some()
+            && refused.is_some_and(|refused| refused.words.contains("was used for a different request"))
     }
 
     /// If this very command may have been sent before with another time, a key that is in use is no refusal of it.
