@@ -22,6 +22,7 @@ use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
 use crate::registry::Known;
 use crate::remote::Rooms;
+use crate::scan::ScanCache;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
 use crate::submit::Outbox;
@@ -76,6 +77,7 @@ pub struct Core {
     pub remotes: Remotes,
     pub rooms: Rooms,
     pub keepers: Keepers,
+    pub scans: ScanCache,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
@@ -161,6 +163,7 @@ impl Client {
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            scans: ScanCache::default(),
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),

@@ -90,7 +90,7 @@ impl Client {
         Ok(Listing { header: self.core.report(page.header).await?, ..page })
     }
 
-    async fn admit<T, F>(
+    pub(crate) async fn admit<T, F>(
         &self,
         folder: Hash,
         min_height: Height,
@@ -290,6 +290,7 @@ fn height_of(answer: &Answer) -> Option<Height> {
     match answer {
         Answer::Read(proof) => Some(proof.height()),
         Answer::List(proof) => Some(proof.height()),
+        Answer::Scan(proof) => Some(proof.height()),
         Answer::Changes(proof) => Some(proof.height()),
         Answer::History(proof) => Some(proof.height()),
         _ => None,

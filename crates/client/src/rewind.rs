@@ -95,7 +95,7 @@ impl Core {
     }
 
     /// An imported row is in no block, so one that has been written over cannot be had.
-    async fn rewind(&self, key: Key, height: Height, deadline: Instant) -> Result<ProvenRow, Error> {
+    pub async fn rewind(&self, key: Key, height: Height, deadline: Instant) -> Result<ProvenRow, Error> {
         let history = self.history(&key, At::AtLeast(height), deadline).await?;
         let body = match history.last_up_to(height).filter(|written| *written > Height(0)) {
             Some(written) => Some(self.body(written, deadline).await?.1),

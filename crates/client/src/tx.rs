@@ -277,7 +277,17 @@ impl Tx {
         self.0.draft.lock().needs_certifying = true;
     }
 
-    fn at(&self) -> At {
+    /// What a key that has been fetched holds. The transaction does not depend on it.
+    pub(crate) fn peek(&self, key: &Key) -> ProvenRow {
+        self.0.draft.lock().rows[key].clone()
+    }
+
+    /// Reads at the height of `header` from now on, unless an earlier answer has fixed another.
+    pub(crate) fn fix(&self, header: CertifiedHeader) {
+        self.keep(header, |_| {});
+    }
+
+    pub(crate) fn at(&self) -> At {
         self.0
             .draft
             .lock()

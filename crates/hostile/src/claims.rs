@@ -12,7 +12,7 @@ use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Receipt, Search, Searched};
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::{Pool, Roster};
-use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, View, Watched};
+use proofs::read::{ChangesProof, HistoryProof, KeyRange, ListProof, ReadProof, Scan, ScanProof, Sieve, View, Watched};
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
 use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
 use protocol::ledger::{Payload, Snapshot, Step};
@@ -40,6 +40,7 @@ enum Claim {
     Body(Body),
     Step(Box<Step>),
     Snapshot(Box<Snapshot>),
+    Scan(Scan, Box<ScanProof>),
 }
 
 pub fn check(bytes: &[u8]) {
@@ -128,6 +129,10 @@ fn accept(claim: Claim) -> Option<()> {
             let all = honest.check(tip.table, &folder, after.as_ref()).unwrap();
             let on_page = all.rows().iter().filter(|row| page.next().is_none_or(|last| row.key <= *last));
             assert!(page.rows().iter().eq(on_page));
+        }
+        Claim::Scan(scan, proof) => {
+            let honest = truth(scan.ranges()[0].0.folder(), |view| ScanProof::prove(view, &scan)).unwrap();
+            assert_eq!(proof.check(tip.table, &scan).ok()?, honest.check(tip.table, &scan).unwrap());
         }
         Claim::Changes(watched, from, proof) => {
             let changes = proof.check(tip.table, &watched, from).ok()?;
@@ -232,7 +237,14 @@ pub fn read_seeds() -> Vec<Vec<u8>> {
             let proof = ChangesProof::prove(view, &watched, Height(1)).unwrap();
             Claim::Changes(watched, Height(1), Box::new(proof))
         };
+        let scan = |known| {
+            let later = KeyRange::prefixes(folder.clone(), "1", "9").sieved(Sieve::counted(2));
+            let scan = Scan::new(vec![(KeyRange::only(&keys[0]), None), (later, known)]).unwrap();
+            Claim::Scan(scan.clone(), Box::new(ScanProof::prove(view, &scan).unwrap()))
+        };
         [
+            scan(None),
+            scan(Some(Height(TIP - 1))),
             read(&keys[..1]),
             read(&keys),
             list(None, 9),

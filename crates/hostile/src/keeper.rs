@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::chunk::Chunk;
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Stretch, Watched};
+use proofs::read::{ChangesProof, HistoryProof, KeyRange, KnownRuns, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched};
 use proofs::{Height, PeerId, PeerKey, Time};
 use protocol::keeper::{Answer, At, Effect, Feed, Input, Keeper, Lane, MemoryDisk, Question};
 use protocol::message::{self as wire, AskId, Message};
@@ -92,6 +92,12 @@ impl World {
                     }
                     (Question::List { folder, after, .. }, Answer::List(proof)) => {
                         proof.check(table(proof.height()), folder, after.as_ref()).is_ok()
+                    }
+                    (Question::Scan { scan, .. }, Answer::Scan(proof)) => {
+                        let shards = HISTORY.log.tip.table.shards();
+                        let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
+                        proof.check(table(proof.height()), scan).is_ok()
+                            || scan.ranges().iter().any(|range| shard(range) != shard(&scan.ranges()[0]))
                     }
                     (Question::History { key, .. }, Answer::History(proof)) => {
                         proof.check(table(proof.height()), key).is_ok()
@@ -199,11 +205,16 @@ pub fn questions() -> Vec<Question> {
             known: Default::default(),
         },
         Question::List { folder: key().folder(), after: Some(key()), limit: 1, at },
+        Question::Scan { scan: scan(), at },
         Question::History { key: key(), at },
         Question::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
         Question::Chunk { shard, tree: entry.tree, after: None },
         Question::Runs { shard, after: entry.folded.height, last: entry.head },
     ]
+}
+
+fn scan() -> Scan {
+    Scan::new(vec![(KeyRange::prefix(key().folder(), ""), None)]).unwrap()
 }
 
 pub fn answers() -> Vec<Answer> {
@@ -216,6 +227,7 @@ pub fn answers() -> Vec<Answer> {
             Answer::Chunk(Chunk::prove(view.tree, view.rows, None, 1 << 20).unwrap()),
             Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap())),
             Answer::List(Box::new(ListProof::prove(view, &key().folder(), None, 9).unwrap())),
+            Answer::Scan(Box::new(ScanProof::prove(view, &scan()).unwrap())),
             Answer::History(Box::new(HistoryProof::prove(view, &key()).unwrap())),
             Answer::Changes(Box::new(ChangesProof::prove(view, &Watched::Key(key()), Height(1)).unwrap())),
         ]

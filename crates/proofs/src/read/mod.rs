@@ -1,4 +1,4 @@
-//! Proofs of what a shard held at a height: some keys, a page of a folder, the changes to either, a key's history.
+//! Proofs of what a shard held at a height: some keys, a page of a folder, several ranges, changes, a key's history.
 //!
 //! That a value was once written proves too little, since an old value or a false "free" is how a liar causes a
 //! double booking. So each proof follows the shard's chain of runs back from its entry in the shard table, skipping
@@ -10,6 +10,9 @@ mod holder;
 mod keys;
 mod known;
 mod list;
+mod range;
+mod scan;
+mod sieve;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -19,6 +22,9 @@ pub use holder::HolderProof;
 pub use keys::{ProvenRow, ReadProof};
 pub use known::{KnownRuns, Stretch};
 pub use list::{ListProof, ProvenPage};
+pub use range::KeyRange;
+pub use scan::{ProvenRange, ProvenScan, Scan, ScanProof};
+pub use sieve::Sieve;
 
 use crate::codec::List;
 use crate::row::Leaf;

@@ -15,7 +15,7 @@ fn put(name: &str, value: &str) -> (Key, Option<String>) {
 }
 
 /// Heights 1 to 3 are in the tree, 4 to 6 are cut, and 7 is not.
-fn world() -> World {
+pub fn world() -> World {
     let mut world = World::new();
     world.block((0..40).map(|slot| put(&format!("yard/{slot}/x"), "full")), false);
     world.block([put("dock/0800", "old"), put("dock/0830", "b1"), put("dock/0900", "gone")], false);
@@ -32,7 +32,7 @@ fn dock() -> Folder {
     "dock/".parse().unwrap()
 }
 
-fn no_byte_changes_what_it_proves<P, T>(proof: P, check: impl Fn(P) -> Result<T, BadProof>)
+pub fn no_byte_changes_what_it_proves<P, T>(proof: P, check: impl Fn(P) -> Result<T, BadProof>)
 where
     P: BorshSerialize + BorshDeserialize,
     T: PartialEq + std::fmt::Debug,
@@ -135,7 +135,7 @@ fn no_byte_changes_a_fold() {
 }
 
 /// The keeper as it would be had the run at `height` been empty of the dock, or never come.
-fn forgetting(world: &World, height: u64) -> [World; 2] {
+pub fn forgetting(world: &World, height: u64) -> [World; 2] {
     let (mut edited, mut skipped) = (world.clone(), world.clone());
     let run = &mut edited.runs[height as usize - 1].1;
     *run = Run::new(SHARD, run.height(), run.rows().filter(|row| !dock().holds(&row.key)).collect());

@@ -3,6 +3,7 @@
 mod honest;
 mod lies;
 mod limits;
+mod scans;
 
 use std::collections::BTreeMap;
 

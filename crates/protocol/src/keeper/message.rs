@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
 use proofs::chunk::Chunk;
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Stretch, Watched};
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched};
 use proofs::run::{Link, Run};
 use proofs::table::{EntryProof, Table};
 use proofs::{Folder, Hash, Height, Key, Shard, Shards};
@@ -56,6 +56,11 @@ pub enum Question {
         after: Height,
         last: Link,
     },
+    /// The ranges must all be in one shard.
+    Scan {
+        scan: Scan,
+        at: At,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -70,6 +75,7 @@ pub enum Answer {
         before: Link,
         runs: List<Run, 255>,
     },
+    Scan(Box<ScanProof>),
 }
 
 impl Question {
@@ -78,6 +84,7 @@ impl Question {
         let folder = match self {
             Self::Read { keys, .. } => keys.first()?.folder_hash(),
             Self::List { folder, .. } => folder.hash(),
+            Self::Scan { scan, .. } => scan.ranges().first()?.0.folder().hash(),
             Self::History { key, .. } => key.folder_hash(),
             Self::Changes { watched, .. } => watched.folder_hash(),
             Self::Chunk { shard, .. } | Self::Runs { shard, .. } => return Some(*shard),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, View, Watched};
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, ScanProof, View, Watched};
 use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
@@ -117,7 +117,11 @@ impl Holding {
     }
 
     fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
-        let keys = if let Question::Read { keys, .. } = &request.question { keys.len() } else { 1 };
+        let keys = match &request.question {
+ Question::Read { keys, .. } => keys.len(),
+ Question::Scan { scan, .. } => scan.ranges().len(),
+ _ => 1,
+};
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
         let recalled = self.reach(&request.question).map_or(Ok(()), |after| self.recall(after, context));
         match recalled
@@ -126,7 +130,7 @@ impl Holding {
         {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
-                if let Question::Read { at, .. } | Question::List { at, .. } = request.question
+                if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } = request.question
                     && let At::AtLeast(height) | At::Exactly(height) = at
                     && !self.entries.contains_key(&height)
                 {
@@ -152,7 +156,7 @@ impl Holding {
     /// The height after which `question` needs every run, if it can be an old one.
     fn reach(&self, question: &Question) -> Option<Height> {
         match question {
-            Question::Read { at, .. } | Question::List { at, .. } | Question::History { at, .. } => {
+            Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } | Question::History { at, .. } => {
                 match at {
                     At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
                     At::AtLeast(_) => None,
@@ -199,6 +203,9 @@ impl Holding {
             Question::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
+            Question::Scan { scan, at } => {
+ self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
+}
             Question::History { key, at } => {
                 self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
             }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, decode, encode};
-use proofs::read::{ListProof, RUNS_MAX, ReadProof};
+use proofs::read::{ListProof, RUNS_MAX, ReadProof, Scan, ScanProof};
 use proofs::row::{Leaf, Row};
 use proofs::run::{Link, RunProof};
 use proofs::table::{EntryProof, UNFOLDED_RUNS_MAX};
@@ -21,6 +21,7 @@ type Chain = (EntryProof, Link, List<RunProof, RUNS_MAX>);
 type Opened = List<PartialTree, UNFOLDED_RUNS_MAX>;
 type Read = (Chain, Opened, Option<PartialTree<Leaf>>, List<Option<Row>, { ReadProof::KEYS_MAX }>);
 type Listing = (Chain, PartialTree<Leaf>, List<Row, { ListProof::ROWS_MAX }>, bool);
+type Scanned = (Chain, Option<PartialTree<Leaf>>, List<Row, { ScanProof::ROWS_MAX }>);
 type Changes = (Chain, Height, Vec<Row>);
 
 /// Returns nothing unless `edit` changed something.
@@ -50,20 +51,25 @@ impl Liar {
         }
         let among: &[Lie] = match question {
             Question::Read { .. } => &[Lie::OldValue, Lie::FalseAbsence],
-            Question::List { .. } => &[Lie::OldValue, Lie::MissingRows],
+            Question::List { .. } | Question::Scan { .. } => &[Lie::OldValue, Lie::MissingRows],
             Question::Changes { .. } => &[Lie::OmittedChanges],
             _ => &[],
         };
         let Some(lie) = self.choose(among).filter(|_| self.below(2) == 0) else { return input };
         let beside = |folder: &str| Key::new(&format!("{folder}2z")).ok();
         match (lie, question) {
-            (Lie::OldValue, Question::Read { at, .. } | Question::List { at, .. }) => {
+            (Lie::OldValue, Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. }) => {
                 *at = At::Exactly(self.height().minus(1 + self.below(16) as u64));
             }
             (_, Question::Read { keys, .. }) => {
                 *keys = List::first_of(keys.iter().filter_map(|key| beside(key.split().0)));
             }
             (_, Question::List { folder, after, .. }) => *after = beside(folder.as_str()),
+            // It pretends that the reader has all of the rows already.
+            (_, Question::Scan { scan, .. }) => {
+                let known = scan.ranges().iter().map(|(range, _)| (range.clone(), Some(self.height().minus(1))));
+                *scan = Scan::new(known.collect()).expect("the ranges are the same");
+            }
             (_, Question::Changes { from, .. }) => *from = self.height().max(from.next()),
             _ => {}
         }
@@ -89,7 +95,7 @@ impl Liar {
             Message::Answer { advance, answer: message::Answer::Keeper(answer), .. } => {
                 let mut lies = match answer {
                     Answer::Read(_) => vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork, Lie::Drip],
-                    Answer::List(_) => vec![Lie::MissingRows, Lie::Drip],
+                    Answer::List(_) | Answer::Scan(_) => vec![Lie::MissingRows, Lie::Drip],
                     Answer::Changes(_) => vec![Lie::OmittedChanges, Lie::Drip],
                     _ => vec![Lie::WrongCopy, Lie::Drip],
                 };
@@ -139,6 +145,11 @@ impl Liar {
             }
             (Lie::MissingRows, Answer::List(proof)) => {
                 *proof = forge(proof, |(_, _, rows, _): &mut Listing| {
+                    self.without_one(rows).map(|rest| *rows = List::first_of(rest))
+                })?;
+            }
+            (Lie::MissingRows, Answer::Scan(proof)) => {
+                *proof = forge(proof, |(.., rows): &mut Scanned| {
                     self.without_one(rows).map(|rest| *rows = List::first_of(rest))
                 })?;
             }

@@ -1,0 +1,122 @@
+//! A range of the names in one folder.
+
+use std::io::{self, Read, Write};
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Sieve;
+use crate::codec::List;
+use crate::row::Row;
+use crate::{Folder, Key};
+
+/// A place among a folder's names. It may end in a byte that no name has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Bound(Vec<u8>);
+
+impl Bound {
+    /// A name is shorter than its key, so bytes past these cannot change which names come before a bound.
+    const BYTES_MAX: usize = Key::BYTES_MAX;
+
+    pub fn join(parts: &[&[u8]]) -> Self {
+        let mut bytes = parts.concat();
+        bytes.truncate(Self::BYTES_MAX);
+        Self(bytes)
+    }
+
+    /// Sorts after `name`, and before every later name.
+    pub fn after(name: &str) -> Self {
+        Self::join(&[name.as_bytes(), &[1]])
+    }
+}
+
+impl Deref for Bound {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl BorshSerialize for Bound {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.len() as u8).serialize(writer).and_then(|()| writer.write_all(&self.0))
+    }
+}
+
+impl BorshDeserialize for Bound {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        List::<u8, { Self::BYTES_MAX }>::deserialize_reader(reader).map(|bytes| Self(bytes.into_vec()))
+    }
+}
+
+/// The keys of a folder whose names are from one place up to, and not including, another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct KeyRange {
+    pub(super) folder: Folder,
+    pub(super) from: Bound,
+    pub(super) to: Bound,
+    pub(super) sieve: Option<Sieve>,
+}
+
+impl KeyRange {
+    pub fn between(folder: Folder, from: &str, to: &str) -> Self {
+        Self { folder, from: Bound::join(&[from.as_bytes()]), to: Bound::join(&[to.as_bytes()]), sieve: None }
+    }
+
+    /// The names from those that start with `first` to those that start with `last`, both included.
+    pub fn prefixes(folder: Folder, first: &str, last: &str) -> Self {
+        Self { to: Bound::join(&[last.as_bytes(), &[0xff]]), ..Self::between(folder, first, last) }
+    }
+
+    pub fn prefix(folder: Folder, prefix: &str) -> Self {
+        Self::prefixes(folder, prefix, prefix)
+    }
+
+    pub fn only(key: &Key) -> Self {
+        Self { to: Bound::after(key.name()), ..Self::prefix(key.folder(), key.name()) }
+    }
+
+    /// The same range, less what `sieve` skips. It must be of rows that are never changed or deleted.
+    pub fn sieved(self, sieve: Sieve) -> Self {
+        Self { sieve: Some(sieve), ..self }
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn is_sieved(&self) -> bool {
+        self.sieve.is_some()
+    }
+
+    /// Its key, if it was made by [`Self::only`].
+    pub fn only_key(&self) -> Option<Key> {
+        let name = str::from_utf8(&self.from).ok().filter(|name| self.to == Bound::after(name))?;
+        Key::new(&format!("{}{name}", self.folder)).ok()
+    }
+
+    pub fn holds(&self, key: &Key) -> bool {
+        self.folder.holds(key) && (&*self.from..&*self.to).contains(&key.name().as_bytes())
+    }
+
+    /// Whether one scan can have `later` after this range, given that their folders are in order.
+    pub fn ends_before(&self, later: &Self) -> bool {
+        self.folder != later.folder || self.to <= later.from
+    }
+
+    /// Moves the start past `key`, which must be the first in the range, and past whatever the sieve then skips.
+    /// Returns whether it skipped anything.
+    pub(super) fn pass(&mut self, key: &Key) -> bool {
+        let (after, sieve) = (Bound::after(key.name()), self.sieve.as_mut());
+        let later = sieve.and_then(|sieve| sieve.pass(key.name().as_bytes())).filter(|later| *later > after);
+        let has_skipped = later.is_some();
+        self.from = later.unwrap_or(after);
+        has_skipped
+    }
+
+    /// Those of `rows`, which are in order of key, that a scan of this range gives.
+    pub fn select(mut self, rows: impl IntoIterator<Item = Row>) -> impl Iterator<Item = Row> {
+        rows.into_iter().filter(move |row| self.holds(&row.key).then(|| self.pass(&row.key)).is_some())
+    }
+}

@@ -1,0 +1,264 @@
+//! Several ranges of one shard's folders, with no row left out but those that a range's sieve skips.
+//!
+//! A filter says nothing of a range, so a proof must open every unfolded run. A reader that has a range as of an earlier
+//! height names that height, and is then shown only the later runs, and nothing of the tree.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::range::Bound;
+use super::{Chain, KeyRange, View};
+use crate::codec::{List, invalid};
+use crate::row::{Kept, Leaf, Path, Row};
+use crate::run::{Link, Run};
+use crate::table::EntryProof;
+use crate::tree::Damaged;
+use crate::trie::{PartialTree, Span};
+use crate::{BadProof, Hash, Height};
+
+/// What one proof is to show: ranges in the order of their paths, and apart. Each may have a height as of which the
+/// reader has its rows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Scan(List<(KeyRange, Option<Height>), { Scan::RANGES_MAX }>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScanProof {
+    chain: Chain,
+    /// Left out when the reader has all that the tree holds of the ranges.
+    tree: Option<PartialTree<Leaf>>,
+    /// In order, with tombstones.
+    rows: List<Row, { ScanProof::ROWS_MAX }>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenScan {
+    ranges: Vec<ProvenRange>,
+    rest: Option<Scan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenRange {
+    /// In order, with tombstones.
+    pub rows: Vec<Row>,
+    /// Whether these are only the rows that were written after the height that the reader named.
+    pub is_update: bool,
+}
+
+impl ProvenScan {
+    /// Adds its rows to those of the scan's earlier proofs, if any. If it was full, it returns what to ask for next, at
+    /// the same height.
+    pub fn add_to(self, ranges: &mut Vec<ProvenRange>) -> Option<Scan> {
+        let mut more = self.ranges.into_iter();
+        if let Some(unfinished) = ranges.last_mut() {
+            unfinished.rows.extend(more.next().into_iter().flat_map(|rest| rest.rows));
+        }
+        ranges.extend(more);
+        self.rest
+    }
+}
+
+fn path(folder: &Hash, bound: &Bound) -> Path {
+    Path([&folder.0, &bound[..]].concat())
+}
+
+impl Scan {
+    pub const RANGES_MAX: usize = 256;
+
+    /// There is none unless the ranges are in order of their folders' hashes and their starts, apart, and not too many.
+    pub fn new(ranges: Vec<(KeyRange, Option<Height>)>) -> Option<Self> {
+        let edges = ranges.iter().flat_map(|(range, _)| {
+            let folder = range.folder.hash();
+            [(folder, (&range.from).min(&range.to)), (folder, &range.to)]
+        });
+        (edges.is_sorted() && !ranges.is_empty()).then(|| List::new(ranges).ok().map(Self))?
+    }
+
+    pub fn ranges(&self) -> &[(KeyRange, Option<Height>)] {
+        &self.0
+    }
+
+    /// The rows of each range, if `proofs` are all that it takes to show them.
+    pub fn check_all(self, table: Hash, proofs: &[ScanProof]) -> Result<Vec<ProvenRange>, BadProof> {
+        let (mut rest, mut ranges) = (Some(self), Vec::new());
+        for proof in proofs {
+            let scan = rest.ok_or(BadProof("a proof follows the end of its scan"))?;
+            rest = proof.check(table, &scan)?.add_to(&mut ranges);
+        }
+        BadProof::unless(rest.is_none(), "a scan is cut short").map(|()| ranges)
+    }
+
+    /// Goes through the ranges until the proof is full. `first_in` gives the first row of what is left of a range, among
+    /// those written after a height if there is one. It is also told whether its last row was just before that.
+    fn walk<E>(
+        &self,
+        entry: &EntryProof,
+        mut first_in: impl FnMut(&KeyRange, Option<Height>, bool) -> Result<Option<Row>, E>,
+    ) -> Result<(ProvenScan, Vec<Shown>), E> {
+        let (mut ranges, mut shown, mut count, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+        for (index, (range, known)) in self.0.iter().enumerate() {
+            let after = known.filter(|known| (entry.entry.folded.height..=entry.height).contains(known));
+            let (folder, mut left, mut rows) = (range.folder.hash(), range.clone(), Vec::new());
+            let mut show = |from: &Bound, to: &Bound| {
+                shown.extend((from < to).then(|| Shown { from: path(&folder, from), to: path(&folder, to), after }));
+            };
+            let (mut start, mut follows, mut is_full) = (left.from.clone(), false, false);
+            while !is_full && left.from < left.to {
+                let Some(row) = first_in(&left, after, follows)? else { break };
+                follows = !left.pass(&row.key);
+                if !follows {
+                    show(&std::mem::replace(&mut start, left.from.clone()), &Bound::after(row.key.name()));
+                }
+                (count, bytes) = (count + 1, bytes + row.bytes());
+                is_full = count == ScanProof::ROWS_MAX || bytes > ScanProof::ROW_BYTES;
+                rows.push(row);
+            }
+            show(&start, if is_full { &left.from } else { &left.to });
+            ranges.push(ProvenRange { rows, is_update: after.is_some() });
+            if is_full {
+                let rest = [(left, *known)].into_iter().chain(self.0[index + 1..].iter().cloned());
+                return Ok((ProvenScan { ranges, rest: Some(Self(List::first_of(rest))) }, shown));
+            }
+        }
+        Ok((ProvenScan { ranges, rest: None }, shown))
+    }
+}
+
+impl BorshDeserialize for Scan {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let ranges = List::<_, { Self::RANGES_MAX }>::deserialize_reader(reader)?;
+        Self::new(ranges.into_vec()).ok_or_else(|| invalid("the ranges are out of order"))
+    }
+}
+
+/// Paths of which a proof shows every row, or every row that was written `after` a height.
+struct Shown {
+    from: Path,
+    to: Path,
+    after: Option<Height>,
+}
+
+impl Shown {
+    fn span(&self) -> Span<'_> {
+        Span { first: &self.from, last: &self.to }
+    }
+
+    fn needs(&self, run: Height) -> bool {
+        self.after.is_none_or(|after| after < run)
+    }
+}
+
+/// A keeper's merge of its tree and its runs, from some path on.
+struct Cursor<'a> {
+    runs: &'a [(Link, Run)],
+    /// Each run's next path, the newest run first, with the run's place and the indexes of its rows that are left.
+    heads: BinaryHeap<(Reverse<&'a [u8]>, usize, [usize; 2])>,
+    folded: VecDeque<Kept>,
+    /// What is left to read of the tree.
+    unread: Option<(Path, Path)>,
+}
+
+impl<'a> Cursor<'a> {
+    /// Rows that are read ahead are wasted if the sieve then skips them.
+    const ROWS_AHEAD: usize = 32;
+
+    fn new(view: View<'a>, range: &KeyRange, after: Option<Height>) -> Self {
+        let (folder, runs) = (range.folder.hash(), after.map_or(view.unfolded(), |it| view.runs_after(it)));
+        let (first, last) = (path(&folder, &range.from), path(&folder, &range.to));
+        let mut cursor = Self { runs, heads: BinaryHeap::new(), folded: VecDeque::new(), unread: None };
+        for (place, (_, run)) in runs.iter().enumerate() {
+            let rows = run.trie().find(Span { first: &first, last: &last });
+            cursor.push(place, [rows.start, rows.end]);
+        }
+        Self { unread: after.is_none().then_some((first, last)), ..cursor }
+    }
+
+    fn push(&mut self, place: usize, [next, end]: [usize; 2]) {
+        if next < end {
+            self.heads.push((Reverse(self.runs[place].1.trie().leaf(next).0), place, [next, end]));
+        }
+    }
+
+    fn next(&mut self, view: View) -> Result<Option<Row>, Damaged> {
+        if let Some((first, last)) = self.unread.take_if(|_| self.folded.is_empty()) {
+            view.rows.scan(Span { first: &first, last: &last }, &mut |kept| {
+                self.folded.push_back(kept);
+                self.folded.len() < Self::ROWS_AHEAD
+            })?;
+            self.unread = self.folded.get(Self::ROWS_AHEAD - 1).map(|kept| (Path::after(&kept.row.key), last));
+        }
+        let is_first = |path: &[u8]| self.folded.front().is_none_or(|kept| *path <= *kept.path);
+        let Some(&(path, place, [index, _])) = self.heads.peek().filter(|(path, ..)| is_first(path.0)) else {
+            return Ok(self.folded.pop_front().map(|kept| kept.row));
+        };
+        while let Some(&(_, place, [index, end])) = self.heads.peek().filter(|head| head.0 == path) {
+            self.heads.pop();
+            self.push(place, [index + 1, end]);
+        }
+        if self.folded.front().is_some_and(|kept| *kept.path == *path.0) {
+            self.folded.pop_front();
+        }
+        Ok(Some(self.runs[place].1.row(index)))
+    }
+}
+
+impl ScanProof {
+    pub const ROWS_MAX: usize = 4096;
+    /// A proof ends with the row that takes it past this.
+    const ROW_BYTES: usize = 1 << 20;
+
+    pub fn prove(view: View, scan: &Scan) -> Result<Self, Damaged> {
+        let mut cursor = None;
+        let (found, shown) = scan.walk(view.entry, |range, after, follows| {
+            cursor.take_if(|_| !follows);
+            cursor.get_or_insert_with(|| Cursor::new(view, range, after)).next(view)
+        })?;
+        let chain = Chain::prove(view.entry, view.unfolded(), |run| {
+            let spans = Vec::from_iter(shown.iter().filter(|it| it.needs(run.height())).map(Shown::span));
+            (!spans.is_empty()).then(|| run.prove(&spans))
+        });
+        let whole = Vec::from_iter(shown.iter().filter(|shown| shown.after.is_none()).map(Shown::span));
+        let tree = (!whole.is_empty()).then(|| view.tree.prove(&whole, view.rows, |_| ())).transpose()?;
+        Ok(Self { chain, tree, rows: List::first_of(found.ranges.into_iter().flat_map(|range| range.rows)) })
+    }
+
+    /// The height that it claims to be of.
+    pub fn height(&self) -> Height {
+        self.chain.entry.height
+    }
+
+    pub fn check(&self, table: Hash, scan: &Scan) -> Result<ProvenScan, BadProof> {
+        const WRONG: &str = "the rows are not those of the ranges";
+        let entry = &self.chain.entry;
+        let folded = entry.check(table)?.folded;
+        BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
+        let is_here = |(range, _): &(KeyRange, _)| entry.shards.of(&range.folder.hash()) == entry.shard;
+        BadProof::unless(scan.0.iter().all(is_here), "it is about another shard")?;
+        let runs = self.chain.runs(&scan.0[0].0.folder.hash())?;
+        let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
+
+        let mut claimed = self.rows.iter().peekable();
+        let (proven, shown) =
+            scan.walk::<BadProof>(entry, |range, _, _| Ok(claimed.next_if(|row| range.holds(&row.key)).cloned()))?;
+        BadProof::unless(claimed.next().is_none(), WRONG)?;
+        let mut newest = BTreeMap::new();
+        for shown in &shown {
+            // A trie pads a short path with zeros, so it also shows the name that a range stops short of.
+            let is_within = |(path, _): &(&[u8], Hash)| (&*shown.from..&*shown.to).contains(path);
+            if let Some(after) = shown.after {
+                BadProof::unless(self.chain.base.height <= after, "the runs do not reach back far enough")?;
+            } else {
+                let leaves = tree.as_ref().ok_or(BadProof("the tree is left out"))?.range(shown.span())?;
+                newest.extend(leaves.into_iter().map(|(path, leaf)| (path, leaf.row)).filter(is_within));
+            }
+            for run in runs.iter().rev().filter(|run| shown.needs(run.proof.height)) {
+                newest.extend(run.trie.range(shown.span())?.into_iter().filter(is_within));
+            }
+        }
+        let is_same =
+            |(row, (path, digest)): (&Row, (&&[u8], &Hash))| *Path::of(&row.key) == **path && row.digest() == *digest;
+        BadProof::unless(self.rows.len() == newest.len() && self.rows.iter().zip(&newest).all(is_same), WRONG)?;
+        Ok(proven)
+    }
+}
