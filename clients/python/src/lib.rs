@@ -11,7 +11,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use client::{Booked, Booking, Broker, Client, Config, Done, Error, Fate, Place, Request, Ticket, Won};
-use proofs::outcome::Verdict;
 use proofs::read::Watched;
 use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey, Value, codec};
 use pyo3::exceptions::PyValueError;
@@ -193,7 +192,7 @@ impl Connection {
         // A mistyped ticket is no `NotSaved`, on which a caller would book again.
         let ticket: Ticket = ticket.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?;
         match self.waiter.wait(py, self.broker.client().look_up(ticket))? {
-            Ok(Fate::Included(receipt)) if matches!(receipt.verdict(), Verdict::Committed { .. }) => {
+            Ok(Fate::Included(receipt)) if receipt.verdict().choice().is_some() => {
                 let position = receipt.position();
                 match self.waiter.wait(py, self.broker.client().changed_anything(position))? {
                     Ok(true) => Ok((position.height.0, position.index, false)),

@@ -55,10 +55,7 @@ impl Attempt {
 
     pub(crate) fn submitted(&mut self, offer: &Offer, ticket: Ticket, fate: Fate) {
         (self.ticket, self.fate) = (Some(ticket), Some(fate));
-        let chosen = match self.receipt().map(Receipt::verdict) {
-            Some(Verdict::Committed { choice }) => Some(usize::from(choice) + 1),
-            _ => None,
-        };
+        let chosen = self.receipt().and_then(|it| it.verdict().choice()).map(|it| usize::from(it) + 1);
         for (place, part) in offer.parts().enumerate() {
             let counts = chosen.is_none_or(|chosen| place == 0 || place == chosen);
             let writes = part.writes.iter().filter(|_| counts);
@@ -77,8 +74,8 @@ impl Fate {
     pub fn outcome(&self) -> Outcome {
         match self {
             Self::Included(receipt) => match receipt.verdict() {
-                Verdict::Committed { .. } => Outcome::Committed,
-                Verdict::Conflict { .. } => Outcome::Conflict,
+                Verdict::Committed { .. } | Verdict::Claimed(_) => Outcome::Committed,
+                Verdict::Conflict { .. } | Verdict::Contested(_) => Outcome::Conflict,
                 Verdict::TooOld => Outcome::TooOld,
                 Verdict::Denied(_) => Outcome::Denied,
                 Verdict::Full => Outcome::Refused,

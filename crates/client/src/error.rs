@@ -57,6 +57,8 @@ pub enum Error {
     Held { key: String },
     #[error("Nothing changed: {0}.")]
     Refused(Refusal),
+    #[error("Not saved: {0}.")]
+    ClaimDenied(proofs::claims::Refusal),
 
     #[error("Nothing changed: {0}.")]
     BadKey(#[from] BadKey),
@@ -131,7 +133,7 @@ impl Error {
             Self::SignerDenied
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
-            | Self::Held { .. }
+            | Self::Held { .. } | Self::ClaimDenied(_)
             | Self::Refused(_) => Ending::Denied,
             Self::BadKey(_)
             | Self::BadTransaction(_)

@@ -113,7 +113,7 @@ impl Core {
         let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
         let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);
         let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
-        let offer = Offer { nonce, read_height, common, choices, holders, action: None };
+        let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
         let signed = offer.sign(self.config.genesis.id(), &secret)?;
         let doubt = Doubt::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
         match self.see_through(&signed, doubt, true, deadline).await {

@@ -303,7 +303,13 @@ pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Rec
     let too_old = Error::TooOld { read_height: offer.read_height };
     Err(match fate {
         Fate::Included(receipt) => match receipt.verdict() {
-            Verdict::Committed { .. } => return Ok(receipt),
+            Verdict::Committed { .. } | Verdict::Claimed(_) => return Ok(receipt),
+            Verdict::Contested(cause) => {
+                let name = offer.claims.as_ref().and_then(|claims| claims.subject(cause));
+                let name = name.map(ToString::to_string).unwrap_or_default();
+                Error::Conflict { name, changed_at: receipt.position().height }
+            }
+            Verdict::Denied(Denial::Claim(why)) => Error::ClaimDenied(why),
             Verdict::Conflict { name: place, changed_at } => {
                 Error::Conflict { name: name(place), changed_at }
             }

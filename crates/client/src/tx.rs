@@ -359,6 +359,7 @@ impl Tx {
             choices,
             holders: List::default(),
             action: None,
+            claims: None,
         };
         core.learn_namespaces(&offer, *deadline).await?;
         let is_held = |key: &&Key| self.is_held(key);

@@ -76,6 +76,7 @@ fn offer(op: &Op, read_height: Height) -> Option<Offer> {
         choices: List::first_of(book.any_of.iter().map(choice)),
         holders: List::default(),
         action: None,
+        claims: None,
     })
 }
 

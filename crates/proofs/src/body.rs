@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::claims::{Commit, Stamp};
 use crate::codec::{self, List, invalid};
 use crate::fold::FoldResult;
 use crate::lent::LentRow;
@@ -28,7 +29,8 @@ pub struct Decided {
     pub place: u16,
 }
 
-/// The encoding is the batch as the seats received it, and then each transaction's place and verdict.
+/// The encoding is the batch as the seats received it, and then each transaction's place and verdict. The stamp
+/// follows only if claims committed, so a body of protocol version 1 has none.
 #[derive(Clone, Debug, Default)]
 pub struct Body {
     /// The payload's [`Batch`]. It may hold transactions that the block left out.
@@ -36,6 +38,30 @@ pub struct Body {
     /// In the block's order.
     pub transactions: Vec<Decided>,
     pub folds: List<FoldResult, { Shards::COUNT_MAX }>,
+    pub stamp: Stamp,
+}
+
+fn has_claims(transactions: &[Decided]) -> bool {
+    transactions.iter().any(|each| matches!(each.verdict, Verdict::Claimed(_)))
+}
+
+impl Decided {
+    /// Its claims, if they committed at `position` in a block with `stamp`.
+    pub fn commit(&self, position: Position, stamp: Stamp) -> Option<Commit<'_>> {
+        let Verdict::Claimed(grants) = self.verdict else { return None };
+        Some(Commit { claims: self.transaction.claims()?, grants, signer: self.writer.broker, position, stamp })
+    }
+
+    /// Packs the rows that seats write for its claims.
+    fn pack_claims(&self, position: Position, stamp: Stamp, packed: &mut Vec<u8>) {
+        if let Some(commit) = self.commit(position, stamp) {
+            commit.rows(|key, value| LentRow { key, value: Some(value), writer: self.writer, position }.pack(packed));
+        }
+    }
+}
+
+fn unpacked(mut packed: &[u8]) -> impl Iterator<Item = LentRow<'_>> {
+    std::iter::from_fn(move || (!packed.is_empty()).then(|| LentRow::unpack(&mut packed)))
 }
 
 type Verdicts = List<(u16, Writer, Verdict), BLOCK_TRANSACTIONS_MAX>;
@@ -43,7 +69,8 @@ type Verdicts = List<(u16, Writer, Verdict), BLOCK_TRANSACTIONS_MAX>;
 impl BorshSerialize for Body {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let verdicts = self.transactions.iter().map(|each| (each.place, each.writer, each.verdict));
-        (&self.batch, Verdicts::new(verdicts.collect()).map_err(invalid)?, &self.folds).serialize(writer)
+        (&self.batch, Verdicts::new(verdicts.collect()).map_err(invalid)?, &self.folds).serialize(writer)?;
+        if has_claims(&self.transactions) { self.stamp.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -56,9 +83,10 @@ impl BorshDeserialize for Body {
             let transaction = unplaced.get_mut(usize::from(place))?.take()?.clone();
             Some(Decided { transaction, writer, verdict, place })
         };
-        let transactions = verdicts.into_iter().map(decided).collect::<Option<_>>();
+        let transactions = verdicts.into_iter().map(decided).collect::<Option<Vec<_>>>();
         let transactions = transactions.ok_or_else(|| invalid("a verdict has no transaction of its own"))?;
-        Ok(Self { batch: batch.bytes().clone(), transactions, folds })
+        let stamp = has_claims(&transactions).then(|| Stamp::deserialize_reader(reader)).transpose()?;
+        Ok(Self { batch: batch.bytes().clone(), transactions, folds, stamp: stamp.unwrap_or_default() })
     }
 }
 
@@ -76,10 +104,7 @@ impl Body {
         indexed: impl Iterator<Item = (u32, &'a Decided)>,
         height: Height,
     ) -> impl Iterator<Item = LentRow<'a>> {
-        let committed = indexed.filter_map(|(index, decided)| match decided.verdict {
-            Verdict::Committed { choice } => Some((index, decided, choice)),
-            _ => None,
-        });
+        let committed = indexed.filter_map(|(index, decided)| Some((index, decided, decided.verdict.choice()?)));
         committed.flat_map(move |(index, Decided { transaction, writer, .. }, choice)| {
             let (writer, position) = (*writer, Position { height, index });
             let row = move |LentWrite { key, value, .. }| LentRow { key, value, writer, position };
@@ -89,7 +114,12 @@ impl Body {
 
     /// Every write that committed, in order.
     pub fn rows(&self, height: Height) -> impl Iterator<Item = Row> {
-        Self::lent_rows((0..).zip(&self.transactions), height).filter_map(LentRow::to_row)
+        (0..).zip(&self.transactions).flat_map(move |(index, decided)| {
+            let mut claimed = Vec::new();
+            decided.pack_claims(Position { height, index }, self.stamp, &mut claimed);
+            let claimed = Vec::from_iter(unpacked(&claimed).filter_map(LentRow::to_row));
+            Self::lent_rows([(index, decided)].into_iter(), height).filter_map(LentRow::to_row).chain(claimed)
+        })
     }
 
     /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
@@ -103,7 +133,11 @@ impl Body {
         // Transactions lie in memory in the batch's order, so that order has the fewest cache misses.
         let mut indexed = Vec::from_iter((0..).zip(&self.transactions));
         indexed.sort_by_cached_key(|(_, decided)| decided.place);
-        Run::all(shards, height, Self::lent_rows(indexed.into_iter(), height))
+        let mut claimed = Vec::new();
+        for (index, decided) in &indexed {
+            decided.pack_claims(Position { height, index: *index }, self.stamp, &mut claimed);
+        }
+        Run::all(shards, height, Self::lent_rows(indexed.into_iter(), height).chain(unpacked(&claimed)))
             .into_iter()
             .map(|run| (run.shard(), run))
             .collect()

@@ -8,6 +8,7 @@ pub mod body;
 pub mod bundle;
 pub mod certificate;
 pub mod chunk;
+pub mod claims;
 pub mod codec;
 pub mod committee;
 mod consent;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::claims::{self, Cause, Grants};
 use crate::codec::List;
 use crate::lanes::Digests;
 use crate::log::Frontier;
@@ -29,8 +30,24 @@ pub enum Verdict {
     },
     TooOld,
     Denied(Denial),
-    /// The block, or a shard that it writes, could take no more. It may be tried again at once.
+    /// The block, or a shard that it writes, could take no more, or its signer has added too many rows to a page within
+    /// the window. It may be tried again at once.
     Full,
+    /// An offer with claims has committed, and its takes won these lanes.
+    Claimed(Grants),
+    /// An offer's claims conflict with something since its read height.
+    Contested(Cause),
+}
+
+impl Verdict {
+    /// The choice whose writes were made, if the transaction committed. An offer with no choices has the first.
+    pub fn choice(self) -> Option<u8> {
+        match self {
+            Self::Committed { choice } => Some(choice),
+            Self::Claimed(_) => Some(0),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +63,7 @@ pub enum Denial {
         name: u16,
     },
     Action(Refusal),
+    Claim(claims::Refusal),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

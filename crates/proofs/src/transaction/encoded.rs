@@ -13,6 +13,7 @@ use super::sheaf::LEVELS_MAX;
 use super::{
     Basis, CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX,
 };
+use crate::claims::Claims;
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
 use crate::lanes::Digests;
@@ -41,11 +42,12 @@ pub struct Transaction {
     rare: Option<Arc<Rare>>,
 }
 
-/// The end of an offer, which few offers use.
+/// The end of an offer, which plain offers do not use.
 #[derive(Debug)]
 struct Rare {
     holders: Vec<LentHolders>,
     action: Option<Arc<Action>>,
+    claims: Option<Arc<Claims>>,
 }
 
 /// What is kept decoded of one of an offer's holder proofs. The proof can take 70 times its bytes, so it stays as those.
@@ -69,7 +71,8 @@ impl Rare {
             Some(LentHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), range })
         };
         let holders = (0..count).map(take).collect::<Option<_>>()?;
-        Some(Self { holders, action: BorshDeserialize::deserialize(rest).ok()? })
+        let (action, claims) = super::take_ending(rest).ok()?;
+        Some(Self { holders, action, claims })
     }
 }
 
@@ -349,6 +352,11 @@ impl Transaction {
 
     pub fn action(&self) -> Option<&Arc<Action>> {
         self.rare.as_ref()?.action.as_ref()
+    }
+
+    #[inline]
+    pub fn claims(&self) -> Option<&Claims> {
+        self.rare.as_ref()?.claims.as_deref()
     }
 
     pub fn deed(&self) -> Option<Deed> {

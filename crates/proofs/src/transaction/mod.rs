@@ -9,6 +9,7 @@ mod encoded;
 mod sheaf;
 mod signed;
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,8 @@ pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
 pub use self::encoded::{LentHolders, LentPart, LentWrite, Transaction};
 pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
-use crate::codec::List;
+use crate::claims::Claims;
+use crate::codec::{List, invalid};
 use crate::read::HolderProof;
 use crate::registry::{Action, Sharing};
 use crate::{Folder, Hash, Height, Key, Value};
@@ -78,7 +80,7 @@ pub struct Part {
     pub writes: List<Write, WRITES_MAX>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Offer {
     pub nonce: [u8; 16],
     pub read_height: Height,
@@ -88,6 +90,37 @@ pub struct Offer {
     pub holders: List<Holders, 255>,
     /// What it asks of the registry. An offer that has one names no keys.
     pub action: Option<Arc<Action>>,
+    /// What it asks of resources, from protocol version 2 on. An offer that has any has no choices and no action.
+    pub claims: Option<Arc<Claims>>,
+}
+
+/// The end of an offer: one byte with a bit for each of these, and then those that it has. Version 1 knew the first.
+type Ending = (Option<Arc<Action>>, Option<Arc<Claims>>);
+
+fn take_ending(reader: &mut impl io::Read) -> io::Result<Ending> {
+    let flags = Some(u8::deserialize_reader(reader)?).filter(|flags| *flags < 4);
+    let flags = flags.ok_or_else(|| invalid("the offer is of a later protocol version"))?;
+    let action = (flags & 1 != 0).then(|| Action::deserialize_reader(reader)).transpose()?;
+    let claims = (flags & 2 != 0).then(|| Claims::deserialize_reader(reader)).transpose()?;
+    Ok((action.map(Arc::new), claims.map(Arc::new)))
+}
+
+impl BorshSerialize for Offer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { nonce, read_height, common, choices, holders, action, claims } = self;
+        let flags = u8::from(action.is_some()) | u8::from(claims.is_some()) << 1;
+        (nonce, read_height, common, choices, holders, flags).serialize(writer)?;
+        action.iter().try_for_each(|action| action.serialize(writer))?;
+        claims.iter().try_for_each(|claims| claims.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Offer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce, read_height, common, choices, holders) = BorshDeserialize::deserialize_reader(reader)?;
+        let (action, claims) = take_ending(reader)?;
+        Ok(Self { nonce, read_height, common, choices, holders, action, claims })
+    }
 }
 
 /// Some keys of one shard, and the proof of who holds them.
@@ -105,7 +138,12 @@ impl Read {
 impl Offer {
     pub fn to_act(nonce: [u8; 16], read_height: Height, action: Action) -> Self {
         let (common, choices, holders) = Default::default();
-        Self { nonce, read_height, common, choices, holders, action: Some(Arc::new(action)) }
+        Self { nonce, read_height, common, choices, holders, action: Some(Arc::new(action)), claims: None }
+    }
+
+    pub fn to_claim(nonce: [u8; 16], read_height: Height, common: Part, claims: Claims) -> Self {
+        let (choices, holders) = Default::default();
+        Self { nonce, read_height, common, choices, holders, action: None, claims: Some(Arc::new(claims)) }
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::sheaf::climb;
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
 use crate::FederationId;
+use crate::claims::Name;
 use crate::identity::all_signed;
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
@@ -32,6 +33,8 @@ pub enum BadTransaction {
     TooManyKeys,
     #[error("a signature inside its action is wrong, or it names keys as well: make it again")]
     BadAction,
+    #[error("it has claims, and choices or an action as well: send those apart")]
+    BadClaims,
 }
 
 pub type Rejected = (TransactionId, BadTransaction);
@@ -40,7 +43,12 @@ impl Admissible {
     pub(super) fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
         // Every seat checks the holders while a round waits, and only names are weighed for that.
         let shown: usize = transaction.holders().map(|each| each.key_count).sum();
-        if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
+        // A deed is weighed for the keys that it must prove.
+        let deeds = transaction.claims().map_or(0, |claims| claims.deeds.len());
+        let shown = shown.saturating_sub(deeds * Name::DEED_KEYS_MAX);
+        if transaction.claims().is_some() && (transaction.action().is_some() || transaction.parts().count() > 1) {
+            Err(BadTransaction::BadClaims)
+        } else if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
             Ok(Self { id, transaction })
         } else {
             Err(BadTransaction::TooManyKeys)

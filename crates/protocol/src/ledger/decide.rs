@@ -131,7 +131,7 @@ impl State {
                 place: each.place,
             });
             let body =
-                Body { batch: payload.batch.clone(), transactions: decided.collect(), folds: folds.clone() };
+                Body { batch: payload.batch.clone(), transactions: decided.collect(), folds: folds.clone(), stamp: Default::default() };
             (body.runs(height, self.table.shards()), body)
         };
         // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.

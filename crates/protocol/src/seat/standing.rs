@@ -96,6 +96,7 @@ impl Heartbeat {
                 choices: List::default(),
                 holders: List::default(),
                 action: None,
+                claims: None,
             };
             self.signed = offer.sign(cx.federation().id, &cx.me.secret).ok();
         }

@@ -101,6 +101,8 @@ impl Model {
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),
             Verdict::Conflict { .. } => (Expected::Conflict, "verdict: conflict"),
+            Verdict::Claimed(_) => (Expected::Committed(0), "verdict: claimed"),
+            Verdict::Contested(_) => (Expected::Conflict, "verdict: contested"),
             Verdict::TooOld => (Expected::TooOld, "verdict: too old"),
             Verdict::Denied(_) => (Expected::Denied, "verdict: denied"),
             Verdict::Full => {

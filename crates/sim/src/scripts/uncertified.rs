@@ -265,7 +265,7 @@ fn fill_blocks(
             let common = Part { writes: List::first_of(writes(number)), ..Part::default() };
             let (nonce, read_height) = (u128::from(led.0).to_le_bytes(), proposal.parent.1.height);
             let (choices, holders) = Default::default();
-            let offer = Offer { nonce, read_height, common, choices, holders, action: None };
+            let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
             Admissible::clone(&offer.sign(federation, &secret).unwrap())
         };
         let bytes = Payload::encode(federation, &Vec::from_iter((0..count).map(transaction)), Vec::new());

@@ -1,0 +1,34 @@
+//! Claims: reservations of numbered lanes for ranges of minutes. docs/claims.md says what they promise.
+//!
+//! A transaction carries [`Claims`]. Seats grant each take lanes that no take since its read height overlaps, and write
+//! the rows. No row of a page is ever changed, and every reader works out who holds what with one [`Sheet`]: a claim
+//! stands if no earlier claim's live part overlaps its own.
+
+mod area;
+mod ask;
+mod entry;
+mod keys;
+mod lanes;
+mod naming;
+mod request;
+mod rows;
+mod sheet;
+mod tenure;
+mod verdict;
+mod view;
+
+pub use self::area::{Area, Minute, PAGE_MINUTES, Page, Span};
+pub use self::ask::{Asked, Attempt};
+pub use self::entry::{Entry, Fact, Position, Stamp};
+pub use self::keys::{Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved};
+pub use self::lanes::{Lane, Lanes};
+pub use self::naming::{Deed, LaneNames, Listing, renumbered};
+pub use self::request::{
+    AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
+    Note, PUBLICATIONS_MAX, Party, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,
+};
+pub use self::rows::Commit;
+pub use self::sheet::{Limits, Old, Sheet};
+pub use self::tenure::{Moment, Shown, Tenure};
+pub use self::verdict::{Cause, Grant, Granted, Grants, Refusal};
+pub use self::view::{Claim, State, View};

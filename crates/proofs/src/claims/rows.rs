@@ -1,0 +1,69 @@
+//! The rows that seats write for a transaction's claims. They follow from the block's body alone.
+
+use borsh::BorshSerialize;
+
+use super::keys::LANES;
+use super::{Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, Position, Resource, Stamp};
+use crate::codec::encode;
+use crate::{BrokerId, Key};
+
+/// Claims as a block committed them.
+#[derive(Clone, Copy, Debug)]
+pub struct Commit<'a> {
+    pub claims: &'a Claims,
+    pub grants: Grants,
+    pub signer: BrokerId,
+    pub position: crate::Position,
+    pub stamp: Stamp,
+}
+
+impl<'a> Commit<'a> {
+    fn position_of(self, row: u16) -> Position {
+        let crate::Position { height, index } = self.position;
+        Position { generation: self.stamp.generation, height, index, row }
+    }
+
+    /// The claims, and then the amendments, as a reader of their pages will find them.
+    pub fn entries(self) -> impl Iterator<Item = (&'a Resource, Entry)> {
+        let claims = self.claims.granted(self.grants).flat_map(move |Granted { take, area, .. }| {
+            area.span.pages().map(move |(page, span)| {
+                let area = Area { span, lanes: area.lanes.clone() };
+                (&take.resource, page, self.signer, Fact::Claim { tag: take.tag, hold: take.hold, area })
+            })
+        });
+        let amendments = self.claims.amendments.iter().map(move |amendment| {
+            let Amendment { resource, page, holder, change, .. } = amendment;
+            let fact = match change.clone() {
+                Change::Evict => Fact::Eviction,
+                Change::Of(target, edit) => Fact::Amendment { by: amendment.party(self.signer), target, edit },
+            };
+            (resource, *page, *holder, fact)
+        });
+        claims.chain(amendments).zip(0..).map(move |((resource, page, holder, fact), row)| {
+            (resource, Entry { page, holder, position: self.position_of(row), time: self.stamp.time, fact })
+        })
+    }
+
+    /// Calls `write` with the key and the value of each row.
+    pub fn rows(self, mut write: impl FnMut(&[u8], &[u8])) {
+        let mut value = Vec::with_capacity(128);
+        for (resource, entry) in self.entries() {
+            value.clear();
+            (entry.time, &entry.fact).serialize(&mut value).expect("a vector takes any bytes");
+            write(entry.spelled(resource).bytes(), &value);
+            write(entry.copy_spelled(resource).bytes(), &value);
+        }
+        let mut put = |key: Key, value: &[u8]| write(key.as_str().as_bytes(), value);
+        for (plan, row) in self.claims.plans.iter().zip(0..) {
+            let resource = Resource { name: plan.name.clone(), owner: self.signer };
+            put(resource.plan_key(plan.page), plan.plan.as_bytes());
+            if let Some(listing) = &plan.listing {
+                put(resource.listing_key(plan.page), listing.as_bytes());
+            }
+            if !plan.lanes.is_empty() {
+                put(resource.spelled().text(LANES).position(self.position_of(row), false).key(), &encode(&plan.lanes));
+            }
+        }
+        self.claims.deeds.iter().for_each(|name| put(name.deed_key(), &encode(&self.signer)));
+    }
+}

@@ -1,0 +1,126 @@
+//! The rows of one page that count. Every reader starts here, so all agree on what a flood leaves out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Area, Entry, Fact, Page, Party, Position, Tag};
+use crate::BrokerId;
+
+/// What bounds a flood, for each page, holder and signing party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Readers count only this many rows since the holder's last bulk eviction.
+    pub counted_rows: usize,
+    /// Seats let this many rows be added within the window.
+    pub window_rows: usize,
+}
+
+impl Limits {
+    pub const PROTOCOL: Self = Self { counted_rows: 16_384, window_rows: 2048 };
+}
+
+/// Cells or pallets that version 1 booked. They count as a claim that is earlier than all others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Old {
+    pub holder: BrokerId,
+    pub tag: Tag,
+    pub area: Area,
+}
+
+/// One page of one resource, or one holder's copies of that.
+#[derive(Clone, Debug)]
+pub struct Sheet {
+    pub(super) owner: BrokerId,
+    pub(super) page: Page,
+    pub(super) old: Vec<Old>,
+    /// By position.
+    pub(super) counted: Vec<Entry>,
+    limits: Limits,
+    accounts: BTreeMap<BrokerId, Account>,
+}
+
+/// One holder's rows since its last bulk eviction.
+#[derive(Clone, Debug, Default)]
+struct Account {
+    evicted: Option<Position>,
+    old: usize,
+    /// By [`Party`].
+    rows: [usize; 2],
+    has_flooded: bool,
+}
+
+impl Sheet {
+    /// `entries` may come in any order, and whatever is not on `page` is left out. They must be all of the page's rows at
+    /// some height, but for any that precede a bulk eviction of their holder, or are past [`Limits::counted_rows`]
+    /// plus the holder's `old` claims.
+    pub fn new(
+        owner: BrokerId,
+        page: Page,
+        entries: impl IntoIterator<Item = Entry>,
+        old: impl IntoIterator<Item = Old>,
+    ) -> Self {
+        Self::within(Limits::PROTOCOL, owner, page, entries, old)
+    }
+
+    /// The same under other limits, which a model can reach.
+    pub fn within(
+        limits: Limits,
+        owner: BrokerId,
+        page: Page,
+        entries: impl IntoIterator<Item = Entry>,
+        old: impl IntoIterator<Item = Old>,
+    ) -> Self {
+        let clipped = |Old { holder, tag, area }| {
+            Some(Old { holder, tag, area: Area { span: area.span.intersection(page.span())?, ..area } })
+        };
+        let old = Vec::from_iter(old.into_iter().filter_map(clipped));
+        let mut accounts = BTreeMap::<_, Account>::new();
+        old.iter().for_each(|each| accounts.entry(each.holder).or_default().old += 1);
+
+        let mut counted = Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page));
+        counted.sort_by_key(|entry| entry.position);
+        counted.dedup_by_key(|entry| entry.position);
+        counted.retain(|entry| accounts.entry(entry.holder).or_default().count(entry, limits));
+        Self { owner, page, old, counted, limits, accounts }
+    }
+
+    pub fn page(&self) -> Page {
+        self.page
+    }
+
+    /// The rows that count, by position.
+    pub fn counted(&self) -> &[Entry] {
+        &self.counted
+    }
+
+    /// Whether `party` may add rows about `holder`'s claims, sure that they will count. If not, an honest client only
+    /// cancels, or evicts in bulk: half of the count is kept for one cancellation of each claim.
+    pub fn has_room(&self, holder: BrokerId, party: Party) -> bool {
+        let rows = self.accounts.get(&holder).map_or(0, |account| account.rows[party as usize]);
+        2 * (rows + self.limits.window_rows) <= self.limits.counted_rows
+    }
+
+    /// The holders that have signed more rows than count. Their takes can still displace others' wishes.
+    pub fn flooders(&self) -> BTreeSet<BrokerId> {
+        self.accounts.iter().filter(|(_, account)| account.has_flooded).map(|(holder, _)| *holder).collect()
+    }
+
+    /// The last bulk eviction of `holder`. Nothing before that is live.
+    pub fn evicted(&self, holder: BrokerId) -> Option<Position> {
+        self.accounts.get(&holder)?.evicted
+    }
+}
+
+impl Account {
+    /// Takes in the holder's next row, and returns whether it counts.
+    fn count(&mut self, entry: &Entry, limits: Limits) -> bool {
+        if entry.fact == Fact::Eviction {
+            *self = Self { evicted: Some(entry.position), ..Self::default() };
+            return true;
+        }
+        let (rows, is_own) = (&mut self.rows[entry.party() as usize], entry.party() == Party::Holder);
+        let counts = *rows < limits.counted_rows + if is_own { self.old } else { 0 };
+        *rows += usize::from(counts);
+        self.has_flooded |= is_own && !counts;
+        counts
+    }
+}

@@ -1,0 +1,255 @@
+//! Who holds what in one page at one time. A claim stands if no earlier claim's live part overlaps its own.
+
+use foldhash::HashMap;
+
+use super::lanes::LaneSet;
+use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, PAGE_MINUTES, Page, Party, Sheet, Span, Tag, Target};
+use crate::{BrokerId, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Standing,
+    /// Live, but behind an earlier claim. It gives no right to any lane, and it keeps later claims from standing.
+    Queued,
+    /// Version 1's, and overlapped by another of version 1's.
+    Disputed,
+    /// The holder released the last of it.
+    Released,
+    /// The owner released the last of it, or evicted its holder in bulk.
+    Evicted,
+    /// A hold that was not confirmed in time.
+    Lapsed,
+}
+
+/// A claim, with all that has become of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub holder: BrokerId,
+    /// How an amendment names the claim.
+    pub target: Target,
+    pub tag: Tag,
+    /// The time of the claim's block. Version 1's have none.
+    pub time: Option<Time>,
+    /// What was granted.
+    pub area: Area,
+    /// What is left, in order of time. It is empty once the claim has ended.
+    pub live: Vec<Area>,
+    /// Present until the hold is confirmed.
+    pub hold: Option<Hold>,
+    pub state: State,
+    /// Its notes, and the amendments that took effect, by position. That includes a bulk eviction that ended it.
+    pub amendments: Vec<Entry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct View {
+    page: Page,
+    claims: Vec<Claim>,
+    busy: Grid,
+}
+
+/// For each lane, a bit for each minute of the page.
+#[derive(Clone, Debug, Default)]
+struct Grid(Vec<[u64; WORDS]>);
+
+const WORDS: usize = (PAGE_MINUTES as usize).div_ceil(64);
+
+/// The words of a lane that `span` touches, each with its bits. The span lies within one page.
+fn words(span: Span) -> impl Iterator<Item = (usize, u64)> {
+    let (first, last) = (usize::from(span.offsets().0), usize::from(span.offsets().1) - 1);
+    (first / 64..=last / 64).map(move |word| {
+        (word, u64::MAX << first.saturating_sub(64 * word) & u64::MAX >> (64 * word + 63).saturating_sub(last))
+    })
+}
+
+impl Grid {
+    fn has(&self, span: Span, lane: Lane) -> bool {
+        let minutes = self.0.get(usize::from(lane.number()));
+        minutes.is_some_and(|minutes| words(span).any(|(word, bits)| minutes[word] & bits != 0))
+    }
+
+    /// Returns whether any of `areas`, which do not overlap each other, was covered already.
+    fn cover(&mut self, areas: &[Area]) -> bool {
+        let mut overlap = 0;
+        for (span, lane) in areas.iter().flat_map(|area| area.lanes.iter().map(|lane| (area.span, lane))) {
+            let lane = usize::from(lane.number());
+            if self.0.len() <= lane {
+                self.0.resize(lane + 1, [0; WORDS]);
+            }
+            for (word, bits) in words(span) {
+                overlap |= self.0[lane][word] & bits;
+                self.0[lane][word] |= bits;
+            }
+        }
+        overlap != 0
+    }
+}
+
+/// What releases have left of an area: spans in order, each with its lanes.
+struct Remainder(Vec<(Span, LaneSet)>);
+
+impl Remainder {
+    fn release(&mut self, Area { span, lanes }: &Area) {
+        for edge in [span.start(), span.end()] {
+            let at = self.0.partition_point(|(each, _)| each.end() <= edge);
+            if let Some((each, lanes)) = self.0.get(at).cloned()
+                && let Some((before, after)) = Span::between(each.start(), edge).zip(Span::between(edge, each.end()))
+            {
+                self.0[at].0 = after;
+                self.0.insert(at, (before, lanes));
+            }
+        }
+        let released = LaneSet::of(lanes);
+        self.0.retain_mut(|(each, lanes)| {
+            each.intersection(*span).is_none() || {
+                lanes.remove_all(&released);
+                *lanes != LaneSet::default()
+            }
+        });
+    }
+}
+
+impl Claim {
+    fn new(holder: BrokerId, target: Target, tag: Tag, area: Area) -> Self {
+        let (live, amendments) = Default::default();
+        Self { holder, target, tag, time: None, area, live, hold: None, state: State::Standing, amendments }
+    }
+
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, State::Standing | State::Queued | State::Disputed)
+    }
+
+    /// The release or the eviction that ended the claim.
+    pub fn ending(&self) -> Option<&Entry> {
+        let is_note = |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Note(_), .. });
+        let was_ended = matches!(self.state, State::Released | State::Evicted);
+        self.amendments.iter().rfind(|entry| was_ended && !is_note(entry))
+    }
+
+    fn lapse_by(&mut self, time: Time) {
+        if self.is_live() && self.hold.is_some_and(|hold| hold.lapse <= time) {
+            self.state = State::Lapsed;
+        }
+    }
+
+    /// Applies the later rows that bear on the claim, which come by position.
+    fn follow(&mut self, rows: &[&Entry], owner: BrokerId, now: Time) {
+        let mut remainder = None;
+        for entry in rows {
+            self.lapse_by(entry.time);
+            match &entry.fact {
+                Fact::Amendment { edit: Edit::Note(_), .. } => {}
+                _ if !self.is_live() => continue,
+                Fact::Amendment { by, edit: Edit::Confirm, .. } => {
+                    if self.hold.take_if(|hold| hold.confirmer == *by || self.holder == owner).is_none() {
+                        continue;
+                    }
+                }
+                Fact::Amendment { by, edit: Edit::Release(area), .. } => {
+                    let whole = || Remainder(vec![(self.area.span, LaneSet::of(&self.area.lanes))]);
+                    let left = remainder.get_or_insert_with(whole);
+                    area.iter().for_each(|area| left.release(area));
+                    if area.is_none() || left.0.is_empty() {
+                        self.state = if *by == Party::Holder { State::Released } else { State::Evicted };
+                    }
+                }
+                Fact::Eviction => self.state = State::Evicted,
+                Fact::Claim { .. } => continue,
+            }
+            self.amendments.push((*entry).clone());
+        }
+        self.lapse_by(now);
+        self.live = match remainder {
+            _ if !self.is_live() => Vec::new(),
+            None => vec![self.area.clone()],
+            Some(left) => left.0.iter().map(|(span, lanes)| Area { span: *span, lanes: lanes.lanes() }).collect(),
+        };
+    }
+}
+
+impl Sheet {
+    /// `time` is that of the header at which the rows were read. A reader's own clock must never decide a lapse.
+    pub fn at(&self, time: Time) -> View {
+        self.view(&self.counted, time)
+    }
+
+    /// The view of the first `rows` that count.
+    pub(super) fn view(&self, rows: &[Entry], time: Time) -> View {
+        let old = |Old { holder, tag, area }: &Old| Claim::new(*holder, Target::Old(*tag), *tag, area.clone());
+        let mut claims = Vec::from_iter(self.old.iter().map(old));
+        let mut beside = HashMap::<_, Vec<&Entry>>::default();
+        for entry in rows {
+            match &entry.fact {
+                Fact::Claim { tag, hold, area } => {
+                    let Some(span) = area.span.intersection(self.page.span()) else { continue };
+                    let (target, area) = (Target::Claim(entry.position), Area { span, ..area.clone() });
+                    let claim = Claim::new(entry.holder, target, *tag, area);
+                    claims.push(Claim { time: Some(entry.time), hold: *hold, ..claim });
+                }
+                Fact::Amendment { target, .. } => beside.entry((entry.holder, Some(*target))).or_default().push(entry),
+                Fact::Eviction => beside.entry((entry.holder, None)).or_default().push(entry),
+            }
+        }
+
+        let mut busy = Grid::default();
+        for claim in &mut claims {
+            let later = |target| {
+                let rows = beside.get(&(claim.holder, target)).map_or(&[][..], Vec::as_slice);
+                &rows[rows.partition_point(|entry| Target::Claim(entry.position) < claim.target)..]
+            };
+            let mut rows = Vec::from_iter(later(Some(claim.target)).iter().chain(later(None).first()).copied());
+            rows.sort_by_key(|entry| entry.position);
+            claim.follow(&rows, self.owner, time);
+            if busy.cover(&claim.live) {
+                claim.state = if claim.time.is_some() { State::Queued } else { State::Disputed };
+            }
+        }
+        // Version 1's claims have no order among themselves.
+        let mut later = Grid::default();
+        for claim in claims[..self.old.len()].iter_mut().rev() {
+            if later.cover(&claim.live) {
+                claim.state = State::Disputed;
+            }
+        }
+        View { page: self.page, claims, busy }
+    }
+}
+
+impl View {
+    pub fn page(&self) -> Page {
+        self.page
+    }
+
+    /// Every claim whose row was shown and counts, earliest first. One holder's copies show no rival's claims, so they
+    /// cannot tell that a claim is queued behind one.
+    pub fn claims(&self) -> &[Claim] {
+        &self.claims
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = &Claim> + Clone {
+        self.claims.iter().filter(|claim| claim.is_live())
+    }
+
+    pub fn standing(&self) -> impl Iterator<Item = &Claim> + Clone {
+        self.claims.iter().filter(|claim| claim.state == State::Standing)
+    }
+
+    /// Whether no live claim has `lane` for any of the part of `span` that lies in this page.
+    pub fn is_free(&self, span: Span, lane: Lane) -> bool {
+        span.intersection(self.page.span()).is_none_or(|span| !self.busy.has(span, lane))
+    }
+
+    /// When the first of the live holds lapses.
+    pub fn next_lapse(&self) -> Option<Time> {
+        self.live().filter_map(|claim| Some(claim.hold?.lapse)).min()
+    }
+
+    /// What is free to a transaction that also ends the claims that `is_ended` picks, such as those of an expelled holder
+    /// that it evicts. The other claims keep their states.
+    pub fn without(mut self, is_ended: impl Fn(&Claim) -> bool) -> Self {
+        self.claims.retain(|claim| !is_ended(claim));
+        self.busy = Grid::default();
+        self.claims.iter().for_each(|claim| _ = self.busy.cover(&claim.live));
+        self
+    }
+}
