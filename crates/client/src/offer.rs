@@ -40,6 +40,17 @@ impl Tx {
         self.check(Read::Folder(folder.clone()));
     }
 
+    /// Makes any write to `key` a conflict, for a caller that has read it through [`Self::snapshot`].
+    pub fn depend_on_key(&self, key: &Key) {
+        self.check(Read::Key(key.clone()));
+    }
+
+    /// Whether `key` has ever been written, even if it has since been deleted. The transaction depends on it.
+    pub async fn was_written(&self, key: &Key) -> Result<bool, Error> {
+        self.fetch([key].into_iter()).await?;
+        Ok(self.row(key).is_some())
+    }
+
     /// Adds the next best choice. The transaction's other writes commit together with one choice, or not at all.
     /// Await each choice before making the next.
     ///

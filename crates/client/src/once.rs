@@ -87,6 +87,7 @@ pub(crate) enum Refusal {
     BadTransaction(BadTransaction),
     Declined(String),
     LostPlace(Height),
+    ClaimDenied(proofs::claims::Refusal),
 }
 
 impl Request<'_> {
@@ -207,7 +208,13 @@ impl Request<'_> {
     }
 }
 
-impl Broker {
+impl Client {
+    /// The row that first gave a value to the marker whose row is now `newest`. It takes that row's block.
+    pub async fn first_marker(&self, newest: &Row) -> Result<Option<Row>, Error> {
+        let history = self.history(&newest.key, newest.position.height).await?;
+        Ok(self.first_value(&newest.key, &history).await?.map(|(row, _)| row))
+    }
+
     /// The row that first gave `marker` a value, and its block.
     async fn first_value(&self, marker: &Key, history: &ProvenHistory) -> Result<Option<(Row, Body)>, Error> {
         let heights = history.heights();
@@ -215,7 +222,7 @@ impl Broker {
             return Err(unknown(WRITTEN_OVER));
         }
         for height in heights.iter().take(BLOCKS_SEARCHED_MAX) {
-            let body = self.client.any_body(*height).await?;
+            let body = self.any_body(*height).await?;
             let first = body.rows(*height).find(|row| row.key == *marker && row.value.is_some());
             if let Some(row) = first {
                 return Ok(Some((row, body)));
@@ -226,7 +233,9 @@ impl Broker {
             _ => Err(unknown("the record of this request key has been deleted again and again")),
         }
     }
+}
 
+impl Broker {
     /// The key that has `writer`'s number now, and a height after which it has had no other. A key that is replaced
     /// leaves its number to the new one.
     async fn enrolled(&self, writer: Writer) -> Result<Option<(PeerKey, Height)>, Error> {
@@ -483,6 +492,7 @@ impl Refusal {
             Error::BadTransaction(why) => Self::BadTransaction(why),
             Error::Declined(words) => Self::Declined(words),
             Error::LostPlace { height } => Self::LostPlace(height),
+            Error::ClaimDenied(why) => Self::ClaimDenied(why),
             Error::BadKey(_) | Error::BadRequest(_) => Self::Declined(error.to_string()),
             trouble => return Err(trouble),
         })
@@ -507,6 +517,7 @@ impl From<Refusal> for Error {
             Refusal::NotACounter(key) => Self::NotACounter { key },
             Refusal::BadTransaction(why) => Self::BadTransaction(why),
             Refusal::Declined(words) => Self::Declined(words),
+            Refusal::ClaimDenied(why) => Self::ClaimDenied(why),
             Refusal::LostPlace(height) => Self::LostPlace { height },
         }
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use proofs::claims::{Claims, Name};
 use proofs::codec::List;
 use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
@@ -55,6 +56,7 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    claims: Option<Arc<Claims>>,
     /// The keys whose values rule out a choice, and where each was last written.
     occupied: BTreeMap<Key, Position>,
     /// Those of them that rule out a choice which is better than any that is free.
@@ -107,6 +109,11 @@ impl Tx {
 
     pub fn delete(&self, key: Key) {
         self.write(key, None);
+    }
+
+    /// Sets what the transaction asks of resources. That commits with its writes, all or nothing. It can make no choices.
+    pub fn claim(&self, claims: impl Into<Arc<Claims>>) {
+        self.0.draft.lock().claims = Some(claims.into());
     }
 
     /// Has nothing sent unless the reads reflect every write that was confirmed before the request began. That takes a
@@ -231,7 +238,7 @@ impl Tx {
     /// Forgets all that was to be written, and keeps what has been read.
     pub(crate) fn withdraw_writes(&self) {
         let draft = &mut *self.0.draft.lock();
-        (draft.writes, draft.choices) = Default::default();
+        (draft.writes, draft.choices, draft.claims) = Default::default();
     }
 
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
@@ -325,7 +332,7 @@ impl Tx {
     /// Whether there is anything to write or to certify.
     pub(crate) fn has_offer(&self) -> bool {
         let draft = self.0.draft.lock();
-        !draft.writes.is_empty() || !draft.choices.is_empty() || draft.needs_certifying
+        !draft.writes.is_empty() || !draft.choices.is_empty() || draft.claims.is_some() || draft.needs_certifying
     }
 
     /// What is to be signed, unless there is nothing to write or to certify.
@@ -379,12 +386,13 @@ impl Tx {
             choices,
             holders: List::default(),
             action: None,
-            claims: None,
+            claims: draft.lock().claims.take(),
         };
         core.learn_namespaces(&offer, *deadline).await?;
         let is_held = |key: &&Key| self.is_held(key);
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
-        let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
+        let deeds = offer.claims.iter().flat_map(|claims| &claims.deeds).flat_map(Name::deed_keys);
+        let held = Vec::from_iter(BTreeSet::from_iter(written.filter(is_held).cloned().chain(deeds)));
         // One that is too old already is aborted before the seats look for proofs.
         if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {

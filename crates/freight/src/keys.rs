@@ -126,6 +126,26 @@ pub fn is_record(key: &Key) -> bool {
         && ["/.freight/appointments/", "/.freight/days/"].iter().any(|folder| own.starts_with(folder))
 }
 
+/// One of the folders over which a broker's markers are spread.
+pub fn marker_folder(broker: &str, number: u8) -> Folder {
+    folder(format!("@{broker}{}{number:02x}/", Key::MARKERS))
+}
+
+pub fn marker_folder_of(marker: &Key) -> Option<u8> {
+    u8::from_str_radix(marker.as_str().rsplit('/').nth(1)?, 16).ok()
+}
+
+/// A booking's record, which is also the marker of its request key.
+pub fn record(broker: &str, id: Id) -> Key {
+    let id = id.to_string();
+    key(format!("@{broker}{}{}/{}", Key::MARKERS, &id[..2], &id[2..]))
+}
+
+/// The pages that an appointment has been moved to.
+pub fn pages(broker: &str, id: Id) -> Key {
+    key(format!("@{broker}/.freight/pages/{id}"))
+}
+
 pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))
 }

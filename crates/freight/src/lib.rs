@@ -22,6 +22,7 @@
 
 mod appointment;
 mod board;
+mod booked;
 mod booking;
 mod changes;
 #[doc(hidden)]

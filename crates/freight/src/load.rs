@@ -1,10 +1,13 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
-use client::Tx;
-use proofs::row::Row;
-use proofs::{Height, Key, PeerKey, Value};
-use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
+use proofs::read::ProvenRow;
+use proofs::{BrokerId, Height, Key, PeerKey, Value};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use crate::booked::Booked;
 use crate::error::require;
 use crate::name::Id;
 use crate::{Error, Freight, keys, sealing};
@@ -18,8 +21,12 @@ const DETAILS_BYTES_MAX: usize = 8 << 10;
 const DETAILS_DEPTH_MAX: usize = 32;
 /// A sealed load's length shows only how many of these it fills.
 const PADDING_BYTES: usize = 256;
+/// A rival decides how many loads a day has and how large they are, so no one deadline covers more than these.
+const READ_AT_ONCE: usize = 256;
+/// How long one listing looks in old blocks for records that have been written over. A rival can write over its own.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub load: String,
     pub details: Details,
@@ -88,45 +95,66 @@ impl Load {
 }
 
 impl Freight {
-    /// Writes the load of the new booking `id`. A load is never deleted, so to depend on its absence is to make
-    /// sure that no id is used twice.
-    pub(crate) async fn put_load(
-        &self,
-        tx: &Tx,
-        id: Id,
-        load: &Load,
-        recipients: [PeerKey; 2],
-    ) -> Result<(), Error> {
-        let place = keys::load(self.broker_name(), id);
-        if tx.get(&place).await?.is_some() {
-            return Err(Error::Conflict(format!(
-                "the id {id}, which was drawn at random, is in use. Ask anew"
-            )));
+    /// The record that a key first held. A stolen key may have deleted it since, or written over it.
+    pub(crate) async fn booked(&self, record: &ProvenRow) -> Result<Option<Booked>, Error> {
+        let Some(newest) = record.row() else { return Ok(None) };
+        match Booked::parse(newest) {
+            None if newest.position.height > Height(0) => {
+                Ok(Box::pin(self.client().first_marker(newest)).await?.as_ref().and_then(Booked::parse))
+            }
+            booked => Ok(booked),
         }
-        tx.put(place.clone(), load.seal(&place, recipients));
-        Ok(())
     }
 
-    /// Opens the load under each of `places`. A load never changes, so any height since its booking will do.
+    /// Opens the load of each of `bookings`, which are a holder and its id. A load never changes, so any height since its
+    /// booking will do.
     pub(crate) async fn loads(
         &self,
-        places: &[Option<Key>],
+        bookings: &[Option<(BrokerId, Id)>],
         since: Height,
     ) -> Result<Vec<Option<Load>>, Error> {
-        let keys: Vec<_> = places.iter().flatten().cloned().collect();
-        let rows = self.rows_in_parts(&keys, since).await?;
+        let (mut sealed, mut search_ends) = (Vec::new(), None);
+        for some in Vec::from_iter(bookings.iter().flatten().copied()).chunks(READ_AT_ONCE) {
+            sealed.extend(self.sealed_loads(some, since.max(self.floor()), &mut search_ends).await?);
+        }
         let open_all = || {
             let keyring = self.keyring();
-            let open = |row: &Row| Load::parse(&keyring.open(&row.key, row.value.as_ref()?)?);
-            rows.iter().map(|row| row.as_ref().and_then(open)).collect::<Vec<Option<Load>>>()
+            let open = |(place, sealed): &(Key, Value)| Load::parse(&keyring.open(place, sealed)?);
+            Vec::from_iter(sealed.iter().map(|each| each.as_ref().and_then(open)))
         };
         let mut loads = open_all();
-        if loads.iter().flatten().count() < rows.iter().flatten().count() {
+        if loads.iter().flatten().count() < sealed.iter().flatten().count() {
             self.refresh_keyring().await?;
             loads = open_all();
         }
         let mut loads = loads.into_iter();
-        Ok(places.iter().map(|place| place.as_ref().and_then(|_| loads.next()?)).collect())
+        Ok(bookings.iter().map(|booking| booking.and_then(|_| loads.next()?)).collect())
+    }
+
+    /// Each sealed load, with the key that it is bound to. Version 1 gave a load a row of its own.
+    async fn sealed_loads(
+        &self,
+        bookings: &[(BrokerId, Id)],
+        since: Height,
+        search_ends: &mut Option<Instant>,
+    ) -> Result<Vec<Option<(Key, Value)>>, Error> {
+        let (mut places, mut sealed) = (Vec::new(), Vec::new());
+        for (holder, id) in bookings {
+            let holder = self.client().broker_name(*holder).await?;
+            places.extend([keys::record(&holder, *id), keys::load(&holder, *id)]);
+        }
+        for [record, old] in self.client().get(&places, since).await?.rows.as_chunks().0 {
+            let mut booked = record.row().and_then(Booked::parse);
+            if booked.is_none() && record.row().is_some() {
+                let deadline = *search_ends.get_or_insert_with(|| Instant::now() + SEARCH_TIME_MAX);
+                if Instant::now() < deadline {
+                    booked = timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
+                }
+            }
+            let old = old.value().map(|value| (old.key().clone(), value.clone()));
+            sealed.push(booked.map(|booked| (record.key().clone(), booked.sealed)).or(old));
+        }
+        Ok(sealed)
     }
 }
 
