@@ -1,0 +1,181 @@
+//! How every freight write is made. The client owns each retry: a body reads, and gives its claims or a refusal.
+
+use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use proofs::claims::{self, Claims};
+use proofs::outcome::{Receipt, Verdict};
+use proofs::{Height, Position, Protocol};
+use serde::Serialize;
+
+use crate::freight::json;
+use crate::{Error, Freight};
+
+const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
+    Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
+
+/// What a write came to.
+#[derive(Clone, Debug)]
+pub struct Saved<T> {
+    pub value: T,
+    /// The certified block that holds the write. There is none if nothing needed writing.
+    pub height: Option<Height>,
+    /// Whether an earlier call had made the write: one with the same request key, or else one that made the very same
+    /// appointment.
+    pub is_repeat: bool,
+    /// For a repeated booking or move, the booking as it is now, unless that is still `value`. It may have been moved,
+    /// cancelled or stranded. Space that has been given back has no pallets.
+    pub current: Option<T>,
+}
+
+/// A request, as its key knows it. Rivals see only digests of these, which are keyed with the broker's secret.
+pub struct Ask {
+    pub key: Option<RequestKey>,
+    /// The same for every spelling of the request.
+    pub parsed: String,
+    /// What protocol version 1 digested.
+    pub as_typed: String,
+    is_fresh: bool,
+}
+
+/// What a body has decided.
+pub struct Decision<T> {
+    pub value: T,
+    /// What a request key's marker keeps for a repeat. Rivals can read it.
+    pub stored: Vec<u8>,
+}
+
+pub enum Written<T> {
+    /// There is no receipt if nothing needed writing.
+    Now(T, Option<Box<Receipt>>),
+    /// What an earlier call with the same request key stored, and where.
+    Earlier(Vec<u8>, Position),
+}
+
+impl<T> Saved<T> {
+    pub(crate) fn now(value: T, receipt: Option<&Receipt>) -> Self {
+        Self { value, height: receipt.map(|it| it.position().height), is_repeat: false, current: None }
+    }
+
+    pub(crate) fn earlier(value: T, height: Height) -> Self {
+        Self { value, height: Some(height), is_repeat: true, current: None }
+    }
+
+    pub(crate) fn with<U>(self, value: U) -> Saved<U> {
+        Saved { value, height: self.height, is_repeat: self.is_repeat, current: None }
+    }
+}
+
+impl Ask {
+    pub fn new(request_key: Option<&str>, parsed: &impl Serialize, as_typed: &impl Serialize) -> Result<Self, Error> {
+        let mut parsed = serde_json::json!(parsed);
+        parsed.sort_all_objects();
+        let key = request_key.map(RequestKey::parse).transpose()?;
+        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), is_fresh: false })
+    }
+
+    /// Has freshness proved before anything is read.
+    pub fn fresh(self) -> Self {
+        Self { is_fresh: true, ..self }
+    }
+
+    /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
+    /// is seen. So this is the one place that says how recent the sealing keys must be.
+    pub fn sealing(self) -> Self {
+        self.fresh()
+    }
+
+    pub fn key(&self) -> Option<&str> {
+        self.key.as_ref().map(RequestKey::as_str)
+    }
+
+    /// The ending of a repeat whose stored result the claims do not bear out. Only a stolen key stores one.
+    pub fn planted(&self) -> Error {
+        client::Error::key_reused(self.key(), FirstUse::NotSaved).into()
+    }
+
+    /// The ending of a repeat that met `trouble` while it looked up its stored result.
+    pub fn unverified(&self, trouble: Error) -> Error {
+        if matches!(trouble, Error::NotFound(_)) { self.planted() } else { trouble.under_key(self.key()) }
+    }
+}
+
+impl<T> Decision<T> {
+    pub fn storing(value: T, stored: &impl Serialize) -> Self {
+        Self { value, stored: json(stored).into() }
+    }
+}
+
+/// What the first take of `claims` won.
+pub fn granted(claims: &Claims, receipt: &Receipt) -> Option<claims::Area> {
+    let Verdict::Claimed(grants) = receipt.verdict() else { return None };
+    claims.granted(grants).next().map(|granted| granted.area)
+}
+
+impl Freight {
+    /// Runs `body` as one transaction, afresh after each conflict. If `body` fails, none of its writes is made. Under a
+    /// request key its refusal is stored in the clear, so that must hold no load.
+    pub(crate) async fn write<T, F>(
+        &self,
+        ask: &Ask,
+        evidence: &Evidence<'_, Vec<u8>>,
+        body: impl Fn(Tx) -> F,
+    ) -> Result<Written<T>, Error>
+    where
+        F: Future<Output = Result<Decision<T>, Error>>,
+    {
+        let is_upgraded = self.is_upgraded().await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let (body, decided) = (&body, &Mutex::new(None));
+        let attempt = |tx: Tx| async move {
+            // A request key that version 1 stored is still answered, and this refusal is never stored.
+            if !is_upgraded {
+                return Err(client::Error::unsettled(NOT_UPGRADED));
+            }
+            match body(tx).await {
+                Ok(Decision { value, stored }) => {
+                    *decided.lock() = Some(value);
+                    Ok(vec![stored])
+                }
+                Err(Error::Client(trouble)) => Err(trouble),
+                Err(refusal) if ask.key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
+                Err(refusal) => Err(client::Error::Declined(json(&refusal))),
+            }
+        };
+        let namer = |tx: Tx| -> BoxFuture<Result<Vec<MarkerPlace>, client::Error>> {
+            Box::pin(async move {
+                let key = ask.key.as_ref().expect("only a request with a key is named");
+                self.marker_places(&tx, key, ask).await.map_err(|trouble| match trouble {
+                    Error::Client(trouble) => trouble,
+                    trouble => client::Error::unsettled(trouble),
+                })
+            })
+        };
+        let request = self.broker().request().named_by(&namer).min_height(self.floor());
+        let request = ask.key().into_iter().fold(request, client::Request::key);
+        let request = if ask.is_fresh && is_upgraded { request.fresh() } else { request };
+        match request.offer(&(), &[], evidence, attempt).await {
+            Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
+                Ok(Written::Earlier(value, position))
+            }
+            Ok(done) => {
+                let value = decided.lock().take().expect("the last attempt decided");
+                Ok(Written::Now(value, done.receipt.map(Box::new)))
+            }
+            Err(client::Error::Declined(stored)) => {
+                Err(serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into()))
+            }
+            Err(trouble) if trouble == client::Error::unsettled(NOT_UPGRADED) => {
+                Err(Error::Conflict(NOT_UPGRADED.into()))
+            }
+            Err(trouble) => Err(trouble.into()),
+        }
+    }
+
+    async fn is_upgraded(&self) -> Result<bool, Error> {
+        let is_upgraded = || self.client().tip().protocol >= Protocol::V2;
+        if !is_upgraded() {
+            self.client().fresh_height().await?;
+        }
+        Ok(is_upgraded())
+    }
+}
