@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::ask::HEDGES_MAX;
+use crate::expelled::Memberships;
 use crate::fresh::Freshness;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
@@ -78,6 +79,7 @@ pub struct Core {
     pub rooms: Rooms,
     pub keepers: Keepers,
     pub scans: ScanCache,
+    pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
@@ -164,6 +166,7 @@ impl Client {
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             scans: ScanCache::default(),
+            memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),

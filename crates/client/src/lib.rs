@@ -33,6 +33,7 @@ mod booking;
 mod client;
 mod errand;
 mod error;
+mod expelled;
 pub mod export;
 mod fate;
 mod follow;

@@ -61,7 +61,7 @@ impl Client {
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
         let at = At::AtLeast(min_height);
-        let (rows, header) = Box::pin(self.sift_pages(folder, None, at, ListProof::ROWS_MAX, Some)).await?;
+        let (rows, header) = Box::pin(self.sift_pages(folder, None, at, Some)).await?;
         Ok(Listing { header, rows, next: None })
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofs::read::{KeyRange, ProvenRange, Scan, ScanProof};
+use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::row::Row;
 use proofs::{CertifiedHeader, Height};
 use protocol::keeper::{Answer, At, Question};
@@ -98,20 +98,29 @@ impl Core {
         deadline: Instant,
         mut show: impl FnMut(Box<ScanProof>),
     ) -> Result<(CertifiedHeader, Vec<ProvenRange>), Error> {
-        let (shard, mut ranges) = (self.shard(&scan.ranges()[0].0.folder().hash()), Vec::new());
+        let mut ranges = Vec::new();
         loop {
-            let question = |at| Question::Scan { scan: scan.clone(), at };
-            let check = |answer, table| match answer {
-                Answer::Scan(proof) => Ok((proof.check(table, &scan)?, proof)),
-                _ => Err(Trouble::OFF_THE_POINT),
-            };
-            let (header, (proven, proof)) =
-                self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+            let (header, (proven, proof)) = self.scan_once(&scan, at, deadline).await?;
             show(proof);
             match proven.add_to(&mut ranges) {
                 Some(rest) => (scan, at) = (rest, At::Exactly(header.height)),
                 None => return Ok((header, ranges)),
             }
         }
+    }
+
+    pub async fn scan_once(
+        &self,
+        scan: &Scan,
+        at: At,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, (ProvenScan, Box<ScanProof>)), Error> {
+        let question = |at| Question::Scan { scan: scan.clone(), at };
+        let check = |answer, table| match answer {
+            Answer::Scan(proof) => Ok((proof.check(table, scan)?, proof)),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let shard = self.shard(&scan.ranges()[0].0.folder().hash());
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
     }
 }

@@ -4,17 +4,15 @@
 use std::collections::BTreeMap;
 
 use futures::future::{OptionFuture, join};
-use proofs::read::{ProvenChanges, Watched};
+use proofs::read::{KeyRange, ListProof, ProvenChanges, Scan, Watched};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Folder, Height, Key};
 use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
 
 use crate::ask::Pace;
-use crate::{At, Client, Error, Place, Trouble};
+use crate::{At, Client, Error, Listing, Place, Trouble};
 
-/// A page that reaches far past the keys that are wanted would be wasted.
-const PAGE_ROWS: usize = 500;
 /// A listing goes on at a newer height once its own is this far behind.
 const LAG_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 4;
 
@@ -28,7 +26,7 @@ impl Client {
         at: At,
         keep: impl Fn(Row) -> Option<T>,
     ) -> Result<(Vec<T>, Height), Error> {
-        let (kept, header) = self.sift_pages(folder, between, at, PAGE_ROWS, keep).await?;
+        let (kept, header) = self.sift_pages(folder, between, at, keep).await?;
         Ok((kept, header.height))
     }
 
@@ -37,7 +35,6 @@ impl Client {
         folder: &Folder,
         between: Option<(&Key, &Key)>,
         mut at: At,
-        page_rows: usize,
         keep: impl Fn(Row) -> Option<T>,
     ) -> Result<(Vec<T>, CertifiedHeader), Error> {
         let is_wanted = |key: &Key| between.is_none_or(|(start, end)| start < key && key < end);
@@ -52,7 +49,13 @@ impl Client {
         let mut pages = 0;
         let header = loop {
             let latest = OptionFuture::from((pages > 0).then(|| self.latest()));
-            let (page, _) = join(self.page(folder, after.as_ref(), at, page_rows), latest).await;
+            let page = async {
+                match after.as_ref().zip(between) {
+                    Some((after, (_, end))) => self.page_of(KeyRange::strictly_between(after, end), at).await,
+                    None => self.page(folder, after.as_ref(), at, ListProof::ROWS_MAX).await,
+                }
+            };
+            let (page, _) = join(page, latest).await;
             let page = page?;
             let mut height = page.header.height;
             page.rows.into_iter().for_each(&mut take);
@@ -68,6 +71,20 @@ impl Client {
             at = At::Exactly(height);
         };
         Ok((kept.into_values().collect(), header))
+    }
+
+    /// As many of the first rows of `range` as fit in one proof, tombstones included.
+    async fn page_of(&self, range: KeyRange, at: At) -> Result<Listing, Error> {
+        let (core, folder) = (&self.core, range.folder().hash());
+        let scan = &Scan::new(vec![(range, None)]).expect("one range is in order");
+        let (header, (proven, _)) = match at {
+            At::AtLeast(height) => self.admit(folder, height, |at, deadline| core.scan_once(scan, at, deadline)).await?,
+            At::Exactly(_) => core.scan_once(scan, at, core.deadline()).await?,
+        };
+        let mut ranges = Vec::new();
+        let (rest, rows) = (proven.add_to(&mut ranges), ranges.remove(0).rows);
+        let next = rest.and(rows.last()).map(|row| row.key.clone());
+        Ok(Listing { header: core.report(header).await?, rows, next })
     }
 
     /// Every change in `folder` after `from`, up to some height.

@@ -115,17 +115,23 @@ impl Watch {
     /// Waits for at least one change. Even an idle log grows, so this fails if the watch gets no further for the
     /// client's patience: the log is then stalled or out of reach. It may be called again after an error.
     pub async fn next(&mut self) -> Result<Changes, Error> {
-        let rows = self.next_writes().await?.into_iter().map(|write| write.row).collect();
+        self.next_or(|_| false).await
+    }
+
+    /// The same, but it also returns, with no change, once it has got to a height for which `is_over`. A call that follows
+    /// a cancelled one goes on by that one's `is_over`.
+    pub async fn next_or(&mut self, is_over: impl Fn(Height) -> bool + Send + 'static) -> Result<Changes, Error> {
+        let rows = self.next_writes(is_over).await?.into_iter().map(|write| write.row).collect();
         Ok(Changes { rows, to: self.place() })
     }
 
-    async fn next_writes(&mut self) -> Result<Vec<Displaced>, Error> {
+    async fn next_writes(&mut self, is_over: impl Fn(Height) -> bool + Send + 'static) -> Result<Vec<Displaced>, Error> {
         let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.progress.clone());
         let look = async move {
             loop {
                 let progress = *shared.lock();
                 match core.watch_step(&watched, progress).await? {
-                    (writes, progress) if writes.is_empty() => *shared.lock() = progress,
+                    (writes, progress) if writes.is_empty() && !is_over(progress.place.height()) => *shared.lock() = progress,
                     found => return Ok(found),
                 }
             }
@@ -144,7 +150,7 @@ impl Broker {
         let mut watch = self.client.watch(Watched::Key(key), booked_at);
         loop {
             let ends_it = |write: &Displaced| write.row.writer.broker != own || write.row.value.is_none();
-            if let Some(write) = watch.next_writes().await?.into_iter().find(ends_it) {
+            if let Some(write) = watch.next_writes(|_| false).await?.into_iter().find(ends_it) {
                 return Ok((write.row.writer.broker != own).then_some(write));
             }
         }

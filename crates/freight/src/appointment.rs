@@ -1,27 +1,23 @@
-//! A broker's own record of each appointment, and the ways to look one up.
-//!
-//! A record is written in the same transaction as the appointment's cells, and a copy of the record goes in the
-//! folder of the appointment's day. A cancelled appointment keeps its record.
+//! An appointment as callers see it, with its history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use client::{At, leaves};
-use futures::future::try_join_all;
-use jiff::ToSpan;
 use jiff::civil::Date;
-use proofs::provenance::ReceiptFile;
+use jiff::tz::TimeZone;
+use proofs::claims::Moment;
 use proofs::row::Row;
 use proofs::{Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::quoted;
-use crate::facility::Published;
-use crate::freight::{AsOf, from_row};
+use crate::frozen::{self, Record, Recorded};
 use crate::load::Load;
 use crate::name::{Id, Name};
-use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
-use crate::{Details, Error, Freight, keys, version};
+use crate::story::Placed;
+use crate::survey::header_of;
+use crate::time::{Minute, Span};
+use crate::{ChangeKind, Details, Error, Freight, version};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -37,22 +33,34 @@ pub struct Appointment {
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
     pub state: State,
-    /// 0 when it is booked, and one more with each move and with its cancellation. Its first change after a recovery or
-    /// a restore leaps further, past the numbers of any changes that were lost.
+    /// The change that left the appointment as it is.
+    #[serde(default)]
+    pub change: ChangeKind,
+    /// 0 when it is booked, and one more with each change, whether its holder or its facility's owner made that. Its first
+    /// change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
     pub sequence: u32,
     /// What a move or a cancellation of this revision `replaces`.
     pub version: u64,
-    /// In a listing or a look-up, why the appointment must be moved: its facility's plan no longer allows it, or its
-    /// door has been lost.
+    /// Why the appointment must be moved: its facility's plan no longer allows it, or it has lost some of its time.
     pub stranded: Option<String>,
 }
 
 /// Whether an appointment holds its door.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
+    #[default]
     Booked,
+    /// It has its door, and lapses unless its holder confirms it.
+    Held,
+    /// It has its door, and lapses unless the facility's owner approves it.
+    Requested,
+    /// An earlier claim has some of its time, so it has no door. Only a modified client makes such a claim.
+    Queued,
+    Lapsed,
     Cancelled,
+    /// The facility's owner has taken its door back.
+    Evicted,
 }
 
 /// The appointments that start on one day, by each facility's own clocks.
@@ -60,6 +68,9 @@ pub enum State {
 pub struct Appointments {
     /// The certified height at which the list is proved complete.
     pub height: u64,
+    /// The day that was asked for, or the first of several.
+    #[serde(default)]
+    pub day: String,
     /// Earliest first.
     pub appointments: Vec<Appointment>,
 }
@@ -79,96 +90,83 @@ pub struct Revision {
     pub height: u64,
     /// The block's time, in Unix milliseconds.
     pub time: u64,
+    /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
     pub transaction: String,
     pub appointment: Appointment,
 }
 
-/// What is stored, in the clear.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Record {
-    pub id: String,
-    pub facility: String,
-    pub door: String,
-    pub start: String,
-    pub minutes: u32,
-    pub cell_minutes: u32,
-    pub state: State,
-    pub sequence: u32,
+impl State {
+    pub fn holds_door(self) -> bool {
+        matches!(self, Self::Booked | Self::Held | Self::Requested)
+    }
+
+    /// Whether a list shows such an appointment. It shows every loss that the holder did not choose.
+    pub(crate) fn is_listed(self) -> bool {
+        !matches!(self, Self::Cancelled | Self::Lapsed)
+    }
 }
 
-/// A record whose fields have been parsed.
-pub struct Placed {
-    pub record: Record,
-    pub id: Id,
-    pub facility: Name,
-    pub door: Name,
-    pub span: Span,
-    /// The day that it is filed under, by the clocks that the facility had when the record was written.
-    pub day: Date,
-    /// The height of its row, or 0 if it was not read from one.
-    pub written: Height,
+/// What a move or a cancellation of such a revision `replaces`.
+pub fn version(id: Id, door: &Name, span: Span, state: State, sequence: u32) -> u64 {
+    version::digest(&(id.to_string(), door.folded(), span.start.in_claim().0, span.minutes(), state, sequence))
 }
-
-/// The usable plans of some facilities, by their folded ids.
-type Plans = BTreeMap<String, Published>;
 
 impl Record {
     pub fn show(self, load: Option<Load>) -> Appointment {
         let version = version::digest(&self);
         let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
-        let (load, details) = Load::split(load);
-        Appointment {
-            id,
-            facility,
-            door,
-            start,
-            minutes,
-            load,
-            details,
-            state,
-            sequence,
-            version,
-            stranded: None,
-        }
+        let ((load, details), stranded) = (Load::split(load), None);
+        let change = match (state, sequence) {
+            (State::Cancelled, _) => ChangeKind::Cancelled,
+            (_, 0) => ChangeKind::Booked,
+            _ => ChangeKind::Moved,
+        };
+        Appointment { id, facility, door, start, minutes, load, details, state, change, sequence, version, stranded }
     }
 }
 
 impl Placed {
-    /// Any program of the broker's own can write anything in its namespace, so even these rows are checked.
-    pub fn parse(row: &Row) -> Option<Self> {
-        let placed = Self::new(from_row(row)?).filter(|placed| placed.record.id == row.key.name())?;
-        Some(Self { written: row.position.height, ..placed })
+    /// The facility's present clocks, or else those of version 1's record, or else UTC.
+    fn zone(&self) -> TimeZone {
+        let recorded = || {
+            let start = jiff::fmt::temporal::Pieces::parse(&self.old.as_ref()?.record.start).ok()?;
+            Some(start.to_numeric_offset()?.to_time_zone())
+        };
+        let planned = self.site.published.as_ref().map(|published| published.schedule.zone.clone());
+        planned.or_else(recorded).unwrap_or(TimeZone::UTC)
     }
 
-    pub fn new(record: Record) -> Option<Self> {
-        let is_sound = record.minutes <= DAY_MINUTES && matches!(record.cell_minutes, 5 | 15);
-        Some(Self {
-            id: Id::parse(&record.id).filter(|_| is_sound)?,
-            facility: Name::new("facility", &record.facility).ok()?,
-            door: Name::new("door", &record.door).ok()?,
-            span: Span::new(Minute::parse(&record.start).ok()?, record.minutes),
-            day: parse_day(record.start.get(..10)?).ok()?,
-            written: Height(0),
-            record,
-        })
+    pub fn day(&self) -> Date {
+        self.span.start.wall_clock(&self.zone()).date()
     }
 
-    /// The day on which it starts, by its facility's present clocks.
-    fn day_by(&self, plans: &Plans) -> Date {
-        let plan = plans.get(self.facility.folded());
-        plan.map_or(self.day, |published| self.span.start.wall_clock(&published.schedule.zone).date())
+    /// As its own transaction left it. It is stranded only if the owner had said so by then.
+    pub fn show(&self, load: Option<Load>) -> Appointment {
+        let (load, details) = Load::split(load);
+        Appointment {
+            id: self.id.to_string(),
+            facility: self.site.id().to_string(),
+            door: self.door.to_string(),
+            start: self.span.start.in_zone(&self.zone()),
+            minutes: self.span.minutes(),
+            load,
+            details,
+            state: self.state,
+            change: self.change,
+            sequence: self.sequence,
+            version: self.version,
+            stranded: self.loss.clone().or_else(|| self.notice.clone()).filter(|_| self.state.holds_door()),
+        }
     }
 
-    /// Whether one transaction's `writes` give the appointment each of its cells, as a booking's or a move's do.
-    pub fn is_held_by(&self, writes: &[Row]) -> bool {
-        let (Span { start, end }, length) = (self.span, self.record.cell_minutes);
-        let is_in_whole_cells = start < end && [start, end].iter().all(|edge| edge.floor(length) == *edge);
-        is_in_whole_cells && self.cells().iter().all(|cell| leaves(writes, cell, Some(&self.id.to_value())))
-    }
-
-    pub fn cells(&self) -> Vec<Key> {
-        let starts = self.span.cells(self.record.cell_minutes);
-        starts.map(|start| keys::cell(&self.facility, &self.door, start)).collect()
+    /// Held to the facility's plan, since an owner may strand an appointment and not say so.
+    pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
+        let by_plan = || match &self.site.published {
+            Some(published) => published.strands(&self.door, self.span, self.claims.first()?.holder, self.changed, now),
+            None => Some(format!("{} no longer has a usable plan", self.site.id())),
+        };
+        let is_to_come = self.state.holds_door() && self.span.end > now;
+        Appointment { stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(), ..self.show(load) }
     }
 }
 
@@ -177,172 +175,62 @@ impl Freight {
         Error::NotFound(format!("{} has no appointment {}", self.broker_name(), quoted(id)))
     }
 
-    pub(crate) fn record_key(&self, id: &str) -> Result<Key, Error> {
-        Ok(keys::appointment(self.broker_name(), Id::parse(id).ok_or_else(|| self.no_appointment(id))?))
+    pub(crate) fn parse_id(&self, id: &str) -> Result<Id, Error> {
+        Id::parse(id).ok_or_else(|| self.no_appointment(id))
     }
 
-    /// This broker's appointments that start on `day`, at every facility.
-    pub async fn appointments(&self, day: &str) -> Result<Appointments, Error> {
-        self.appointments_on(&[parse_day(day)?]).await
-    }
-
-    /// The same for several days. All are read at one height, so an appointment that is being moved appears once.
-    pub async fn appointments_on(&self, days: &[Date]) -> Result<Appointments, Error> {
-        const DAYS_AT_ONCE: usize = 16;
-        let list = |day: Date, mut at| async move {
-            let (folder, mut after, mut placed) = (keys::day(self.broker_name(), day), None, Vec::new());
-            loop {
-                let page = self.client().page(&folder, after.as_ref(), at, usize::MAX).await?;
-                placed.extend(page.rows.iter().filter_map(Placed::parse));
-                (after, at) = (page.next, At::Exactly(page.header.height));
-                if after.is_none() {
-                    return Ok::<_, Error>((placed, page.header.height));
-                }
-            }
-        };
-        // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
-        let around = |day: Date| (-2..=2).filter_map(move |more: i32| day.checked_add(more.days()).ok());
-        let filed = Vec::from_iter(days.iter().copied().flat_map(around).collect::<BTreeSet<_>>());
-        let (first, later) =
-            filed.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
-        let (mut placed, height) = list(*first, At::AtLeast(self.floor())).await?;
-        for some in later.chunks(DAYS_AT_ONCE) {
-            let listed = try_join_all(some.iter().map(|day| list(*day, At::Exactly(height)))).await?;
-            placed.extend(listed.into_iter().flat_map(|(more, _)| more));
-        }
-        let plans = self.plans_of(&placed, height).await?;
-        placed.retain(|each| days.contains(&each.day_by(&plans)));
-        placed.sort_by_key(|each| (each.span.start, each.cells().first().cloned()));
-        Ok(Appointments {
-            height: height.0,
-            appointments: self.check_and_open(&placed, &plans, height).await?,
-        })
-    }
-
-    /// One of this broker's appointments, which may have been cancelled.
+    /// One of this broker's appointments, in any state.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
-        let (placed, height) = self.placed(id).await?;
-        let placed = &[placed];
-        let plans = self.plans_of(placed, height).await?;
-        Ok(self.check_and_open(placed, &plans, height).await?.remove(0))
+        let (ids, snapshot) = ([self.parse_id(id)?], &self.snapshot().await?);
+        let (story, record) = self.stories(snapshot, &ids).await?.pop().ok_or_else(|| self.no_appointment(id))?;
+        let (placed, load) = self.open_all(vec![(story.newest(), record)], header_of(snapshot).height).await?.remove(0);
+        Ok(placed.check(load, self.now()))
     }
 
-    pub(crate) async fn placed(&self, id: &str) -> Result<(Placed, Height), Error> {
-        let (row, height) = self.row(&self.record_key(id)?).await?;
-        Ok((row.as_ref().and_then(Placed::parse).ok_or_else(|| self.no_appointment(id))?, height))
-    }
-
-    /// When the appointment was booked, moved and cancelled, with nothing left out.
+    /// Every change that the appointment's holder or its facility's owner has made to it, with nothing left out.
     pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
-        let (key, heights, height) = self.heights(id).await?;
-        let writes = self.client().writes(&key, heights).await?;
-        let (writes, placed): (Vec<_>, Vec<_>) =
-            writes.iter().filter_map(|write| Some((write, Placed::parse(&write.row)?))).unzip();
-        let revision = |(write, appointment): (&client::Written, _)| Revision {
-            height: write.row.position.height.0,
-            time: write.time.0,
-            transaction: write.id.to_string(),
-            appointment,
-        };
-        let revisions = writes.into_iter().zip(self.open_all(&placed, height).await?).map(revision).collect();
+        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
+        let (placed, height) = (self.story(snapshot, id).await?.revisions(), header_of(snapshot).height);
+        let load = self.loads(&[Some((self.broker_id(), id))], height).await?.remove(0);
+        let mut revisions = Vec::new();
+        if placed[0].old.is_some() {
+            let (key, heights) = self.old_heights(id, height).await?;
+            for write in self.client().writes(&key, heights).await? {
+                let Some(old) = Recorded::parse(&write.row) else { continue };
+                let (transaction, appointment) = (write.id.to_string(), old.record.show(load.clone()));
+                revisions.push(Revision { height: old.written.0, time: write.time.0, transaction, appointment });
+            }
+        }
+        for placed in placed {
+            let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else { continue };
+            let (transaction, appointment) = (format!("{}-{height}-{}", at.generation, at.index), placed.show(load.clone()));
+            revisions.push(Revision { height: height.0, time: placed.moment.time.0, transaction, appointment });
+        }
         Ok(AppointmentHistory { height: height.0, revisions })
     }
 
-    /// Proves the appointment's newest revision, or the one at `height`, to anyone who has the genesis file. The
-    /// receipt shows the door and the time. The load stays sealed.
-    pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<ReceiptFile, Error> {
-        let none =
-            || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
-        let named = height.unwrap_or_default();
-        match self.client().reach(named).await {
-            Err(client::Error::TooNew { .. }) => return Err(none()),
-            reached => reached?,
-        }
-        let (key, heights, _) = self.at_least(named).heights(id).await?;
-        let found = heights.into_iter().rfind(|each| height.is_none_or(|height| height == *each));
-        crate::receipt(self.client(), &key, found.ok_or_else(none)?).await?.ok_or_else(none)
+    /// The block of this log that `moment` is in. There is none for a row that was imported from an earlier log.
+    pub(crate) fn height_of(&self, moment: Moment) -> Option<Height> {
+        let first = self.client().genesis().founding().v2.first_generation;
+        moment.position.filter(|position| position.generation >= first.0).map(|position| position.height)
     }
 
-    /// The record's key, the blocks that wrote the record, and the height up to which that is proved.
-    async fn heights(&self, id: &str) -> Result<(Key, Vec<Height>, Height), Error> {
-        let (key, (_, height)) = (self.record_key(id)?, self.placed(id).await?);
-        let proven = self.client().history(&key, height).await?;
-        Ok((
-            key,
-            proven.heights().iter().copied().filter(|each| *each > Height(0)).collect(),
-            proven.height(),
-        ))
+    /// The key of version 1's record of `id`, and the blocks that wrote the record, as of `since` or later.
+    pub(crate) async fn old_heights(&self, id: Id, since: Height) -> Result<(Key, Vec<Height>), Error> {
+        let key = frozen::record_key(self.broker_name(), id);
+        let proven = self.client().history(&key, since).await?;
+        Ok((key, proven.heights().iter().copied().filter(|each| *each > Height(0)).collect()))
     }
 
-    /// Each record with its load.
-    pub(crate) async fn open_all(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
-        let places: Vec<_> =
-            placed.iter().map(|each| Some(keys::load(self.broker_name(), each.id))).collect();
-        let loads = self.loads(&places, since).await?;
-        Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
-    }
-
-    /// The plans as they were at `height`. A later one may strand what has been moved since, or have other clocks.
-    async fn plans_of(&self, placed: &[Placed], height: Height) -> Result<Plans, Error> {
-        let facilities: BTreeMap<_, _> =
-            placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
-        let rows = self.rows_at(&Vec::from_iter(facilities.keys().cloned()), height).await?;
-        let mut plans = Plans::new();
-        for ((key, id), AsOf { row, is_later }) in facilities.iter().zip(rows) {
-            // Its owner may be a rival, who must not be able to have this refused by rewriting it.
-            let row = if is_later { Box::pin(self.row_by_history(key, height)).await? } else { row };
-            plans.extend(row.and_then(|row| Some((id.folded().to_owned(), Published::parse(id, row)?))));
-        }
-        Ok(plans)
-    }
-
-    /// Each record with its load, by its facility's present clocks. One to come is held to the plan and to its cells.
-    async fn check_and_open(
+    /// Each revision with its load. It comes with its record, unless version 1 booked it.
+    pub(crate) async fn open_all(
         &self,
-        placed: &[Placed],
-        plans: &Plans,
-        height: Height,
-    ) -> Result<Vec<Appointment>, Error> {
-        let now = self.now();
-        let is_to_come = |each: &&Placed| each.record.state == State::Booked && each.span.end > now;
-        let lost = self.lost(placed.iter().filter(is_to_come), height).await?;
-        let mut appointments = self.open_all(placed, height).await?;
-        for (appointment, each) in appointments.iter_mut().zip(placed) {
-            let plan = plans.get(each.facility.folded());
-            if let Some(published) = plan {
-                appointment.start = each.span.start.in_zone(&published.schedule.zone);
-            }
-            if is_to_come(&each) {
-                appointment.stranded = match plan {
-                    _ if lost.contains(&each.id) => {
-                        Some(format!("door {} is no longer held for it", each.door))
-                    }
-                    Some(published) => published.schedule.strands_rest(&each.door, each.span, now),
-                    None => Some(format!("{} no longer has a usable plan", each.facility)),
-                };
-            }
-        }
-        Ok(appointments)
-    }
-
-    /// Those of `placed` that lack a cell at `height`. A raw write of this broker's, or of a steward's, can take one.
-    ///
-    /// Keepers may no longer hold that height, so each record is read again with its cells. One that has changed has
-    /// given up its cells by a move or a cancellation.
-    async fn lost(&self, placed: impl Iterator<Item = &Placed>, height: Height) -> Result<Vec<Id>, Error> {
-        let places =
-            |each: &Placed| [vec![keys::appointment(self.broker_name(), each.id)], each.cells()].concat();
-        let (placed, places): (Vec<_>, Vec<_>) = placed.map(|each| (each, places(each))).unzip();
-        let (mut rows, mut lost) = (self.rows_at(&places.concat(), height).await?.into_iter(), Vec::new());
-        for (each, places) in placed.into_iter().zip(places) {
-            let own = Vec::from_iter(rows.by_ref().take(places.len()));
-            let present = own[0].row.as_ref().and_then(Placed::parse);
-            let has_changed = present.is_some_and(|present| present.record.sequence != each.record.sequence);
-            let is_held = |cell: &AsOf| cell.row.as_ref().is_some_and(|row| self.holds(row, each.id));
-            if !has_changed && !own[1..].iter().all(is_held) {
-                lost.push(each.id);
-            }
-        }
-        Ok(lost)
+        found: Vec<(Placed, Option<Row>)>,
+        since: Height,
+    ) -> Result<Vec<(Placed, Option<Load>)>, Error> {
+        let records = BTreeMap::from_iter(found.iter().map(|(placed, record)| (placed.id, record)));
+        let places = Vec::from_iter(records.keys().map(|id| Some((self.broker_id(), *id))));
+        let loads = BTreeMap::from_iter(records.into_keys().zip(self.loads(&places, since).await?));
+        Ok(found.into_iter().map(|(placed, _)| (loads[&placed.id].clone(), placed)).map(|(load, it)| (it, load)).collect())
     }
 }

@@ -1,21 +1,29 @@
-//! Following every change to a broker's appointments, whichever of its peers made the change.
+//! Following every change to a broker's appointments, whether one of its own peers or a facility's owner made it.
+//!
+//! Seats copy every row about the broker's claims into one folder, so one watch misses nothing.
 
-use client::Place;
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::{Place, Watched};
 use proofs::Height;
-use proofs::read::Watched;
+use proofs::claims::{Copies, Entry, Fact, Kind, Target};
+use proofs::row::Row;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::appointment::Placed;
-use crate::{Appointment, Error, Freight, State, keys};
+use crate::follow::Follower;
+use crate::frozen::{self, Recorded};
+use crate::lookup::unsieved;
+use crate::name::Id;
+use crate::{Appointment, Error, Freight};
 
 /// A place in the changes to a broker's appointments. An error or a cancelled call loses no change.
 pub struct ChangeFeed {
     freight: Freight,
-    watch: client::Watch,
-    /// Changes that the watch has passed and whose loads are not opened yet, with a place that they follow.
+    watch: Follower,
+    /// Rows that the watch has passed and that have not been told yet, with a place that they follow.
     pending: Option<(Place, client::Changes)>,
-    opening: client::Errand<Result<Vec<Appointment>, Error>>,
+    telling: client::Errand<Result<Vec<AppointmentChange>, Error>>,
 }
 
 /// Every change after the last batch and up to `height`, in the order of the log.
@@ -37,22 +45,35 @@ pub struct AppointmentChange {
 }
 
 /// What was done to an appointment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeKind {
+    #[default]
     Booked,
     Moved,
     Cancelled,
+    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
+    Stranded,
+    /// The facility's owner saved a plan that allows it again.
+    Restored,
+    /// The facility's owner took its door back.
+    Evicted,
+}
+
+impl std::fmt::Display for ChangeKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }
 
 impl Appointment {
     /// The change that left the appointment as it is.
     pub fn last_change(&self) -> ChangeKind {
-        match (self.state, self.sequence) {
-            (State::Cancelled, _) => ChangeKind::Cancelled,
-            (State::Booked, 0) => ChangeKind::Booked,
-            (State::Booked, _) => ChangeKind::Moved,
-        }
+        self.change
+    }
+
+    fn changed_at(self, height: Height) -> AppointmentChange {
+        AppointmentChange { kind: self.change, height: height.0, appointment: self }
     }
 }
 
@@ -60,8 +81,56 @@ impl Freight {
     /// Follows the changes after `from`, however old that is. Unless it is surely of this log, the feed gives only
     /// [`client::Error::LostPlace`].
     pub fn changes(&self, from: impl Into<Place>) -> ChangeFeed {
-        let watch = self.client().watch(Watched::Folder(keys::appointments(self.broker_name())), from);
-        ChangeFeed { freight: self.clone(), watch, pending: None, opening: Default::default() }
+        let watch = Follower::new(self.client(), frozen::records(self.broker_name()), from.into());
+        ChangeFeed { freight: self.clone(), watch, pending: None, telling: Default::default() }
+    }
+
+    /// The changes that version 1's `records` tell of, which were written up to height `to`.
+    async fn old_changes(&self, records: &[Row], to: Height) -> Result<Vec<AppointmentChange>, Error> {
+        let records = Vec::from_iter(records.iter().filter_map(Recorded::parse));
+        let places = Vec::from_iter(records.iter().map(|old| Some((self.broker_id(), old.id))));
+        let loads = self.loads(&places, to).await?;
+        Ok(records.into_iter().zip(loads).map(|(old, load)| old.record.show(load).changed_at(old.written)).collect())
+    }
+
+    /// The revisions that `copies` made, which were written up to height `to`.
+    async fn new_changes(&self, copies: &[Row], to: Height) -> Result<Vec<AppointmentChange>, Error> {
+        let (mut tags, mut moments) = (BTreeSet::new(), BTreeSet::new());
+        // The claims of each page that are named by position. `None` stands for all of them.
+        let mut amended = BTreeMap::<_, BTreeSet<_>>::new();
+        for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
+            moments.insert(entry.moment());
+            _ = match entry.fact {
+                _ if resource.name.kind != Kind::Facility => false,
+                Fact::Claim { tag, .. } | Fact::Amendment { target: Target::Old(tag), .. } => tags.insert(tag),
+                Fact::Amendment { target: Target::Claim(position), .. } => {
+                    amended.entry((resource, entry.page)).or_default().insert(Some(position))
+                }
+                Fact::Eviction => amended.entry((resource, entry.page)).or_default().insert(None),
+            };
+        }
+        let (snapshot, own) = (&self.at_least(to).snapshot().await?, Copies(self.broker_id()));
+        let ranges = amended.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
+        for (rows, ((resource, page), targets)) in snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(&amended) {
+            let is_evicted = targets.contains(&None);
+            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
+                if let Fact::Claim { tag, .. } = entry.fact {
+                    tags.extend((is_evicted || targets.contains(&Some(entry.position))).then_some(tag));
+                }
+            }
+            if is_evicted {
+                tags.extend(Box::pin(self.old_tags(snapshot, resource, *page)).await?);
+            }
+        }
+
+        let mut revisions = Vec::new();
+        for (story, record) in self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await? {
+            let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
+            revisions.extend(made.map(|(index, _)| (story.revision(index), record.clone())));
+        }
+        revisions.sort_by_key(|(placed, _)| (placed.moment.position, placed.id));
+        let opened = self.open_all(revisions, to).await?.into_iter();
+        Ok(opened.map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height)).collect())
     }
 }
 
@@ -82,24 +151,20 @@ impl ChangeFeed {
             let (_, written) = match &self.pending {
                 Some(pending) => pending,
                 None => {
-                    let from = self.watch.place();
-                    self.pending.insert((from, self.watch.next().await?))
+                    let (from, copies) = (self.watch.place(), Copies(self.freight.broker_id()).folder());
+                    self.pending.insert((from, self.watch.next(Some(Watched::Folder(copies))).await?))
                 }
             };
-            // Every change reads the record that it writes, so no block holds two changes to one appointment.
-            let parse = |row: &proofs::row::Row| Some((row.position.height.0, Placed::parse(row)?));
-            let (heights, placed): (Vec<_>, Vec<_>) = written.rows.iter().filter_map(parse).unzip();
-            let (freight, to) = (self.freight.clone(), written.to.height());
-            let appointments =
-                self.opening.finish(async move { freight.open_all(&placed, to).await }).await?;
-            self.pending = None;
-            let change = |(height, appointment): (u64, Appointment)| AppointmentChange {
-                kind: appointment.last_change(),
-                height,
-                appointment,
+            let (freight, rows, to) = (self.freight.clone(), written.rows.clone(), written.to.height());
+            let tell = async move {
+                match rows.first() {
+                    Some(row) if !frozen::is_record(&row.key) => freight.new_changes(&rows, to).await,
+                    _ => freight.old_changes(&rows, to).await,
+                }
             };
-            if !appointments.is_empty() {
-                let changes = heights.into_iter().zip(appointments).map(change).collect();
+            let changes = self.telling.finish(tell).await?;
+            self.pending = None;
+            if !changes.is_empty() {
                 return Ok(AppointmentChanges { height: to.0, changes });
             }
         }

@@ -1,81 +1,283 @@
-//! What a transaction's writes prove about doors. A broker can write any record in its own namespace, so only cells
-//! count, and only cells of the length that the facility's plan then had keep others from a door.
+//! Receipts: files that prove, to anyone who has the genesis file, between which heights a broker held a door.
+//!
+//! That a claim was committed proves nothing, since it may have been queued. So a receipt has the facility's deed, its
+//! lanes' names and all that counts in the appointment's pages, under one certified header. The verifier replays them.
 
-use client::Client;
-use proofs::provenance::{Held, ReceiptFile};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use client::{KeyRange, Snapshot};
+use futures::future::try_join_all;
+use jiff::tz::TimeZone;
+use proofs::claims::{Fact, Label, Limits, Moment, Page, Position, Sheet, Shown, Tag, Tenure};
+use proofs::codec::{self, List};
+use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
+use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
-use proofs::{BadProof, Height, Key, Time};
+use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key};
 
-use crate::appointment::Placed;
-use crate::facility::Published;
-use crate::time::Minute;
-use crate::{Appointment, State, keys};
+use crate::frozen::{self, Era, Unmeasured};
+use crate::name::{Id, Name};
+use crate::owner::Title;
+use crate::site::Site;
+use crate::survey::{Survey, counted, header_of};
+use crate::time::Span;
+use crate::{Error, Freight, State};
 
-/// What a receipt shows of an appointment that its transaction booked or moved.
+/// What [`Freight::receipt`] gives.
+#[derive(Clone, Debug)]
+pub enum Receipt {
+    /// The transaction of a revision that protocol version 1 made.
+    Transaction(Box<ReceiptFile>),
+    Claims(Box<ClaimReceipt>),
+}
+
+/// A claim that an appointment held a door.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClaimReceipt {
+    pub provenance: Provenance,
+    pub subject: Subject,
+    /// Each range that the verifier needs, with its proofs.
+    pub scans: List<(KeyRange, List<ScanProof, 4096>), 4096>,
+}
+
+/// Which claims a receipt is about.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Subject {
+    pub facility: Label,
+    pub holder: BrokerId,
+    pub tag: Tag,
+    pub pages: List<Page, 2>,
+    /// The transaction that moved or ended the appointment, for a receipt of where it was until then.
+    pub before: Option<Position>,
+    /// Whether the pages are shown without their evicted rows, as they must be after a flood.
+    pub skips_evicted: bool,
+}
+
+/// What a receipt proves.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Shown {
-    /// It had its door.
-    Held(Appointment),
-    /// It had its cells, and the plan that would show them to be the facility's cannot be had.
-    Unknown(Appointment),
+pub struct DoorHeld {
+    pub holder: BrokerId,
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    pub start: String,
+    pub minutes: u32,
+    /// It has no position if the door was booked under protocol version 1.
+    pub from: Moment,
+    /// There is none if the door is still held at the receipt's own height.
+    pub until: Option<Moment>,
 }
 
-/// A receipt for the last write to `key` in the block at `height`, if there is one. If that transaction booked or moved an
-/// appointment, the receipt also proves its facility's plan.
-pub async fn receipt(
-    client: &Client,
-    key: &Key,
-    height: Height,
-) -> Result<Option<ReceiptFile>, client::Error> {
-    let plan = |writes: &[Row]| Some(keys::plan(&booked_in(writes).ok()?.first()?.facility));
-    client.receipt_with(key, height, plan).await
+/// The rows that have been proved, by range.
+#[derive(Default)]
+struct Evidence(BTreeMap<KeyRange, Arc<[Row]>>);
+
+enum Unproved {
+    /// The evidence lacks these ranges.
+    Lacks(Vec<KeyRange>),
+    /// The evidence lacks version 1's record of an appointment whose holder the genesis file does not name.
+    LacksRecord(BrokerId, Id),
+    /// A page has a flood, so it must be shown without its evicted rows.
+    Flooded,
+    Untrue(&'static str),
 }
 
-fn booked_in(writes: &[Row]) -> Result<Vec<Placed>, BadProof> {
-    let records = writes.iter().filter(|row| row.value.is_some() && keys::is_record(&row.key));
-    let is_sound = |placed: &Placed| placed.record.state == State::Cancelled || placed.is_held_by(writes);
-    let placed: Option<Vec<_>> = records.map(|row| Placed::parse(row).filter(is_sound)).collect();
-    let placed =
-        placed.ok_or(BadProof("it tells of an appointment whose door its transaction did not take"))?;
-    Ok(placed.into_iter().filter(|placed| placed.record.state == State::Booked).collect())
-}
+const NEVER_STOOD: Unproved = Unproved::Untrue("its rows do not show that the appointment held a door");
 
-/// Whether `plan` has the appointment's door, and cells like its own. Those that were past by `now` kept the length
-/// that they had then.
-fn is_cut_by(placed: &Placed, plan: Row, now: Minute) -> bool {
-    let length = placed.record.cell_minutes;
-    Published::parse(&placed.facility, plan).is_some_and(|Published { schedule, .. }| {
-        let is_cut_so = |cell: Minute| cell > now || schedule.cell_minutes_at(cell) == length;
-        schedule.doors.contains(&placed.door)
-            && schedule.cell_minutes() == length
-            && placed.span.cells(length).all(is_cut_so)
-    })
-}
+impl Evidence {
+    fn add(&mut self, header: &CertifiedHeader, range: KeyRange, proofs: &[ScanProof]) -> Result<(), BadProof> {
+        let rows = alone(&range).check_all(header.table, proofs)?.remove(0).rows;
+        self.0.insert(range, rows.into_iter().filter(|row| row.value.is_some()).collect());
+        Ok(())
+    }
 
-/// The appointments that one transaction booked or moved, in a block of that `time`. It is an error if `writes` have a
-/// record that is unsound, that lacks any of its cells, or that the plan in the `premise` does not bear out.
-pub fn appointments_in(
-    writes: &[Row],
-    time: Time,
-    premise: Option<&(Key, Held)>,
-) -> Result<Vec<Shown>, BadProof> {
-    let mut proved = Vec::new();
-    for placed in booked_in(writes)? {
-        let plan = premise.filter(|(key, _)| *key == keys::plan(&placed.facility));
-        let (_, plan) = plan.ok_or(BadProof("it tells of an appointment, and lacks its facility's plan"))?;
-        let appointment = placed.record.clone().show(None);
-        let shown = match plan {
-            Held::Row(Some(plan)) if is_cut_by(&placed, plan.clone(), Minute::of_block(time)) => {
-                Shown::Held(appointment)
+    fn ranges(&self, ranges: impl IntoIterator<Item = KeyRange>) -> Result<Vec<Arc<[Row]>>, Unproved> {
+        let (had, lacked): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|range| self.0.contains_key(range));
+        if lacked.is_empty() { Ok(had.iter().map(|range| self.0[range].clone()).collect()) } else { Err(Unproved::Lacks(lacked)) }
+    }
+
+    fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Unproved> {
+        Ok(self.ranges(keys.iter().map(KeyRange::only))?.iter().map(|rows| rows.first().cloned()).collect())
+    }
+
+    /// Where `holder` keeps version 1's record of `id`. Only the holder writes there, so a row also shows its name.
+    fn record_key(&self, genesis: &Genesis, holder: BrokerId, id: Id) -> Result<Key, Unproved> {
+        let is_its = |row: &&Row| row.writer.broker == holder && frozen::is_record(&row.key);
+        let shown = || Some(&self.0.values().flat_map(|rows| rows.iter()).find(is_its)?.key.namespace()[1..]);
+        let name = genesis.registry().broker(holder).map(|broker| &*broker.name).or_else(shown);
+        let name = name.and_then(|name| name.parse::<proofs::registry::Name>().ok());
+        name.map(|name| frozen::record_key(&name, id)).ok_or(Unproved::LacksRecord(holder, id))
+    }
+
+    fn survey(&self, genesis: &Genesis, header: &CertifiedHeader, subject: &Subject) -> Result<Survey, Unproved> {
+        let id = Name::of_label(&subject.facility).ok_or(NEVER_STOOD)?;
+        let title = Title::new(&id, None, &self.rows(&Title::keys(&id, None))?).ok_or(NEVER_STOOD)?;
+        let (mut cells, mut rows) = (Vec::new(), Vec::new());
+        for page in subject.pages.iter().copied().collect::<std::collections::BTreeSet<_>>() {
+            let [after, before] = frozen::around_cells(&id, [page; 2]);
+            let old = self.ranges(title.is_old.then(|| KeyRange::strictly_between(&after, &before)))?;
+            let old = old.iter().flat_map(|rows| rows.iter()).filter_map(|row| frozen::parse_cell(&id, row));
+            let old = Unmeasured::new(&title, old);
+            let records = old.in_doubt().into_iter().map(|(holder, id)| self.record_key(genesis, holder, id));
+            let old = old.measure(self.rows(&records.collect::<Result<Vec<_>, _>>()?)?.iter().flatten());
+            let sieve = if subject.skips_evicted { Sieve::counted } else { Sieve::first };
+            let its = self.ranges([counted(&title.resource, [page; 2], old.len(), sieve)])?.remove(0);
+            let is_whole = || Sieve::first(Limits::PROTOCOL.counted_rows).skips_none(its.iter().map(|row| &row.key));
+            if !subject.skips_evicted && !is_whole() {
+                return Err(Unproved::Flooded);
             }
-            Held::Row(_) => {
-                return Err(BadProof("it tells of an appointment in cells that its facility did not use"));
+            cells.extend(old);
+            rows.push(its);
+        }
+        let head = self.ranges(Site::ranges(&title.resource))?;
+        let site = Arc::new(Site::new(title, &head[0], head[1].first()));
+        Ok(Survey::new(site, header.clone(), [], &rows, &cells))
+    }
+
+    /// The prover calls this too, to learn what else the verifier will need.
+    fn replay(&self, genesis: &Genesis, header: &CertifiedHeader, subject: &Subject) -> Result<DoorHeld, Unproved> {
+        let survey = self.survey(genesis, header, subject)?;
+        let (holder, tag) = (subject.holder, subject.tag);
+        let own = || survey.sheets.iter().flat_map(Sheet::counted).filter(|entry| entry.holder == holder);
+        let end = |position| own().map(|entry| entry.moment()).find(|moment| moment.position == Some(position));
+        let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
+        let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
+
+        let mut tenures = Vec::<Tenure>::new();
+        for sheet in &survey.sheets {
+            let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
+            let mut later = sheet.counted()[earlier.counted().len()..].iter();
+            if subject.skips_evicted && later.any(|entry| entry.fact == Fact::Eviction) {
+                return Err(Unproved::Untrue("rows of that time have been evicted since, and are not shown"));
             }
-            Held::Unknown => Shown::Unknown(appointment),
-        };
-        if !proved.contains(&shown) {
-            proved.push(shown);
+            let now = end.map_or(header.time, |end| end.time);
+            let view = earlier.at(now);
+            let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+            for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target)).into_iter().take(CLAIMS_MAX) {
+                tenures.push(earlier.tenure(holder, target, now, shown).ok_or(NEVER_STOOD)?);
+            }
+        }
+        let from = tenures.iter().map(|tenure| tenure.from).max().ok_or(NEVER_STOOD)?;
+        let areas = tenures.into_iter().flat_map(|tenure| tenure.areas).collect();
+        let (lane, span): (_, Span) = crate::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
+        let door = survey.door(lane).ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
+        let zone = survey.site.published.as_ref().map_or(TimeZone::UTC, |published| published.schedule.zone.clone());
+        Ok(DoorHeld {
+            holder,
+            id: Id::of_tag(tag).to_string(),
+            facility: survey.site.id().to_string(),
+            door: door.to_string(),
+            start: span.start.in_zone(&zone),
+            minutes: span.minutes(),
+            from,
+            until: end,
+        })
+    }
+}
+
+/// A receipt is about this many claims of a page at most, which is one for each five minutes. Each takes a replay.
+const CLAIMS_MAX: usize = 288;
+
+fn alone(range: &KeyRange) -> Scan {
+    Scan::new(vec![(range.clone(), None)]).expect("one range is in order")
+}
+
+impl Receipt {
+    pub fn to_file(&self) -> Vec<u8> {
+        match self {
+            Self::Transaction(receipt) => receipt.to_file(),
+            Self::Claims(receipt) => receipt.to_file(),
         }
     }
-    Ok(proved)
+}
+
+impl ClaimReceipt {
+    /// The last byte is the format's version.
+    pub const MAGIC: &[u8; 24] = b"harborline appointment\0\x01";
+
+    pub fn to_file(&self) -> Vec<u8> {
+        codec::encode(&(Self::MAGIC, self))
+    }
+
+    /// What `file` proves, and the block that all of that rests on.
+    pub fn verify(file: &[u8], genesis: &Genesis, witnesses: Witnesses) -> Result<(Vouched, DoorHeld), BadProof> {
+        let claim = file.strip_prefix(Self::MAGIC).and_then(|rest| codec::decode::<Self>(rest).ok());
+        let Self { provenance, subject, scans } = claim.ok_or(BadProof("it is damaged, or is not a receipt"))?;
+        let (under, mut evidence) = (provenance.verify(genesis, witnesses)?, Evidence::default());
+        scans.into_iter().try_for_each(|(range, proofs)| evidence.add(&under.header, range, &proofs))?;
+        match evidence.replay(genesis, &under.header, &subject) {
+            Ok(held) => Ok((under, held)),
+            Err(Unproved::Untrue(why)) => Err(BadProof(why)),
+            Err(_) => Err(BadProof("it lacks rows that decide who held the door")),
+        }
+    }
+}
+
+impl Freight {
+    /// Proves the door and the time of the appointment's newest revision, or of the one at `height`, to anyone who has the
+    /// genesis file. For an appointment that has ended, it proves what that held until then. The load stays sealed.
+    pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<Receipt, Error> {
+        let none = || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
+        match self.client().reach(height.unwrap_or_default()).await {
+            Err(client::Error::TooNew { .. }) => return Err(none()),
+            reached => reached?,
+        }
+        let (id, snapshot) = (self.parse_id(id)?, &self.at_least(height.unwrap_or_default()).snapshot().await?);
+        let story = self.story(snapshot, id).await?;
+        let moments = Vec::from_iter(story.moments());
+        let index = moments.iter().rposition(|moment| height.is_none_or(|_| self.height_of(*moment) == height));
+        let placed = index.map(|index| (index, story.revision(index)));
+        let has_claims = |placed: &crate::story::Placed| {
+            placed.moment.position.is_some() || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
+        };
+        let Some((index, placed)) = placed.filter(|(_, placed)| has_claims(placed)) else {
+            let (key, heights) = self.old_heights(id, header_of(snapshot).height).await?;
+            let found = heights.into_iter().rfind(|each| height.is_none_or(|height| height == *each));
+            let receipt = crate::receipt(self.client(), &key, found.ok_or_else(none)?).await?;
+            return Ok(Receipt::Transaction(Box::new(receipt.ok_or_else(none)?)));
+        };
+        let has_ended = matches!(placed.state, State::Cancelled | State::Evicted);
+        let (before, [first, last]) = (if has_ended { Some(placed.moment) } else { story.moved_after(index) }, placed.span.pages());
+        let subject = Subject {
+            facility: placed.site.id().label(),
+            holder: self.broker_id(),
+            tag: id.tag(),
+            pages: List::first_of(first.through(last)),
+            before: before.and_then(|moment| moment.position),
+            skips_evicted: false,
+        };
+        Ok(Receipt::Claims(Box::new(Box::pin(self.prove(snapshot, subject)).await?)))
+    }
+
+    /// Fetches proofs until they convince the verifier.
+    async fn prove(&self, snapshot: &Snapshot, mut subject: Subject) -> Result<ClaimReceipt, Error> {
+        let (header, mut evidence, mut scans) = (header_of(snapshot), Evidence::default(), Vec::new());
+        let refusal = |why| Error::Conflict(format!("no receipt can be made: {why}"));
+        loop {
+            let lacked = match evidence.replay(self.client().genesis(), &header, &subject) {
+                Ok(_) => break,
+                Err(Unproved::Untrue(why)) => return Err(refusal(why)),
+                Err(Unproved::Lacks(ranges)) => ranges,
+                Err(Unproved::LacksRecord(holder, id)) => {
+                    let record = KeyRange::only(&frozen::record_key(&self.name_of(holder).await?, id));
+                    let is_new = !evidence.0.contains_key(&record);
+                    vec![is_new.then_some(record).ok_or_else(|| refusal("an old cell's length cannot be shown"))?]
+                }
+                Err(Unproved::Flooded) => {
+                    (subject.skips_evicted, evidence, scans) = (true, Evidence::default(), Vec::new());
+                    continue;
+                }
+            };
+            let asked = Vec::from_iter(lacked.iter().map(alone));
+            let proved = try_join_all(Vec::from_iter(asked.iter().map(|scan| snapshot.prove(scan)))).await?;
+            for (range, proofs) in lacked.into_iter().zip(proved) {
+                evidence.add(&header, range.clone(), &proofs).map_err(|BadProof(why)| refusal(why))?;
+                scans.push((range, List::new(proofs).map_err(|_| refusal("a page is too large"))?));
+            }
+        }
+        let scans = List::new(scans).map_err(|_| refusal("it would need too many proofs"))?;
+        Ok(ClaimReceipt { provenance: self.client().provenance(&header).await?, subject, scans })
+    }
 }

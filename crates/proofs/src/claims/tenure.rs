@@ -41,6 +41,13 @@ impl Sheet {
         self.view(&self.counted[..self.counted.partition_point(|entry| entry.moment() <= moment)], moment.time)
     }
 
+    /// The same sheet without the rows of `moment` and later.
+    pub fn before(&self, moment: Moment) -> Self {
+        let mut earlier = self.clone();
+        earlier.counted.retain(|entry| entry.moment() < moment);
+        earlier
+    }
+
     /// The last stretch of time up to `now` through which the claim stood on the same areas. There is none if the rows
     /// do not show that it ever stood.
     pub fn tenure(&self, holder: BrokerId, target: Target, now: Time, shown: Shown) -> Option<Tenure> {

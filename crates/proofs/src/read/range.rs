@@ -69,6 +69,11 @@ impl KeyRange {
         Self { to: Bound::join(&[last.as_bytes(), &[0xff]]), ..Self::between(folder, first, last) }
     }
 
+    /// The keys after `after` and before `before`, which lie in one folder.
+    pub fn strictly_between(after: &Key, before: &Key) -> Self {
+        Self { from: Bound::after(after.name()), ..Self::between(after.folder(), "", before.name()) }
+    }
+
     pub fn prefix(folder: Folder, prefix: &str) -> Self {
         Self::prefixes(folder, prefix, prefix)
     }
@@ -109,7 +114,7 @@ impl KeyRange {
     /// Returns whether it skipped anything.
     pub(super) fn pass(&mut self, key: &Key) -> bool {
         let (after, sieve) = (Bound::after(key.name()), self.sieve.as_mut());
-        let later = sieve.and_then(|sieve| sieve.pass(key.name().as_bytes())).filter(|later| *later > after);
+        let later = sieve.and_then(|sieve| sieve.pass(key.name())).filter(|later| *later > after);
         let has_skipped = later.is_some();
         self.from = later.unwrap_or(after);
         has_skipped
@@ -118,5 +123,11 @@ impl KeyRange {
     /// Those of `rows`, which are in order of key, that a scan of this range gives.
     pub fn select(mut self, rows: impl IntoIterator<Item = Row>) -> impl Iterator<Item = Row> {
         rows.into_iter().filter(move |row| self.holds(&row.key).then(|| self.pass(&row.key)).is_some())
+    }
+}
+
+impl From<crate::claims::KeyRange> for KeyRange {
+    fn from(range: crate::claims::KeyRange) -> Self {
+        Self::strictly_between(&range.after, &range.before)
     }
 }

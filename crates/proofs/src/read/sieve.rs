@@ -1,82 +1,66 @@
 //! Which rows of a page a scan passes over, so that a flood of claims costs a reader a bounded number of rows.
 //!
-//! A row of claims is named `GROUP.KIND.POSITION`. A group is one holder in one page, and an *account* is a group's rows
-//! of one kind: its bulk evictions, newest first, or the rows of one signer, oldest first. The keeper and the reader run
-//! the same sieve over the same rows, so the reader knows which gaps the proof may have.
+//! The keeper and the reader run the same sieve over the same rows, so the reader knows which gaps the proof may have.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::range::Bound;
 use crate::Key;
+use crate::claims::{Party, Position, RowName, Section};
 
-const EVICTION: u8 = b'e';
-const BY_HOLDER: u8 = b'h';
-
-/// A rule for skipping rows, and how far a scan has got in applying it.
+/// A rule for skipping rows by their [`RowName`]s, and how far a scan has got in applying it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Sieve {
     rows_max: u32,
     skips_evicted: bool,
-    /// The account of the last row that counted, and how many of its rows have.
-    account: Bound,
+    /// The group and section of the last row that counted, and how many of that section's rows have.
+    section: Bound,
     count: u32,
-    /// The name of the last bulk eviction that was met.
-    eviction: Bound,
-}
-
-/// A name's group with its dot, its kind, and its position.
-fn split(name: &[u8]) -> Option<(&[u8], u8, &[u8])> {
-    let dot = name.iter().rposition(|byte| *byte == b'.')?;
-    let (kind, group) = name[..dot].split_last()?;
-    Some((group, *kind, &name[dot + 1..]))
-}
-
-/// An eviction's position has each hexadecimal digit inverted, so that the newest sorts first.
-fn invert(position: &[u8]) -> Vec<u8> {
-    let invert = |digit: &u8| char::from(*digit).to_digit(16).map(|value| b"fedcba9876543210"[value as usize]);
-    position.iter().map(|digit| invert(digit).unwrap_or(*digit)).collect()
+    /// The group and position of the last bulk eviction that was met.
+    eviction: Option<(Bound, Position)>,
 }
 
 impl Sieve {
     /// Keeps each group's newest bulk eviction, and the first `rows_max` rows of each signer since.
-    pub fn counted(rows_max: u32) -> Self {
+    pub fn counted(rows_max: usize) -> Self {
         Self { skips_evicted: true, ..Self::first(rows_max) }
     }
 
-    /// Keeps the first `rows_max` rows of each account, whether or not they have been evicted.
-    pub fn first(rows_max: u32) -> Self {
-        Self { rows_max, skips_evicted: false, account: Bound::default(), count: 0, eviction: Bound::default() }
+    /// Keeps the first `rows_max` rows of each section, whether or not they have been evicted.
+    pub fn first(rows_max: usize) -> Self {
+        let rows_max = rows_max.try_into().unwrap_or(u32::MAX);
+        Self { rows_max, skips_evicted: false, section: Bound::default(), count: 0, eviction: None }
     }
 
     /// Whether this sieve skips nothing of a range for which it gave the rows with these `keys`.
     pub fn skips_none<'a>(mut self, keys: impl IntoIterator<Item = &'a Key>) -> bool {
-        keys.into_iter().all(|key| self.pass(key.name().as_bytes()).is_none())
+        keys.into_iter().all(|key| self.pass(key.name()).is_none())
     }
 
     /// Whether writing `key` may have made a sieve skip rows that it used to keep.
     pub fn may_hide_earlier_rows(key: &Key) -> bool {
-        split(key.name().as_bytes()).is_some_and(|(_, kind, _)| kind == EVICTION)
+        RowName::parse(key.name()).is_some_and(|name| name.section == Section::Evictions)
     }
 
     /// Takes the next row's name, and returns the later name to go on from, if rows are to be skipped.
-    pub(super) fn pass(&mut self, name: &[u8]) -> Option<Bound> {
-        let (group, kind, position) = split(name)?;
-        let at = |kind: u8, position: &[u8]| Some(Bound::join(&[group, &[kind, b'.'], position]));
-        if self.skips_evicted && kind == EVICTION {
-            self.eviction = Bound::join(&[name]);
-            return at(BY_HOLDER, &invert(position));
+    pub(super) fn pass(&mut self, text: &str) -> Option<Bound> {
+        let name = RowName::parse(text)?;
+        let at = |later: RowName| Some(Bound::join(&[later.to_string().as_bytes()]));
+        if self.skips_evicted && name.section == Section::Evictions {
+            self.eviction = Some((Bound::join(&[name.group.as_bytes()]), name.position));
+            return at(RowName { section: Section::Signed(Party::Holder), ..name });
         }
-        if let Some((evicted, _, when)) = split(&self.eviction)
-            && evicted == group
-            && *position < *invert(when)
+        if let Some((group, evicted)) = &self.eviction
+            && **group == *name.group.as_bytes()
+            && name.position < *evicted
         {
-            return at(kind, &invert(when));
+            return at(RowName { position: *evicted, ..name });
         }
-        let account = &name[..=group.len()];
-        if *self.account != *account {
-            (self.account, self.count) = (Bound::join(&[account]), 0);
+        let section = &text.as_bytes()[..=text.rfind('.')?];
+        if *self.section != *section {
+            (self.section, self.count) = (Bound::join(&[section]), 0);
         }
         self.count = self.count.saturating_add(1);
-        (self.count >= self.rows_max).then(|| Bound::join(&[account, b".", &[0xff]]))
+        (self.count >= self.rows_max).then(|| Bound::join(&[section, &[0xff]]))
     }
 }

@@ -1,5 +1,6 @@
 //! Scans of several ranges, with sieves and with rows that the reader has already.
 
+use harborline_proofs::claims::{Party, Position, RowName, Section};
 use harborline_proofs::codec::encode;
 use harborline_proofs::read::{KeyRange, ProvenRange, Scan, ScanProof, Sieve};
 use harborline_proofs::row::Row;
@@ -27,8 +28,10 @@ fn scan(world: &World, ranges: Vec<(KeyRange, Option<Height>)>) -> (Vec<ProvenRa
 }
 
 fn claim_row(holder: u8, kind: char, position: u16) -> (Key, Option<String>) {
-    let position = if kind == 'e' { !position } else { position };
-    (key(&format!("page/{holder}.{kind}.{position:04x}")), Some("x".into()))
+    let party = if kind == 'h' { Party::Holder } else { Party::Owner };
+    let section = if kind == 'e' { Section::Evictions } else { Section::Signed(party) };
+    let (group, position) = (&holder.to_string(), Position { index: position.into(), ..Position::default() });
+    (key(&format!("page/{}", RowName { group, section, position })), Some("x".into()))
 }
 
 proptest! {

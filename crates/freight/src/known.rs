@@ -1,0 +1,50 @@
+//! What a handle has read, and need not read or parse again.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofs::claims::{self, Page};
+
+use crate::frozen::Cells;
+use crate::owner::Title;
+use crate::site::Site;
+
+#[derive(Default)]
+pub struct Known {
+    /// By name, and for a trailer by the page of its run. A deed is permanent.
+    pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
+    /// Each is used only while its rows are the same.
+    pub sites: Cache<claims::Name, Arc<Site>, 2048>,
+    /// Only cells that were read after the switch froze them.
+    pub cells: Cache<(claims::Name, Page), Arc<[Cells]>, 2048>,
+}
+
+/// When its newer half has `HALF` entries, it drops the older half.
+pub struct Cache<K, V, const HALF: usize>(Mutex<[HashMap<K, V>; 2]>);
+
+impl<K, V, const HALF: usize> Default for Cache<K, V, HALF> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
+    pub fn get(&self, key: &K) -> Option<V> {
+        let older = match &mut *self.0.lock() {
+            [newer, _] if newer.contains_key(key) => return newer.get(key).cloned(),
+            [_, older] => older.remove(key)?,
+        };
+        self.put(key.clone(), older.clone());
+        Some(older)
+    }
+
+    pub fn put(&self, key: K, value: V) {
+        let [newer, older] = &mut *self.0.lock();
+        if newer.len() >= HALF {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(key, value);
+    }
+}

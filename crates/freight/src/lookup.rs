@@ -1,0 +1,132 @@
+//! Finding this broker's appointments by their ids. A record names the facility and the pages, and those have the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use client::{KeyRange, Snapshot};
+use proofs::claims::{self, Area, Claim, Copies, Entry, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag};
+use proofs::read::Sieve;
+use proofs::row::Row;
+use proofs::{BrokerId, Key};
+
+use crate::booked::{Booked, MovedTo};
+use crate::frozen::{self, Era, Recorded};
+use crate::name::{Id, Name};
+use crate::owner::Title;
+use crate::story::{Placed, Story};
+use crate::survey::Survey;
+use crate::{Error, Freight, State, keys};
+
+/// What a broker's own rows say of one of its appointments.
+struct Filed {
+    facility: Name,
+    /// Version 1's record names none.
+    owner: Option<BrokerId>,
+    pages: BTreeSet<Page>,
+    old: Option<Recorded>,
+}
+
+impl Filed {
+    /// `rows` are its record, the pages that moves have added, and its record of version 1.
+    fn parse(rows: &[Option<Row>]) -> Option<Self> {
+        let row = |place: usize| rows.get(place)?.as_ref();
+        let mut filed = match row(2).and_then(Recorded::parse) {
+            Some(old) => Self { facility: old.facility.clone(), owner: None, pages: old.span.pages().into(), old: Some(old) },
+            None => {
+                let Booked { owner, name, pages, .. } = Booked::parse(row(0)?).filter(|it| it.kind == Kind::Facility)?;
+                let facility = Name::new("facility", name.as_str()).ok()?;
+                Self { facility, owner: Some(owner), pages: pages.into_iter().collect(), old: None }
+            }
+        };
+        filed.pages.extend(row(1).and_then(MovedTo::parse).into_iter().flat_map(|moved| moved.0));
+        Some(filed)
+    }
+
+    /// The claim that version 1's record stands for, whether or not its cells bear that out.
+    fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
+        let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
+        let lane = survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
+        Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
+    }
+}
+
+/// All of a range of this broker's own copies.
+pub fn unsieved(range: claims::KeyRange) -> KeyRange {
+    KeyRange::from(range).sieved(Sieve::first(usize::MAX))
+}
+
+impl Freight {
+    /// The appointment `id` as it is.
+    pub(crate) async fn find(&self, snapshot: &Snapshot, id: Id) -> Result<Placed, Error> {
+        Ok(self.story(snapshot, id).await?.newest())
+    }
+
+    pub(crate) async fn story(&self, snapshot: &Snapshot, id: Id) -> Result<Story, Error> {
+        let story = self.stories(snapshot, &[id]).await?.pop();
+        story.map(|(story, _)| story).ok_or_else(|| self.no_appointment(&id.to_string()))
+    }
+
+    /// Those of `ids` that are this broker's appointments, each with its record unless version 1 booked it.
+    pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<(Story, Option<Row>)>, Error> {
+        let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
+        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
+        let keys = ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
+        let rows = snapshot.rows(&Vec::from_iter(keys)).await?;
+        let file = |(id, rows): (&Id, &[Option<Row>])| Some((*id, Filed::parse(rows)?, rows[0].clone()));
+        let mut facilities = BTreeMap::<_, Vec<_>>::new();
+        for found in ids.iter().zip(rows.chunks(each)).filter_map(file) {
+            facilities.entry(found.1.facility.label()).or_default().push(found);
+        }
+
+        let names = Vec::from_iter(facilities.values().map(|all| all[0].1.facility.clone()));
+        let mut wanted = Vec::new();
+        for ((title, id), all) in self.titles(snapshot, &names, None).await?.into_iter().zip(names).zip(facilities.values()) {
+            // Version 1 let an owner delete a facility whole, and its appointments' records outlast that.
+            let resource = Resource { name: id.of_kind(Kind::Facility), owner: self.broker_id() };
+            let is_owned = title.is_some();
+            let filed = all.iter().map(|(_, filed, _)| filed).filter(|filed| is_owned || filed.old.is_some());
+            let pages = BTreeSet::from_iter(filed.flat_map(|filed| &filed.pages).map(|page| [*page; 2]));
+            wanted.push((title.unwrap_or(Title { id, resource, is_old: false, old_plan: None }), Vec::from_iter(pages)));
+        }
+
+        let (mut stories, generation) = (Vec::new(), self.client().genesis().federation().generation.0);
+        for (survey, all) in self.surveys(snapshot, &wanted).await?.into_iter().zip(facilities.into_values()) {
+            let old = Vec::from_iter(all.iter().filter_map(|(_, filed, _)| filed.old_claim(self.broker_id(), &survey)));
+            let (mut claims, survey) = (self.own_claims(snapshot, &survey, &old).await?, Arc::new(survey));
+            for (id, filed, record) in all {
+                // Claims in the folder of a broker that does not own the name hold no door.
+                if filed.owner.is_none_or(|owner| owner == survey.site.resource().owner) {
+                    let mut claims = claims.remove(&id.tag()).unwrap_or_default();
+                    claims.retain(|claim| filed.pages.contains(&crate::holding::page_of(claim)));
+                    stories.extend(Story::new(id, survey.clone(), filed.old, claims, generation).map(|it| (it, record)));
+                }
+            }
+        }
+        Ok(stories)
+    }
+
+    /// This broker's claims in `survey`, with those that its `old` records stand for in place of its cells.
+    async fn own_claims(&self, snapshot: &Snapshot, survey: &Survey, old: &[Old]) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
+        let (own, resource, mut claims) = (self.broker_id(), survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
+        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+            let evicted = sheet.evicted(own).map(claims::Target::Claim);
+            let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
+            let mut found = Vec::new();
+            if evicted.is_some() || !old.is_empty() {
+                let mut entries = Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == own).cloned());
+                // A page is read without the rows that were evicted, but the holder's copies have them.
+                if evicted.is_some() {
+                    let [signed, by_owner] = Copies(own).at(resource, sheet.page());
+                    let by_owner = KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
+                    let rows = Box::pin(snapshot.scan(&[unsieved(signed), by_owner])).await?;
+                    entries.extend(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1));
+                }
+                let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned()).at(survey.header.time);
+                found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
+            }
+            found.extend(view.claims().iter().filter(|claim| claim.holder == own && is_in_page(claim)).cloned());
+            found.into_iter().for_each(|claim: Claim| claims.entry(claim.tag).or_default().push(claim));
+        }
+        Ok(claims)
+    }
+}

@@ -1,0 +1,38 @@
+//! What an owner's edit tells the holder of a claim, as a note beside that claim.
+
+use proofs::claims::{Edit, Entry, Fact, Note};
+
+const STRANDED: u8 = 1;
+const RESTORED: u8 = 2;
+const REASON_CHARS_MAX: usize = 300;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The plan no longer allows the claim, for this reason.
+    Stranded(String),
+    /// The plan allows the claim again.
+    Restored,
+}
+
+fn tidy(reason: &str) -> String {
+    reason.chars().filter(|each| !each.is_control()).take(REASON_CHARS_MAX).collect()
+}
+
+impl Notice {
+    pub fn encode(&self) -> Note {
+        match self {
+            Self::Stranded(reason) => Note::first_of([STRANDED].into_iter().chain(tidy(reason).into_bytes())),
+            Self::Restored => Note::first_of([RESTORED]),
+        }
+    }
+
+    /// An owner that holds the claim itself signs as the holder, so either party's note may be a notice.
+    pub fn in_entry(entry: &Entry) -> Option<Self> {
+        let Fact::Amendment { edit: Edit::Note(note), .. } = &entry.fact else { return None };
+        match &note[..] {
+            [STRANDED, reason @ ..] => Some(Self::Stranded(tidy(&String::from_utf8_lossy(reason)))),
+            [RESTORED] => Some(Self::Restored),
+            _ => None,
+        }
+    }
+}
