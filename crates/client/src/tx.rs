@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use proofs::claims::{Claims, Name};
 use proofs::codec::List;
 use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
@@ -55,6 +56,7 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    claims: Option<Arc<Claims>>,
     /// The keys whose values rule out a choice, and where each was last written.
     occupied: BTreeMap<Key, Position>,
     /// Those of them that rule out a choice which is better than any that is free.
@@ -107,6 +109,11 @@ impl Tx {
 
     pub fn delete(&self, key: Key) {
         self.write(key, None);
+    }
+
+    /// Sets what the transaction asks of resources. That commits with its writes, all or nothing. It can make no choices.
+    pub fn claim(&self, claims: impl Into<Arc<Claims>>) {
+        self.0.draft.lock().claims = Some(claims.into());
     }
 
     /// Has nothing sent unless the reads reflect every write that was confirmed before the request began. That takes a
@@ -169,6 +176,11 @@ impl Tx {
         draft.rows.get(key).expect("the key has been fetched").row().cloned()
     }
 
+    /// The same for a marker that can no longer be begun. Its key stays out of the transaction, and so out of the block.
+    pub(crate) fn closed_marker(&self, key: &Key) -> Option<Row> {
+        self.0.draft.lock().rows.get(key).expect("the key has been fetched").row().cloned()
+    }
+
     /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed. Those keys are named
     /// as read in the choice alone, so that a lost race for one falls through to the next choice.
     ///
@@ -226,7 +238,7 @@ impl Tx {
     /// Forgets all that was to be written, and keeps what has been read.
     pub(crate) fn withdraw_writes(&self) {
         let draft = &mut *self.0.draft.lock();
-        (draft.writes, draft.choices) = Default::default();
+        (draft.writes, draft.choices, draft.claims) = Default::default();
     }
 
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
@@ -317,8 +329,17 @@ impl Tx {
         self.0.draft.lock().header.clone()
     }
 
+    /// Whether there is anything to write or to certify.
+    pub(crate) fn has_offer(&self) -> bool {
+        let draft = self.0.draft.lock();
+        !draft.writes.is_empty() || !draft.choices.is_empty() || draft.claims.is_some() || draft.needs_certifying
+    }
+
     /// What is to be signed, unless there is nothing to write or to certify.
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
+        if !self.has_offer() {
+            return Ok(None);
+        }
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
             let Draft {
@@ -330,12 +351,8 @@ impl Tx {
                 dropped,
                 restless,
                 overwrites,
-                needs_certifying,
                 ..
             } = &mut *draft.lock();
-            if writes.is_empty() && choices.is_empty() && !*needs_certifying {
-                return Ok(None);
-            }
             let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
             checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));
             let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };
@@ -369,12 +386,13 @@ impl Tx {
             choices,
             holders: List::default(),
             action: None,
-            claims: None,
+            claims: draft.lock().claims.take(),
         };
         core.learn_namespaces(&offer, *deadline).await?;
         let is_held = |key: &&Key| self.is_held(key);
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
-        let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
+        let deeds = offer.claims.iter().flat_map(|claims| &claims.deeds).flat_map(Name::deed_keys);
+        let held = Vec::from_iter(BTreeSet::from_iter(written.filter(is_held).cloned().chain(deeds)));
         // One that is too old already is aborted before the seats look for proofs.
         if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {
