@@ -133,7 +133,8 @@ impl Error {
             Self::SignerDenied
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
-            | Self::Held { .. } | Self::ClaimDenied(_)
+            | Self::Held { .. }
+            | Self::ClaimDenied(_)
             | Self::Refused(_) => Ending::Denied,
             Self::BadKey(_)
             | Self::BadTransaction(_)

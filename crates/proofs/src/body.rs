@@ -49,13 +49,21 @@ impl Decided {
     /// Its claims, if they committed at `position` in a block with `stamp`.
     pub fn commit(&self, position: Position, stamp: Stamp) -> Option<Commit<'_>> {
         let Verdict::Claimed(grants) = self.verdict else { return None };
-        Some(Commit { claims: self.transaction.claims()?, grants, signer: self.writer.broker, position, stamp })
+        Some(Commit {
+            claims: self.transaction.claims()?,
+            grants,
+            signer: self.writer.broker,
+            position,
+            stamp,
+        })
     }
 
     /// Packs the rows that seats write for its claims.
     fn pack_claims(&self, position: Position, stamp: Stamp, packed: &mut Vec<u8>) {
         if let Some(commit) = self.commit(position, stamp) {
-            commit.rows(|key, value| LentRow { key, value: Some(value), writer: self.writer, position }.pack(packed));
+            commit.rows(|key, value| {
+                LentRow { key, value: Some(value), writer: self.writer, position }.pack(packed)
+            });
         }
     }
 }
@@ -104,7 +112,8 @@ impl Body {
         indexed: impl Iterator<Item = (u32, &'a Decided)>,
         height: Height,
     ) -> impl Iterator<Item = LentRow<'a>> {
-        let committed = indexed.filter_map(|(index, decided)| Some((index, decided, decided.verdict.choice()?)));
+        let committed =
+            indexed.filter_map(|(index, decided)| Some((index, decided, decided.verdict.choice()?)));
         committed.flat_map(move |(index, Decided { transaction, writer, .. }, choice)| {
             let (writer, position) = (*writer, Position { height, index });
             let row = move |LentWrite { key, value, .. }| LentRow { key, value, writer, position };

@@ -181,7 +181,15 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
         };
         let common = Part { reads: List::default(), writes: List::first_of([write]) };
         let (choices, holders) = Default::default();
-        let offer = Offer { nonce: [7; 16], read_height: known, common, choices, holders, action: None, claims: None };
+        let offer = Offer {
+            nonce: [7; 16],
+            read_height: known,
+            common,
+            choices,
+            holders,
+            action: None,
+            claims: None,
+        };
         offer.sign(federation, &writer).unwrap().transaction().clone()
     };
     let good = sign(genesis.id());

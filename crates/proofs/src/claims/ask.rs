@@ -35,7 +35,8 @@ impl Asked {
             let lanes = wish.lanes().iter().filter(|lane| views.iter().all(|view| view.is_free(span, *lane)));
             Some((rank, Wish::new(span, lanes.collect(), wish.count())?))
         };
-        let (ranks, wishes): (Vec<_>, Vec<_>) = wanted.iter().enumerate().filter_map(free).take(WISHES_MAX).unzip();
+        let (ranks, wishes): (Vec<_>, Vec<_>) =
+            wanted.iter().enumerate().filter_map(free).take(WISHES_MAX).unzip();
 
         let has_passed = attempt == Attempt::First && ranks.first() != Some(&0);
         let better = match ranks.last() {
@@ -45,10 +46,12 @@ impl Asked {
         };
         let guard = |page| {
             let until = view(page).and_then(View::next_lapse);
-            let against = if has_passed { Against::Freeing { until } } else { Against::FreeingIfPassedOver { until } };
+            let against =
+                if has_passed { Against::Freeing { until } } else { Against::FreeingIfPassedOver { until } };
             Guard { resource: resource.clone(), page, against }
         };
-        let pages = BTreeSet::from_iter(better.iter().flat_map(|wish| wish.span().pages()).map(|(page, _)| page));
+        let pages =
+            BTreeSet::from_iter(better.iter().flat_map(|wish| wish.span().pages()).map(|(page, _)| page));
         Self { wishes: List::first_of(wishes), ranks, guards: pages.into_iter().map(guard).collect() }
     }
 }

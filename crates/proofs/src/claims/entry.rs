@@ -9,7 +9,9 @@ use crate::row::Row;
 use crate::{BrokerId, Height, Key, Time};
 
 /// A row's place in the order of all claims and amendments, across recoveries and restores.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Position {
     pub generation: u32,
     pub height: Height,
@@ -40,8 +42,16 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
     /// The area lies within the page. A take across midnight makes two claims.
-    Claim { tag: Tag, hold: Option<Hold>, area: Area },
-    Amendment { by: Party, target: Target, edit: Edit },
+    Claim {
+        tag: Tag,
+        hold: Option<Hold>,
+        area: Area,
+    },
+    Amendment {
+        by: Party,
+        target: Target,
+        edit: Edit,
+    },
     Eviction,
 }
 

@@ -32,7 +32,14 @@ pub fn is_reserved(name: &[u8]) -> bool {
 
 /// Whether version 1 kept freight under this key. No one writes those under version 2.
 pub fn is_frozen(key: &[u8]) -> bool {
-    key.starts_with(b"facility/") || key.starts_with(b"space/")
+    let slash = key.iter().position(|byte| *byte == b'/').unwrap_or(key.len());
+    match key.split_at(slash) {
+        // An old cell's length comes from its holder's record.
+        ([b'@', ..], own) => {
+            own.starts_with(b"/.freight/appointments/") || own.starts_with(b"/.freight/days/")
+        }
+        (namespace, _) => matches!(namespace, b"facility" | b"space"),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -72,7 +79,7 @@ pub struct KeyRange {
 }
 
 /// The rows of a group, in the order of their names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Section {
     /// Newest first, so that a reader knows at once which rows it may skip.
     Evictions,
@@ -132,7 +139,10 @@ impl Spelling {
     }
 
     fn parsed<T: std::str::FromStr>(&self) -> T {
-        str::from_utf8(&self.0).ok().and_then(|text| text.parse().ok()).expect("labels are short and printable")
+        str::from_utf8(&self.0)
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .expect("labels are short and printable")
     }
 
     pub fn key(&self) -> Key {
@@ -168,7 +178,8 @@ impl Reading<'_> {
 
     fn ordered<T: TryFrom<u64>>(&mut self, is_reversed: bool) -> Option<T> {
         let length = self.bytes(1)?.as_bytes()[0];
-        let (digits, flip) = if is_reversed { (b'Z'.checked_sub(length)?, 15) } else { (length.checked_sub(b'A')?, 0) };
+        let (digits, flip) =
+            if is_reversed { (b'Z'.checked_sub(length)?, 15) } else { (length.checked_sub(b'A')?, 0) };
         let push = |number: u64, digit: char| Some(number << 4 | u64::from(digit.to_digit(16)? ^ flip));
         self.bytes(digits.into())?.chars().try_fold(0, push)?.try_into().ok()
     }
@@ -179,7 +190,12 @@ impl Reading<'_> {
 
     pub fn position(&mut self, is_reversed: bool) -> Option<Position> {
         let (generation, height) = (self.ordered(is_reversed)?, Height(self.ordered(is_reversed)?));
-        Some(Position { generation, height, index: self.ordered(is_reversed)?, row: self.ordered(is_reversed)? })
+        Some(Position {
+            generation,
+            height,
+            index: self.ordered(is_reversed)?,
+            row: self.ordered(is_reversed)?,
+        })
     }
 
     pub fn kind(&mut self) -> Option<Kind> {
@@ -258,7 +274,8 @@ impl Name {
     /// 1's plan and deed. Version 1 gave a trailer no owner, but only each of its runs.
     pub fn deed_keys(&self) -> Vec<Key> {
         let old = ["/plan", "/plan/deed"].into_iter().filter(|_| self.kind == Kind::Facility);
-        let old = old.map(|end| Spelling::default().text("facility/").text(self.label.as_str()).text(end).key());
+        let old =
+            old.map(|end| Spelling::default().text("facility/").text(self.label.as_str()).text(end).key());
         std::iter::once(self.deed_key()).chain(old).collect()
     }
 }
@@ -366,7 +383,8 @@ impl<'a> RowName<'a> {
     pub fn parse(name: &'a str) -> Option<Self> {
         let (start, position) = name.split_at(name.rfind('.')? + 1);
         let sections = [Section::Evictions, Section::Signed(Party::Holder), Section::Signed(Party::Owner)];
-        let (group, section) = sections.into_iter().find_map(|it| Some((start.strip_suffix(it.text())?, it)))?;
+        let (group, section) =
+            sections.into_iter().find_map(|it| Some((start.strip_suffix(it.text())?, it)))?;
         let position = Reading(position).position(section == Section::Evictions)?;
         let is_exact = Spelling::default().row(section, position).bytes() == &name.as_bytes()[group.len()..];
         is_exact.then_some(Self { group, section, position })
@@ -375,7 +393,8 @@ impl<'a> RowName<'a> {
 
 impl fmt::Display for RowName<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        String::from_utf8_lossy(Spelling::default().text(self.group).row(self.section, self.position).bytes()).fmt(f)
+        String::from_utf8_lossy(Spelling::default().text(self.group).row(self.section, self.position).bytes())
+            .fmt(f)
     }
 }
 

@@ -63,7 +63,8 @@ fn numbers(mut chunks: &[u8]) -> impl Iterator<Item = u16> + Clone {
         Some((u16::from_le_bytes([low, high]), bits))
     });
     split.flat_map(|(first, bits)| {
-        let steps = bits.iter().zip(0..).flat_map(|(byte, nth)| ones((*byte).into()).map(move |bit| 8 * nth + bit));
+        let steps =
+            bits.iter().zip(0..).flat_map(|(byte, nth)| ones((*byte).into()).map(move |bit| 8 * nth + bit));
         iter::once(first).chain(steps.map(move |step| first.saturating_add(1 + step)))
     })
 }
@@ -136,7 +137,11 @@ impl LaneSet {
     }
 
     pub fn lanes(&self) -> Lanes {
-        self.0.iter().zip(0..).flat_map(|(word, nth)| ones(*word).map(move |bit| Lane(64 * nth + bit))).collect()
+        self.0
+            .iter()
+            .zip(0..)
+            .flat_map(|(word, nth)| ones(*word).map(move |bit| Lane(64 * nth + bit)))
+            .collect()
     }
 }
 

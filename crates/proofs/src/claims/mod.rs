@@ -20,9 +20,11 @@ mod view;
 pub use self::area::{Area, Minute, PAGE_MINUTES, Page, Span};
 pub use self::ask::{Asked, Attempt};
 pub use self::entry::{Entry, Fact, Position, Stamp};
-pub use self::keys::{Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved};
+pub use self::keys::{
+    Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved,
+};
 pub use self::lanes::{Lane, Lanes};
-pub use self::naming::{Deed, LaneNames, Listing, renumbered};
+pub use self::naming::{Deed, LaneNames, Listing};
 pub use self::request::{
     AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
     Note, PUBLICATIONS_MAX, Party, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,

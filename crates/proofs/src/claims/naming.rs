@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::keys::{LABEL_END, LANES, LISTED, Reading};
-use super::{Entry, Label, Lane, Name, Namings, Page, Resource};
-use crate::codec::{decode, encode};
+use super::{Label, Lane, Name, Namings, Page, Resource};
+use crate::BrokerId;
+use crate::codec::decode;
 use crate::row::Row;
-use crate::{BrokerId, Value};
 
 /// Says whose resource a name means.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +35,8 @@ impl Deed {
 
 impl Listing {
     pub fn parse(row: &Row) -> Option<Self> {
-        let (mut folder, (label, owner)) = (Reading(row.key.split().0), row.key.name().split_once(LABEL_END)?);
+        let (mut folder, (label, owner)) =
+            (Reading(row.key.split().0), row.key.name().split_once(LABEL_END)?);
         let name = Name::new(folder.text(LISTED)?.kind()?, label)?;
         let (resource, page) = (Resource { name, owner: BrokerId(Reading(owner).number()?) }, folder.page());
         (resource.listing_key(page) == row.key).then_some(Self { resource, page })
@@ -51,7 +52,10 @@ impl LaneNames {
             Some((position, decode::<Namings>(row.value.as_ref()?.as_bytes()).ok()?))
         };
         let (rows, mut all) = (BTreeMap::from_iter(rows.into_iter().filter_map(parse)), Self::default());
-        Lane::all().zip(old).chain(rows.into_values().flatten()).for_each(|(lane, name)| all.name(lane, name));
+        Lane::all()
+            .zip(old)
+            .chain(rows.into_values().flatten())
+            .for_each(|(lane, name)| all.name(lane, name));
         all
     }
 
@@ -83,24 +87,4 @@ impl LaneNames {
         }
         Namings::new(new).ok()
     }
-}
-
-/// The same row in a federation that numbers its brokers otherwise. Its writer and its position are left as they are.
-/// There is nothing for a row that seats did not write.
-pub fn renumbered(row: &Row, new: impl Fn(BrokerId) -> BrokerId) -> Option<Row> {
-    let moved = |resource: Resource| Resource { owner: new(resource.owner), ..resource };
-    let both = |(resource, entry): (_, Entry)| (moved(resource), Entry { holder: new(entry.holder), ..entry });
-    let (key, value) = if let Some((resource, entry)) = Entry::parse(row).map(both) {
-        (entry.key(&resource), row.value.clone())
-    } else if let Some((resource, entry)) = Entry::parse_copy(row).map(both) {
-        (entry.copy_key(&resource), row.value.clone())
-    } else if let Some(Deed(resource)) = Deed::parse(row) {
-        (row.key.clone(), Value::new(encode(&new(resource.owner))).ok())
-    } else if let Some(Listing { resource, page }) = Listing::parse(row) {
-        (moved(resource).listing_key(page), row.value.clone())
-    } else {
-        let key = moved(Resource::of(&row.key)?).folder().to_string() + row.key.name();
-        (key.parse().ok()?, row.value.clone())
-    };
-    Some(Row { key, value, ..row.clone() })
 }

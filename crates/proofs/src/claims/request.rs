@@ -29,7 +29,9 @@ pub struct Claims {
 }
 
 /// The holder's id for a booking. All of one appointment's claims have the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Tag(pub [u8; 10]);
 
 /// Asks for the first of `wishes` that has enough lanes which no take since the read height overlaps.
@@ -116,9 +118,13 @@ pub enum Against {
     /// Any row about this holder's claims, as a limit for each broker needs.
     RowsOf(BrokerId),
     /// A release, an eviction or a lapse. `until` is the first lapse among the holds that were read in the page.
-    Freeing { until: Option<Time> },
+    Freeing {
+        until: Option<Time>,
+    },
     /// The same, but only if seats pass over the first wish of a take at this resource.
-    FreeingIfPassedOver { until: Option<Time> },
+    FreeingIfPassedOver {
+        until: Option<Time>,
+    },
 }
 
 pub type Namings = List<(Lane, Label), NAMINGS_MAX>;

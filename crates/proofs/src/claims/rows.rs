@@ -35,7 +35,9 @@ impl<'a> Commit<'a> {
             let Amendment { resource, page, holder, change, .. } = amendment;
             let fact = match change.clone() {
                 Change::Evict => Fact::Eviction,
-                Change::Of(target, edit) => Fact::Amendment { by: amendment.party(self.signer), target, edit },
+                Change::Of(target, edit) => {
+                    Fact::Amendment { by: amendment.party(self.signer), target, edit }
+                }
             };
             (resource, *page, *holder, fact)
         });
@@ -61,7 +63,10 @@ impl<'a> Commit<'a> {
                 put(resource.listing_key(plan.page), listing.as_bytes());
             }
             if !plan.lanes.is_empty() {
-                put(resource.spelled().text(LANES).position(self.position_of(row), false).key(), &encode(&plan.lanes));
+                put(
+                    resource.spelled().text(LANES).position(self.position_of(row), false).key(),
+                    &encode(&plan.lanes),
+                );
             }
         }
         self.claims.deeds.iter().for_each(|name| put(name.deed_key(), &encode(&self.signer)));

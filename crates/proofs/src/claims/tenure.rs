@@ -38,7 +38,10 @@ impl Entry {
 impl Sheet {
     /// The page as it was. See [`Shown`] for how far back that is true.
     pub fn replay(&self, moment: Moment) -> View {
-        self.view(&self.counted[..self.counted.partition_point(|entry| entry.moment() <= moment)], moment.time)
+        self.view(
+            &self.counted[..self.counted.partition_point(|entry| entry.moment() <= moment)],
+            moment.time,
+        )
     }
 
     /// The last stretch of time up to `now` through which the claim stood on the same areas. There is none if the rows
@@ -47,7 +50,9 @@ impl Sheet {
         let moments = self.moments(now, shown);
         let parts = |moment: &Moment| {
             let view = self.replay(*moment);
-            Vec::from_iter(view.claims().iter().filter(|it| (it.holder, it.target) == (holder, target)).cloned())
+            Vec::from_iter(
+                view.claims().iter().filter(|it| (it.holder, it.target) == (holder, target)).cloned(),
+            )
         };
         // Live parts only shrink, so a claim is made, stands, shrinks and ends, in that order.
         let has_ended = |moment: &_| parts(moment).iter().map(|it| !it.is_live()).min() == Some(true);

@@ -58,7 +58,10 @@ const WORDS: usize = (PAGE_MINUTES as usize).div_ceil(64);
 fn words(span: Span) -> impl Iterator<Item = (usize, u64)> {
     let (first, last) = (usize::from(span.offsets().0), usize::from(span.offsets().1) - 1);
     (first / 64..=last / 64).map(move |word| {
-        (word, u64::MAX << first.saturating_sub(64 * word) & u64::MAX >> (64 * word + 63).saturating_sub(last))
+        (
+            word,
+            u64::MAX << first.saturating_sub(64 * word) & u64::MAX >> (64 * word + 63).saturating_sub(last),
+        )
     })
 }
 
@@ -93,7 +96,8 @@ impl Remainder {
         for edge in [span.start(), span.end()] {
             let at = self.0.partition_point(|(each, _)| each.end() <= edge);
             if let Some((each, lanes)) = self.0.get(at).cloned()
-                && let Some((before, after)) = Span::between(each.start(), edge).zip(Span::between(edge, each.end()))
+                && let Some((before, after)) =
+                    Span::between(each.start(), edge).zip(Span::between(edge, each.end()))
             {
                 self.0[at].0 = after;
                 self.0.insert(at, (before, lanes));
@@ -162,7 +166,9 @@ impl Claim {
         self.live = match remainder {
             _ if !self.is_live() => Vec::new(),
             None => vec![self.area.clone()],
-            Some(left) => left.0.iter().map(|(span, lanes)| Area { span: *span, lanes: lanes.lanes() }).collect(),
+            Some(left) => {
+                left.0.iter().map(|(span, lanes)| Area { span: *span, lanes: lanes.lanes() }).collect()
+            }
         };
     }
 }
@@ -175,7 +181,8 @@ impl Sheet {
 
     /// The view of the first `rows` that count.
     pub(super) fn view(&self, rows: &[Entry], time: Time) -> View {
-        let old = |Old { holder, tag, area }: &Old| Claim::new(*holder, Target::Old(*tag), *tag, area.clone());
+        let old =
+            |Old { holder, tag, area }: &Old| Claim::new(*holder, Target::Old(*tag), *tag, area.clone());
         let mut claims = Vec::from_iter(self.old.iter().map(old));
         let mut beside = HashMap::<_, Vec<&Entry>>::default();
         for entry in rows {
@@ -186,7 +193,9 @@ impl Sheet {
                     let claim = Claim::new(entry.holder, target, *tag, area);
                     claims.push(Claim { time: Some(entry.time), hold: *hold, ..claim });
                 }
-                Fact::Amendment { target, .. } => beside.entry((entry.holder, Some(*target))).or_default().push(entry),
+                Fact::Amendment { target, .. } => {
+                    beside.entry((entry.holder, Some(*target))).or_default().push(entry)
+                }
                 Fact::Eviction => beside.entry((entry.holder, None)).or_default().push(entry),
             }
         }
@@ -197,7 +206,8 @@ impl Sheet {
                 let rows = beside.get(&(claim.holder, target)).map_or(&[][..], Vec::as_slice);
                 &rows[rows.partition_point(|entry| Target::Claim(entry.position) < claim.target)..]
             };
-            let mut rows = Vec::from_iter(later(Some(claim.target)).iter().chain(later(None).first()).copied());
+            let mut rows =
+                Vec::from_iter(later(Some(claim.target)).iter().chain(later(None).first()).copied());
             rows.sort_by_key(|entry| entry.position);
             claim.follow(&rows, self.owner, time);
             if busy.cover(&claim.live) {

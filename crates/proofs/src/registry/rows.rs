@@ -126,6 +126,12 @@ pub(super) struct Keepers {
     pub changed: Height,
 }
 
+impl Account {
+    pub fn bars(&self, _: BrokerId) -> bool {
+        false
+    }
+}
+
 impl Peer {
     pub fn contact(&self) -> Option<Contact> {
         Some(Contact { key: self.key, address: self.address.clone()? })

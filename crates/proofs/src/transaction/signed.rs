@@ -46,9 +46,13 @@ impl Admissible {
         // A deed is weighed for the keys that it must prove.
         let deeds = transaction.claims().map_or(0, |claims| claims.deeds.len());
         let shown = shown.saturating_sub(deeds * Name::DEED_KEYS_MAX);
-        if transaction.claims().is_some() && (transaction.action().is_some() || transaction.parts().count() > 1) {
+        if transaction.claims().is_some()
+            && (transaction.action().is_some() || transaction.parts().count() > 1)
+        {
             Err(BadTransaction::BadClaims)
-        } else if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
+        } else if (shown..=NAMES_MAX).contains(&transaction.name_count())
+            && transaction.writes_max() <= WRITES_MAX
+        {
             Ok(Self { id, transaction })
         } else {
             Err(BadTransaction::TooManyKeys)

@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::Key;
+use proofs::claims::is_reserved;
 use proofs::transaction::{LentPart, Transaction};
 
 /// Takes in a payload's transactions, each with its place there.
@@ -18,6 +19,8 @@ pub struct Contention<'a> {
     firsts: HashMap<u32, u16>,
     /// The folders that were read.
     listed: HashSet<&'a [u8]>,
+    /// The keys and folders that were named, of those that seats write for claims.
+    pub reserved: HashSet<&'a [u8]>,
     /// By place.
     contended: Vec<bool>,
 }
@@ -29,6 +32,7 @@ impl<'a> Contention<'a> {
             key: RandomState::default(),
             firsts: HashMap::with_capacity(3 * count),
             listed: HashSet::default(),
+            reserved: HashSet::default(),
             contended: vec![false; count],
         }
     }
@@ -41,6 +45,10 @@ impl<'a> Contention<'a> {
     }
 
     fn add_name(&mut self, place: u16, name: &'a [u8]) {
+        if is_reserved(name) {
+            self.reserved.insert(name);
+            return self.contended[usize::from(place)] = true;
+        }
         if name.ends_with(b"/") {
             self.listed.insert(name);
             return self.contended[usize::from(place)] = true;

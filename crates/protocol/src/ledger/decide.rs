@@ -5,6 +5,7 @@
 //!
 //! Each transaction is first judged as if it were alone in its block. That is done in the payload's order, in which
 //! transactions lie in memory. Only those that [contend](super::contention) are judged again, in the block's order.
+//! So are all that have [claims](super::claims).
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -13,44 +14,27 @@ use std::sync::Arc;
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
 use proofs::body::{Body, Decided, Runs};
+use proofs::claims::{Commit, Limits, Stamp};
 use proofs::codec::List;
-use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
+use proofs::outcome::{Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
-use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer, sort};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Round, Time, Writer, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
-use super::Payload;
 use super::contention::Contention;
-use super::marks::{BLOCK_MARKS_MAX, Mark, Marker, Marks};
+use super::marks::{Mark, Marker, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
+use super::{Payload, claims, weight};
 
-/// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
-pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
-const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX);
-/// A key with a whole proof of its holder is looked for in each of its shard's unfolded runs.
-const HOLDER_WEIGHT: usize = 1024;
 /// So many transactions stay in a core's cache from one step of judging them alone to the next.
 const JUDGED_TOGETHER: usize = 128;
-
-pub fn weight(transaction: &Transaction) -> usize {
-    // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
-    let marks = 1 + transaction.writes_max() + transaction.name_count();
-    let key_weight = |is_whole| if is_whole { HOLDER_WEIGHT } else { MARK_WEIGHT };
-    let holders: usize = transaction.holders().map(|each| each.key_count * key_weight(each.is_whole)).sum();
-    transaction.encoded_len().max(marks * MARK_WEIGHT + holders).max(checking_weight(transaction))
-}
-
-/// What it takes to check a transaction's signatures, and to carry out its action.
-pub fn checking_weight(transaction: &Transaction) -> usize {
-    transaction.action().map_or(1, |action| action.checks()) * (BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
-}
 
 /// What the leader adds to a block, besides its payload.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +60,21 @@ struct Draft<'a> {
     overwritten: HashSet<&'a [u8]>,
     /// Without it, every write fits.
     room: Option<Room>,
+}
+
+/// What is known of a block before its transactions are judged in order.
+struct Docket<'a> {
+    /// In the block's order.
+    transactions: Vec<&'a Candidate<'a>>,
+    /// The window's answers.
+    answers: Vec<Option<Height>>,
+    /// The verdicts of the actions.
+    enacted: Vec<Verdict>,
+    /// The keys and folders that were read, of those that seats write for claims.
+    reserved: HashSet<&'a [u8]>,
+    stamp: Stamp,
+    /// Claims that read before this height are too old, since the window has no footprints of version 1's bookings.
+    floor: Height,
 }
 
 /// Judges transactions as the block after `parent` would.
@@ -112,10 +111,24 @@ struct Candidate<'a> {
 impl State {
     /// Decides the block after this one. `pool` is that block's.
     pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, payload: &Payload) -> Ran {
+        self.decide_within(Limits::PROTOCOL, pool, opening, payload)
+    }
+
+    /// The same under other limits on floods of claims, which a model can reach.
+    pub fn decide_within(
+        &self,
+        limits: Limits,
+        pool: &Arc<Pool>,
+        opening: &Opening,
+        payload: &Payload,
+    ) -> Ran {
         let height = self.id.height.next();
-        let (candidates, answers) = self.candidates(payload);
+        let (candidates, answers, reserved) = self.candidates(payload);
         let included = lottery(&opening.lot, &candidates);
         let enacted = self.enact(pool.federation(), opening, &included);
+        let stamp = Stamp { generation: 0, time: opening.time };
+        let docket = Docket { transactions: included, answers, enacted, reserved, stamp, floor: Height(0) };
+        let included = &docket.transactions;
         let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
         // Of a shard's folds, the one that reaches furthest is kept, wherever the leader has put it.
         folds.sort_by_key(|fold| fold.to.height);
@@ -123,31 +136,39 @@ impl State {
         let folds = List::first_of(folds.into_values());
 
         let judge_all = |room| {
-            let verdicts = self.judge_all(&included, &answers, &enacted, room);
+            let mut claimed = claims::Draft::new(&self.window, limits);
+            let verdicts = self.judge_all(&docket, &mut claimed, room);
             let decided = included.iter().zip(verdicts).map(|(each, verdict)| Decided {
                 transaction: each.transaction.transaction().clone(),
                 writer: each.writer.unwrap_or_default(),
                 verdict,
                 place: each.place,
             });
-            let body =
-                Body { batch: payload.batch.clone(), transactions: decided.collect(), folds: folds.clone(), stamp: Default::default() };
-            (body.runs(height, self.table.shards()), body)
+            let body = Body {
+                batch: payload.batch.clone(),
+                transactions: decided.collect(),
+                folds: folds.clone(),
+                stamp,
+            };
+            (body.runs(height, self.table.shards()), body, claimed.finish())
         };
         // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.
-        let (runs, body) = Some(judge_all(None))
+        let (runs, body, (amended, footprints)) = Some(judge_all(None))
             .filter(|(runs, ..)| Room::is_ample(&self.table, runs))
-            .unwrap_or_else(|| judge_all(Some(self.share_room(&included))));
+            .unwrap_or_else(|| judge_all(Some(self.share_room(&docket))));
 
         let outcome = |((index, each), decided): ((u32, &&Candidate), &Decided)| Outcome {
             id: each.transaction.id(),
             index,
             verdict: decided.verdict,
         };
-        let outcomes = Vec::from_iter((0..).zip(&included).zip(&body.transactions).map(outcome));
+        let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
         let ids = outcomes.iter().map(|outcome| &outcome.id.0);
         let changes = Changes {
-            marks: Marks::new(ids.map(|id| Mark::of_id(&id.0)).chain(written_marks(&runs)).collect()),
+            marks: Marks::new(
+                ids.map(|id| Mark::of_id(&id.0)).chain(written_marks(&runs)).chain(amended).collect(),
+            )
+            .with(footprints),
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
@@ -167,46 +188,72 @@ impl State {
         Ran { block, coded }
     }
 
-    /// Judges `transactions` in order. `enacted` has the verdicts of the actions among them.
+    /// Judges the transactions in order.
     fn judge_all<'a>(
         &self,
-        transactions: &[&Candidate<'a>],
-        answers: &[Option<Height>],
-        enacted: &[Verdict],
+        docket: &Docket<'a>,
+        claimed: &mut claims::Draft,
         room: Option<Room>,
     ) -> Vec<Verdict> {
-        let mut enacted = enacted.iter();
+        let mut enacted = docket.enacted.iter();
         let mut draft =
             Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
-        let judge = |each: &&Candidate<'a>| match (each.alone, each.writer) {
+        let judge = |(index, each): (u32, &&Candidate<'a>)| match (each.alone, each.writer) {
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
             // Where room is short, all contend for that.
             (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }))
                 if each.is_contended || draft.room.is_some() =>
             {
-                let (transaction, looked_up) = (each.transaction, &answers[each.answers.clone()]);
-                match (Judge { parent: self, draft: Some(&draft), transaction, broker, looked_up }).choose() {
-                    Verdict::Committed { choice }
-                        if !draft.write(&self.table, broker, transaction.writes(choice)) =>
+                let (transaction, looked_up) = (each.transaction, &docket.answers[each.answers.clone()]);
+                let judge = Judge { parent: self, draft: Some(&draft), transaction, broker, looked_up };
+                let asked = self.asked(docket, index, each);
+                match (
+                    asked
+                        .and_then(|asked| judge.refuse(asked, docket.floor))
+                        .unwrap_or_else(|| judge.choose()),
+                    asked,
+                ) {
+                    (Verdict::Committed { choice }, Some(asked)) => {
+                        claimed.decide(asked, transaction.read_height(), |commit| {
+                            draft.write_with(
+                                &self.table,
+                                transaction.writes(choice),
+                                commit,
+                                &docket.reserved,
+                            )
+                        })
+                    }
+                    (Verdict::Committed { choice }, None)
+                        if !draft.write(&self.table, broker, transaction.writes(choice), &[]) =>
                     {
                         Verdict::Full
                     }
-                    verdict => verdict,
+                    (verdict, _) => verdict,
                 }
             }
             (verdict, _) => verdict,
         };
-        transactions.iter().map(judge).collect()
+        (0..).zip(&docket.transactions).map(judge).collect()
+    }
+
+    /// The claims of the transaction at `index`, with the grants that would write the most.
+    fn asked<'a>(&self, docket: &Docket, index: u32, each: &Candidate<'a>) -> Option<Commit<'a>> {
+        let position = Position { height: self.id.height.next(), index };
+        Some(claims::largest(each.transaction.claims()?, each.writer?.broker, position, docket.stamp))
     }
 
     /// Which choices will commit depends on who gets room, so each broker is taken to ask for all of its choices.
-    fn share_room(&self, transactions: &[&Candidate]) -> Room {
-        let by_broker = transactions.iter().filter_map(|each| Some((each.writer?.broker, each.transaction)));
-        let asked = by_broker.flat_map(|(broker, transaction)| {
-            let writes = transaction.parts().flat_map(LentPart::writes);
-            writes.map(move |write| (broker, Cost::of(&self.table, write.key)))
-        });
-        Room::shared(&self.table, asked)
+    fn share_room(&self, docket: &Docket) -> Room {
+        let mut asked = Vec::new();
+        for (index, each) in (0..).zip(&docket.transactions) {
+            let Some(Writer { broker, .. }) = each.writer else { continue };
+            let mut ask = |key: &[u8]| asked.push((broker, Cost::of(&self.table, key)));
+            each.transaction.parts().flat_map(LentPart::writes).for_each(|write| ask(write.key));
+            if let Some(claims) = self.asked(docket, index, each) {
+                claims.rows(|key, _| ask(key));
+            }
+        }
+        Room::shared(&self.table, asked.into_iter())
     }
 
     /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
@@ -239,8 +286,11 @@ impl State {
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
     ///
-    /// Also returns the window's answers.
-    fn candidates<'a>(&self, payload: &'a Payload) -> (Vec<Candidate<'a>>, Vec<Option<Height>>) {
+    /// Also returns the window's answers, and the [reserved](Contention::reserved) names.
+    fn candidates<'a>(
+        &self,
+        payload: &'a Payload,
+    ) -> (Vec<Candidate<'a>>, Vec<Option<Height>>, HashSet<&'a [u8]>) {
         let count = payload.transactions.len();
         let (mut candidates, mut answers) = (Vec::with_capacity(count), Vec::with_capacity(3 * count));
         let (mut places, mut contention) = (0.., Contention::new(count));
@@ -277,9 +327,10 @@ impl State {
             }
         }
         for each in &mut candidates {
-            each.is_contended = contention.has(each.place, each.transaction);
+            each.is_contended =
+                each.transaction.claims().is_some() || contention.has(each.place, each.transaction);
         }
-        (candidates, answers)
+        (candidates, answers, contention.reserved)
     }
 
     /// Whether a block in the window gave `transaction` an outcome.
@@ -288,7 +339,7 @@ impl State {
     }
 
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
-    /// cosignature.
+    /// cosignature. A contested claim is not doomed: no key proves that, and its signer needs the receipt to read afresh.
     pub fn dooms(&self, transaction: &Admissible) -> bool {
         let writer = self.registry.writer(&transaction.signer());
         let is_lasting = |Writer { broker, .. }| {
@@ -355,10 +406,15 @@ impl<'a> Draft<'a> {
         table: &Table,
         broker: BrokerId,
         writes: impl Iterator<Item = LentWrite<'a>> + Clone,
+        besides: &[Cost],
     ) -> bool {
         let new: SmallVec<[_; 4]> =
             writes.clone().map(|write| write.key).filter(|key| self.written.insert(key)).collect();
-        let costs = || SmallVec::<[_; 4]>::from_iter(new.iter().map(|key| Cost::of(table, key)));
+        let costs = || {
+            SmallVec::<[_; 4]>::from_iter(
+                new.iter().map(|key| Cost::of(table, key)).chain(besides.iter().copied()),
+            )
+        };
         let fits = self.room.as_mut().is_none_or(|room| room.take(broker, &costs()));
         for key in new {
             if fits {
@@ -371,6 +427,26 @@ impl<'a> Draft<'a> {
             self.overwritten.extend((basis == Basis::Overwrite).then_some(key));
             _ = if value.is_none() { self.deleted.insert(key) } else { self.deleted.remove(key) };
         }
+        fits
+    }
+
+    /// The same, with the rows of a transaction's claims. Of those it remembers only what others have read.
+    fn write_with(
+        &mut self,
+        table: &Table,
+        writes: impl Iterator<Item = LentWrite<'a>> + Clone,
+        commit: Commit,
+        read: &HashSet<&'a [u8]>,
+    ) -> bool {
+        let (mut costs, mut spoiled) = (Vec::new(), Vec::new());
+        commit.rows(|key, _| {
+            costs.extend(self.room.as_ref().map(|_| Cost::of(table, key)));
+            spoiled.extend(
+                [key, Key::split_bytes(key).0].into_iter().filter_map(|name| read.get(name).copied()),
+            );
+        });
+        let fits = self.write(table, commit.signer, writes, &costs);
+        self.written.extend(spoiled.into_iter().filter(|_| fits));
         fits
     }
 
@@ -409,6 +485,16 @@ impl Judge<'_> {
             }
             _ => None,
         })
+    }
+
+    /// The verdict on claims that cannot commit, whatever else is in the block.
+    fn refuse(&self, asked: Commit, floor: Height) -> Option<Verdict> {
+        if self.transaction.read_height() < floor {
+            return Some(Verdict::TooOld);
+        }
+        let mut holders = None;
+        let holder = |key: &Key| holders.get_or_insert_with(|| self.holders()).get(key).copied();
+        claims::refusal(asked, &self.parent.registry, holder).map(|why| Verdict::Denied(Denial::Claim(why)))
     }
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the

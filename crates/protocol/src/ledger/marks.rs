@@ -8,9 +8,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::codec::List;
+use proofs::codec::{List, invalid};
 use proofs::lanes::Digests;
 use proofs::{Hash, sort};
+
+use super::pages::Footprint;
 
 pub const BLOCK_MARKS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
@@ -62,10 +64,11 @@ impl Marker {
     }
 }
 
-/// One block's marks, in order. They never change, so every state that has the block shares them.
+/// One block's marks and its claims' footprints, in order. They never change, so every state that has the block shares them.
 #[derive(Clone, Debug)]
 pub struct Marks {
     sorted: Arc<[Mark]>,
+    footprints: Arc<Footprints>,
     digest: Hash,
 }
 
@@ -76,7 +79,26 @@ impl Marks {
         }
         marks.dedup();
         let bytes = Vec::from_iter(marks.iter().map(|mark| mark.to_bytes()));
-        Self { digest: Hash::of_bytes("marks", &[bytes.as_flattened()]), sorted: marks.into() }
+        Self {
+            digest: Hash::of_bytes("marks", &[bytes.as_flattened()]),
+            sorted: marks.into(),
+            footprints: Arc::default(),
+        }
+    }
+
+    /// With no footprints, marks keep the encoding and the digest of protocol version 1.
+    pub fn with(self, footprints: Vec<Footprint>) -> Self {
+        if footprints.is_empty() {
+            return self;
+        }
+        let footprints =
+            Footprints::new(footprints.into_boxed_slice().into()).expect("a block's weight bounds these");
+        let digest = Hash::of_bytes("footprints", &[&self.digest.0, &proofs::codec::encode(&footprints)]);
+        Self { digest, footprints: Arc::new(footprints), ..self }
+    }
+
+    pub fn footprints(&self) -> &[Footprint] {
+        &self.footprints
     }
 
     pub fn all(&self) -> &[Mark] {
@@ -88,7 +110,7 @@ impl Marks {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(self.all())
+        size_of_val(self.all()) + size_of_val(self.footprints())
     }
 
     /// Whether the block touched the name that has `mark`, in any way.
@@ -110,9 +132,28 @@ impl Marks {
 }
 
 type Encoded = List<[u8; 12], BLOCK_MARKS_MAX>;
+type Footprints = List<Footprint, BLOCK_MARKS_MAX>;
+
+/// Stands where the marks' count would, and says that footprints come before that.
+const HAS_FOOTPRINTS: [u8; 3] = [u8::MAX; 3];
+
+impl BorshSerialize for Mark {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.to_bytes())
+    }
+}
+
+impl BorshDeserialize for Mark {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        BorshDeserialize::deserialize_reader(reader).map(Self::from_bytes)
+    }
+}
 
 impl BorshSerialize for Marks {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.footprints.is_empty() {
+            (HAS_FOOTPRINTS, &self.footprints).serialize(writer)?;
+        }
         let marks = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
         marks.expect("a block's weight bounds its marks").serialize(writer)
     }
@@ -120,6 +161,12 @@ impl BorshSerialize for Marks {
 
 impl BorshDeserialize for Marks {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self::new(Encoded::deserialize_reader(reader)?.into_iter().map(Mark::from_bytes).collect()))
+        let (footprints, marks) = match <[u8; 3]>::deserialize_reader(reader)? {
+            HAS_FOOTPRINTS => Some(<(Footprints, Encoded)>::deserialize_reader(reader)?)
+                .filter(|(footprints, _)| !footprints.is_empty() && Footprint::are_well_formed(footprints))
+                .ok_or_else(|| invalid("not a block's footprints"))?,
+            count => (Footprints::default(), Encoded::deserialize_reader(&mut count.chain(reader))?),
+        };
+        Ok(Self::new(marks.into_iter().map(Mark::from_bytes).collect()).with(footprints.into_vec()))
     }
 }

@@ -3,22 +3,26 @@
 //! A seat on duty *decides* a block from its payload. Other members of the pool only *apply* the changes that
 //! came of it. Both derive the header in the same way, so a certified root vouches for the whole state.
 
+mod claims;
 mod contention;
 mod decide;
 mod draw;
 mod fold_certificate;
 mod index;
 mod marks;
+mod pages;
 mod payload;
 mod replay;
 mod room;
 mod snapshot;
 mod state;
+mod weight;
 mod window;
 
-pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, checking_weight, weight};
+pub use decide::{Opening, Ran};
 pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
 pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};
 pub use snapshot::{Gap, Patch, Snapshot, Sources};
 pub use state::{Block, Changes, State, Step};
+pub use weight::{BLOCK_WEIGHT_MAX, checking_weight, weight};
 pub use window::{WINDOW_BYTES_MAX, Window};

@@ -12,8 +12,9 @@ use proofs::{Hash, Height};
 
 use super::index::Index;
 use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
+use super::pages::{Page, Pages};
 
-/// The most that [`Window::bytes`] can be.
+/// The most that [`Window::bytes`] can be without claims. Their weight keeps it under 256 MB.
 pub const WINDOW_BYTES_MAX: usize = {
     let blocks = WINDOW_BLOCKS as usize;
     blocks * (BLOCK_MARKS_MAX * size_of::<Mark>() + size_of::<Marked>())
@@ -55,6 +56,7 @@ pub struct Window {
     blocks: VecDeque<Marked>,
     /// Has been told of every one of those blocks, and perhaps of their ancestors, descendants and rivals too.
     index: Option<Arc<Index>>,
+    pages: Pages,
 }
 
 fn count_marks(blocks: &VecDeque<Marked>) -> usize {
@@ -74,13 +76,28 @@ impl Window {
     pub(super) fn with(&self, block: Marked) -> Self {
         let dropped = (self.blocks.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
         let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
+        let mut pages = self.pages.clone();
+        self.blocks.iter().take(dropped).for_each(|old| pages.forget(old.height, old.marks.footprints()));
+        pages.add(block.height, block.marks.footprints());
         match &self.index {
             Some(index) if index.suits(block.height, count_marks(&blocks), expected_marks(&blocks)) => {
                 index.insert(block.height, block.marks.all());
-                Self { blocks, index: Some(index.clone()) }
+                Self { blocks, index: Some(index.clone()), pages }
             }
-            _ => Self::from_iter(blocks),
+            _ => Self::indexed(blocks, pages),
         }
+    }
+
+    fn indexed(blocks: VecDeque<Marked>, pages: Pages) -> Self {
+        let Some(oldest) = blocks.front() else { return Self::default() };
+        let index = Index::new(expected_marks(&blocks), oldest.height.previous());
+        blocks.iter().for_each(|block| index.insert(block.height, block.marks.all()));
+        Self { blocks, index: Some(Arc::new(index)), pages }
+    }
+
+    /// What its blocks did in one page of a resource.
+    pub(super) fn page(&self, page: Mark) -> Page<'_> {
+        self.pages.get(page)
     }
 
     /// If not, nothing that was read at `height` need be looked up. Where rounds are quick, that is most reads.
@@ -167,20 +184,19 @@ impl Window {
         self.blocks.len() as u64
     }
 
-    /// The memory that its marks and its index take.
+    /// The memory that its marks and its indexes take.
     pub fn bytes(&self) -> usize {
         let marks: usize = self.iter().map(|block| size_of::<Marked>() + block.marks.bytes()).sum();
-        marks + self.index.as_ref().map_or(0, |index| index.bytes())
+        marks + self.pages.bytes() + self.index.as_ref().map_or(0, |index| index.bytes())
     }
 }
 
 impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
         let blocks = VecDeque::from_iter(blocks);
-        let Some(oldest) = blocks.front() else { return Self::default() };
-        let index = Index::new(expected_marks(&blocks), oldest.height.previous());
-        blocks.iter().for_each(|block| index.insert(block.height, block.marks.all()));
-        Self { blocks, index: Some(Arc::new(index)) }
+        let mut pages = Pages::default();
+        blocks.iter().for_each(|block| pages.add(block.height, block.marks.footprints()));
+        Self::indexed(blocks, pages)
     }
 }
 

@@ -74,7 +74,15 @@ impl Liar {
                 List::first_of([Write { key: Key::new("nowhere/full").ok()?, value, basis: Basis::Unread }]);
             let (common, (nonce, choices, holders)) =
                 (Part { writes, ..Part::default() }, Default::default());
-            let offer = Offer { nonce, read_height: self.height(), common, choices, holders, action: None, claims: None };
+            let offer = Offer {
+                nonce,
+                read_height: self.height(),
+                common,
+                choices,
+                holders,
+                action: None,
+                claims: None,
+            };
             let signed = offer.sign(self.federation, &self.secret).ok()?;
             let Some(left) = room.checked_sub(weight(&signed)) else {
                 return Some(Payload::encode(self.federation, &transactions, Vec::new()));

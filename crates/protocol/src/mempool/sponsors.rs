@@ -35,6 +35,7 @@ pub struct Sponsors {
 impl Errand {
     pub fn of(transaction: &Transaction) -> Option<Self> {
         let (errand, weight_max) = match transaction.action().map(AsRef::as_ref) {
+            None if transaction.claims().is_some() => return None,
             None => (Self::ProofOfFreshness, PROOF_WEIGHT_MAX),
             Some(Action::Present(_)) => (Self::Heartbeat, PROOF_WEIGHT_MAX),
             Some(Action::Order { .. }) => (Self::Order, LIGHT_WEIGHT_MAX),

@@ -44,7 +44,15 @@ impl<'a> Rogue<'a> {
     pub fn write(&self, key: Key, value: Option<&str>) -> Offer {
         let writes = List::first_of([Write { key, value: value.map(text), basis: Basis::Unread }]);
         let (common, (choices, holders)) = (Part { writes, ..Part::default() }, Default::default());
-        Offer { nonce: self.nonce(), read_height: self.tip.height, common, choices, holders, action: None, claims: None }
+        Offer {
+            nonce: self.nonce(),
+            read_height: self.tip.height,
+            common,
+            choices,
+            holders,
+            action: None,
+            claims: None,
+        }
     }
 
     pub fn sign(&self, offer: &Offer) -> Transaction {

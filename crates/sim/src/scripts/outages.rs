@@ -56,7 +56,8 @@ fn keep_very_busy(sim: &Sim) -> JoinSet<()> {
                 List::first_of((0..).map(|nth| Write { key: key(nth), value: None, basis: Basis::Unread }));
             let (common, (choices, holders)) = (Part { writes, ..Part::default() }, Default::default());
             let (nonce, known) = (number.to_le_bytes(), sim.oracle().saved);
-            let offer = Offer { nonce, read_height: known, common, choices, holders, action: None, claims: None };
+            let offer =
+                Offer { nonce, read_height: known, common, choices, holders, action: None, claims: None };
             let transaction = offer.sign(federation, &secret).unwrap().transaction().clone();
             let transactions = List::first_of([Submission { transaction, insist: false }]);
             sim.with(|World { hosts, outside, .. }| {

@@ -1,0 +1,287 @@
+//! Deciding a block's claims, in the block's order. docs/claims.md has the rules.
+//!
+//! Seats hold no rows, so they cannot tell what a page held at a transaction's read height. They rule out all that has
+//! happened there since: in the window's blocks, earlier in this block, and earlier in the same transaction.
+
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use proofs::claims::{
+    Against, Amendment, Area, Cause, Change, Claims, Commit, Edit, Entry, Fact, Grant, Grants, Guard, Lane,
+    Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
+};
+use proofs::outcome::Verdict;
+use proofs::registry::Registry;
+use proofs::{BrokerId, Hash, Height, Key, Position, Time};
+use smallvec::SmallVec;
+
+use super::marks::Mark;
+use super::pages::{self, Event, Footprint};
+use super::window::Window;
+
+/// What the claims of the block being decided have done so far.
+pub struct Draft<'a> {
+    window: &'a Window,
+    limits: Limits,
+    pages: HashMap<Mark, BTreeSet<Event>>,
+    /// Of the claims that were amended, and of the plans and deeds that were written.
+    marks: HashSet<Mark>,
+    /// What the transaction in hand has put into `pages` or taken out, to be reversed if it does not commit.
+    pending: Vec<Footprint>,
+}
+
+/// What has happened in one page since a read height.
+struct Since<'a> {
+    height: Height,
+    window: pages::Page<'a>,
+    block: Option<&'a BTreeSet<Event>>,
+}
+
+fn page_mark(resource: &Resource, page: Page) -> Mark {
+    Mark::of_id(&Hash::of("page", &(resource, page)).0)
+}
+
+fn target_mark(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Mark {
+    Mark::of_id(&Hash::of("amended", &(resource, page, holder, target)).0)
+}
+
+/// A holder is a broker in the registry, and those have 16-bit numbers.
+fn rows(holder: BrokerId, section: Section, count: u16) -> Event {
+    Event::Rows { holder: holder.0 as u16, section, count }
+}
+
+/// The plans and deeds that `commit` writes. Each counts as read.
+fn published(Commit { claims, signer, .. }: Commit) -> impl Iterator<Item = (Cause, Mark)> {
+    let plans = claims
+        .plans
+        .iter()
+        .map(move |it| Resource { name: it.name.clone(), owner: signer }.plan_key(it.page));
+    let deeds = claims.deeds.iter().map(Name::deed_key).zip((0..).map(Cause::Deed));
+    plans
+        .zip((0..).map(Cause::Plan))
+        .chain(deeds)
+        .map(|(key, cause)| (cause, Mark::of(key.as_str().as_bytes())))
+}
+
+/// `claims` with the grants that would write the most.
+pub fn largest(claims: &Claims, signer: BrokerId, position: Position, stamp: Stamp) -> Commit<'_> {
+    let largest = |take: &Take| {
+        let sizes = take.wishes.iter().map(|wish| (wish.span().pages().count(), wish.span()));
+        Grant::new(sizes.zip(0..).max().map_or(0, |(_, wish)| wish), 0)
+    };
+    Commit { claims, grants: claims.takes.iter().map(largest).collect(), signer, position, stamp }
+}
+
+/// Why the signer may not do what it asks, whatever else is in the block. `holder` tells who was proved to hold a key.
+pub fn refusal(
+    Commit { claims, signer, stamp, .. }: Commit,
+    registry: &Registry,
+    mut holder: impl FnMut(&Key) -> Option<Option<BrokerId>>,
+) -> Option<Refusal> {
+    let of_take = |take: &Take| match registry.account(take.resource.owner) {
+        Some(owner) if !owner.is_removed => owner.bars(signer).then_some(Refusal::Barred),
+        _ => Some(Refusal::OwnerExpelled),
+    };
+    let of_amendment = |Amendment { resource, holder, change, .. }: &Amendment| {
+        let Some((owner, account)) = registry.account(resource.owner).zip(registry.account(*holder)) else {
+            return Some(Refusal::NotParty);
+        };
+        let may_sign = if *change == Change::Evict { account.is_removed } else { signer == *holder };
+        match may_sign || signer == resource.owner {
+            true => owner.bars(signer).then_some(Refusal::Barred),
+            false => Some(Refusal::NotParty),
+        }
+    };
+    let of_deed = |name: &Name| {
+        let is_clear = |(nth, key)| holder(key).is_some_and(|it| it.is_none_or(|it| nth > 0 && it == signer));
+        (!name.deed_keys().iter().enumerate().all(is_clear)).then_some(Refusal::NameTaken)
+    };
+    let mut deadlines = claims.takes.iter().filter_map(|take| Some(take.hold?.lapse)).chain(claims.deadline);
+    (claims.takes.iter().find_map(of_take))
+        .or_else(|| claims.amendments.iter().find_map(of_amendment))
+        .or_else(|| claims.deeds.iter().find_map(of_deed))
+        .or_else(|| deadlines.any(|deadline| deadline <= stamp.time).then_some(Refusal::Lapsed))
+}
+
+impl Since<'_> {
+    fn events(&self, first: Event, within: impl Fn(&Event) -> bool + Copy) -> impl Iterator<Item = Event> {
+        let in_block = self.block.into_iter().flat_map(move |events| events.range(first..));
+        in_block.copied().take_while(within).chain(self.window.events(self.height, first, within))
+    }
+
+    fn between(&self, first: Event, last: Event) -> impl Iterator<Item = Event> {
+        self.events(first, move |event| *event <= last)
+    }
+
+    fn has(&self, first: Event, last: Event) -> bool {
+        self.between(first, last).next().is_some()
+    }
+
+    fn has_taken(&self, span: Span, asked: Lane) -> bool {
+        let (asked, (from, to)) = (asked.number(), span.offsets());
+        let overlaps =
+            |event: &_| matches!(*event, Event::Taken { lane, start, .. } if lane == asked && start < to);
+        self.events(Event::Taken { lane: asked, end: from + 1, start: 0 }, overlaps).next().is_some()
+    }
+
+    fn has_freed(&self, until: Option<Time>, now: Time) -> bool {
+        until.is_some_and(|lapse| lapse <= now) || self.has(Event::Freed, Event::held_until(now))
+    }
+
+    fn has_rows(&self, first: BrokerId, last: BrokerId) -> bool {
+        self.has(rows(first, Section::Evictions, 0), rows(last, Section::Signed(Party::Owner), u16::MAX))
+    }
+
+    fn count_rows(&self, holder: BrokerId, section: Section) -> usize {
+        let count = |event| if let Event::Rows { count, .. } = event { usize::from(count) } else { 0 };
+        self.between(rows(holder, section, 0), rows(holder, section, u16::MAX)).map(count).sum()
+    }
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(window: &'a Window, limits: Limits) -> Self {
+        let (pages, marks, pending) = Default::default();
+        Self { window, limits, pages, marks, pending }
+    }
+
+    /// Decides the claims of a transaction that nothing else stands in the way of, and that has no [`refusal`]. The grants
+    /// of `asked` are not looked at. `write` makes the transaction's writes, unless there is no room for them.
+    pub fn decide(
+        &mut self,
+        asked: Commit,
+        read_height: Height,
+        write: impl FnOnce(Commit) -> bool,
+    ) -> Verdict {
+        self.pending.clear();
+        let verdict = match self.grant(asked, read_height).map(|grants| Commit { grants, ..asked }) {
+            Ok(commit)
+                if commit.entries().all(|(resource, entry)| self.add(resource, &entry)) && write(commit) =>
+            {
+                let amended = commit.claims.amendments.iter().filter_map(|each| match each.change {
+                    Change::Of(target, _) => {
+                        Some(target_mark(&each.resource, each.page, each.holder, target))
+                    }
+                    Change::Evict => None,
+                });
+                self.marks.extend(amended.chain(published(commit).map(|(_, mark)| mark)));
+                return Verdict::Claimed(commit.grants);
+            }
+            Ok(_) => Verdict::Full,
+            Err(cause) => Verdict::Contested(cause),
+        };
+        for Footprint { page, event } in self.pending.drain(..) {
+            let events = self.pages.entry(page).or_default();
+            _ = events.remove(&event) || events.insert(event);
+        }
+        verdict
+    }
+
+    /// The block's marks that none of its rows' keys give, and its footprints.
+    pub fn finish(self) -> (impl Iterator<Item = Mark> + use<>, Vec<Footprint>) {
+        let mut pages = Vec::from_iter(self.pages);
+        pages.sort_unstable_by_key(|(page, _)| *page);
+        let footprints =
+            |(page, events): (_, BTreeSet<_>)| events.into_iter().map(move |event| Footprint { page, event });
+        (self.marks.into_iter(), pages.into_iter().flat_map(footprints).collect())
+    }
+
+    fn since(&self, height: Height, page: Mark) -> Since<'_> {
+        Since { height, window: self.window.page(page), block: self.pages.get(&page) }
+    }
+
+    fn is_marked(&self, mark: Mark, since: Height) -> bool {
+        self.marks.contains(&mark) || self.window.touched(mark, since).is_some()
+    }
+
+    fn note(&mut self, page: Mark, events: impl Iterator<Item = Event>) {
+        let noted = self.pages.entry(page).or_default();
+        self.pending
+            .extend(events.filter(|event| noted.insert(*event)).map(|event| Footprint { page, event }));
+    }
+
+    fn grant(&mut self, asked: Commit, read_height: Height) -> Result<Grants, Cause> {
+        let Claims { takes, amendments, guards, .. } = asked.claims;
+        if let Some((cause, _)) = published(asked).find(|(_, mark)| self.is_marked(*mark, read_height)) {
+            return Err(cause);
+        }
+        if let Some(nth) =
+            amendments.iter().position(|it| it.is_guarded && self.is_overtaken(it, read_height))
+        {
+            return Err(Cause::Amendment(nth as u16));
+        }
+        let won =
+            takes.iter().zip(0..).map(|(take, nth)| self.take(take, read_height).ok_or(Cause::Take(nth)));
+        let grants = won.collect::<Result<Grants, _>>()?;
+
+        let is_tripped = |Guard { resource, page, against }: &Guard| {
+            let since = self.since(read_height, page_mark(resource, *page));
+            match *against {
+                Against::AnyRow => since.has_rows(BrokerId(0), BrokerId(u16::MAX.into())),
+                Against::RowsOf(holder) => since.has_rows(holder, holder),
+                Against::Freeing { until } => since.has_freed(until, asked.stamp.time),
+                Against::FreeingIfPassedOver { until } => {
+                    takes
+                        .iter()
+                        .zip(grants.iter())
+                        .any(|(take, won)| won.wish() > 0 && take.resource == *resource)
+                        && since.has_freed(until, asked.stamp.time)
+                }
+            }
+        };
+        guards.iter().position(is_tripped).map_or(Ok(grants), |nth| Err(Cause::Guard(nth as u8)))
+    }
+
+    fn is_overtaken(
+        &self,
+        Amendment { resource, page, holder, change, .. }: &Amendment,
+        since: Height,
+    ) -> bool {
+        self.since(since, page_mark(resource, *page)).count_rows(*holder, Section::Evictions) > 0
+            || matches!(change, Change::Of(target, _) if self.is_marked(target_mark(resource, *page, *holder, *target), since))
+    }
+
+    fn take(&mut self, take: &Take, read_height: Height) -> Option<Grant> {
+        let mut last = None;
+        let mut mark = |page| {
+            last = last.filter(|(same, _)| *same == page);
+            last.get_or_insert_with(|| (page, page_mark(&take.resource, page))).1
+        };
+        let (grant, is_unbroken) = take.wishes.iter().enumerate().find_map(|(nth, wish)| {
+            let pages = wish.span().pages().map(|(page, span)| (self.since(read_height, mark(page)), span));
+            let pages = SmallVec::<[_; 2]>::from_iter(pages);
+            let is_free =
+                |(_, lane): &(_, Lane)| !pages.iter().any(|(since, span)| since.has_taken(*span, *lane));
+            let mut free = wish.lanes().iter().enumerate().filter(is_free).map(|(place, _)| place).peekable();
+            let (first, last) = (*free.peek()?, free.nth(wish.count() - 1)?);
+            Some((Grant::new(nth, first), last - first < wish.count()))
+        })?;
+        // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.
+        let Area { span, lanes } = grant.of(take).filter(|_| is_unbroken)?.area;
+        for (page, (start, end)) in span.pages().map(|(page, span)| (mark(page), span.offsets())) {
+            self.note(page, lanes.iter().map(|lane| Event::Taken { lane: lane.number(), end, start }));
+        }
+        Some(grant)
+    }
+
+    /// Notes a row, and returns whether its signer is still within the window's cap.
+    fn add(&mut self, resource: &Resource, entry: &Entry) -> bool {
+        let (page, holder, section) = (page_mark(resource, entry.page), entry.holder, entry.section());
+        let (noted, mut count) = (self.pages.entry(page).or_default(), 1);
+        if let Some(&event @ Event::Rows { count: before, .. }) =
+            noted.range(rows(holder, section, 0)..=rows(holder, section, u16::MAX)).next()
+        {
+            noted.remove(&event);
+            self.pending.push(Footprint { page, event });
+            count = before.saturating_add(1);
+        }
+        let freeing = match entry.fact {
+            Fact::Claim { hold, .. } => hold.map(|hold| Event::held_until(hold.lapse)),
+            Fact::Amendment { edit: Edit::Release(_), .. } | Fact::Eviction => Some(Event::Freed),
+            Fact::Amendment { .. } => None,
+        };
+        self.note(page, freeing.into_iter().chain([rows(holder, section, count)]));
+        let before_window = entry.position.height.previous().minus(self.window.blocks());
+        section == Section::Evictions
+            || self.since(before_window, page).count_rows(holder, section) <= self.limits.window_rows
+    }
+}
