@@ -1,0 +1,342 @@
+//! The rules of claims. Broker 0 owns the dock. See `fixtures::claims` for how they are written.
+
+use fixtures::claims::{amending, amendment, area, dock, eviction, page, publishing, take, taking, wish};
+use fixtures::{Log, found, found_on, settings};
+use harborline_protocol::ledger::{BLOCK_WEIGHT_MAX, Payload, weight};
+use proofs::claims::{
+    Against, Amendment, Cause, Claims, Copies, Deed, Edit, Guard, Hold, Kind, Label, Lane, LaneNames, Limits, Listing,
+    Name, Party, Refusal, Resource, State, Take, Target,
+};
+use proofs::codec::List;
+use proofs::committee::Seats;
+use proofs::genesis::Settings;
+use proofs::outcome::{Denial, Verdict};
+use proofs::registry::{Action, Decree, Namespace, Sharing};
+use proofs::transaction::BadTransaction;
+use proofs::{BrokerId, Protocol, Shards, Time};
+
+use crate::{COMMITTED, conflict};
+
+fn denied(why: Refusal) -> Option<Verdict> {
+    Some(Verdict::Denied(Denial::Claim(why)))
+}
+
+fn contested(cause: Cause) -> Option<Verdict> {
+    Some(Verdict::Contested(cause))
+}
+
+fn is_claimed(verdict: &Option<Verdict>) -> bool {
+    matches!(verdict, Some(Verdict::Claimed(_)))
+}
+
+fn send(log: &mut Log, broker: u32, claims: Claims) -> Option<Verdict> {
+    log.submit(log.claim(broker, claims).sign())
+}
+
+#[track_caller]
+fn commit(log: &mut Log, broker: u32, claims: Claims) {
+    let verdict = send(log, broker, claims);
+    assert!(is_claimed(&verdict), "{verdict:?}");
+}
+
+/// An hour at one door.
+fn door(lane: u16) -> Claims {
+    taking([take([wish(480..540, [lane], 1)])])
+}
+
+fn book(log: &mut Log, broker: u32, claims: Claims) -> Target {
+    commit(log, broker, claims);
+    log.board(0).claims().last().unwrap().target
+}
+
+fn states(log: &Log) -> Vec<State> {
+    log.board(0).claims().iter().map(|claim| claim.state).collect()
+}
+
+#[test]
+fn five_hundred_that_race_for_240_places_fill_them_all_in_one_block() {
+    let doors = taking([take((8..12).map(|hour| wish(60 * hour..60 * hour + 60, 0..60, 1)))]);
+    for claims in [doors, taking([take([wish(0..1440, 0..960, 4)])])] {
+        let mut log = Log::default();
+        let racers = Vec::from_iter((0..500).map(|nth| log.claim(nth % 4, claims.clone()).sign()));
+        let (won, lost): (Vec<_>, Vec<_>) = log.add(&racers).into_iter().partition(is_claimed);
+        assert_eq!((won.len(), lost), (240, vec![contested(Cause::Take(0)); 260]));
+        assert_eq!(states(&log), [State::Standing; 240]);
+    }
+}
+
+#[test]
+fn a_verdict_states_the_lanes_in_the_order_that_they_were_wished_for() {
+    let mut log = Log::default();
+    let claims = taking([take([wish(1410..1470, [7, 3, 5], 1)]), take([wish(1440..1500, [7, 3, 5], 2)])]);
+    let Some(Verdict::Claimed(grants)) = send(&mut log, 1, claims.clone()) else { panic!() };
+    let granted = Vec::from_iter(claims.granted(grants).map(|granted| granted.area));
+    assert_eq!(granted, [area(1410..1470, [7]), area(1440..1500, [3, 5])]);
+    let areas = |nth| Vec::from_iter(log.board(nth).standing().map(|claim| claim.area.clone()));
+    assert_eq!((areas(0), areas(1)), (vec![area(1410..1440, [7])], vec![area(1440..1470, [7]), granted[1].clone()]));
+    assert_eq!(log.own_board(1, 1).claims(), log.board(1).claims());
+}
+
+#[test]
+fn a_take_avoids_those_at_the_windows_edge_and_a_blind_one_only_queues() {
+    let mut log = Log::default();
+    let [late, too_late] = [2, 3].map(|broker| log.claim(broker, door(0)).sign());
+    let first = book(&mut log, 1, door(0));
+    log.idle(63);
+    assert_eq!(log.submit(late), contested(Cause::Take(0)));
+    assert_eq!(log.submit(too_late), Some(Verdict::TooOld));
+    commit(&mut log, 2, door(0));
+    assert_eq!(states(&log), [State::Standing, State::Queued]);
+    commit(&mut log, 1, amending([amendment(1, first, Edit::Release(None))]));
+    assert_eq!(states(&log), [State::Released, State::Standing]);
+}
+
+#[test]
+fn takes_amendments_and_writes_commit_all_or_nothing() {
+    let mut log = Log::default();
+    let both = taking([door(1), door(0)].map(|claims| claims.takes[0].clone()));
+    let (stale, next) = (log.draft(2, "@b2/record=1").claiming(both).sign(), log.claim(3, door(1)).sign());
+    commit(&mut log, 1, door(0));
+    assert_eq!((log.submit(stale), log.get("@b2/record")), (contested(Cause::Take(1)), None));
+    assert!(is_claimed(&log.submit(next)), "a take that did not commit left a footprint");
+    let draft = log.claim(1, door(2)).choosing(["dock/a=1"]);
+    assert_eq!(draft.offer.sign(draft.federation, &draft.signer).err(), Some(BadTransaction::BadClaims));
+}
+
+#[test]
+fn only_seats_write_a_resource_and_only_the_parties_amend() {
+    let mut log = Log::default();
+    let claim = book(&mut log, 1, door(0));
+    let rows = [dock().folder(), Copies(BrokerId(1)).folder()].map(|folder| log.list(&folder).remove(0).key);
+    for key in rows.into_iter().chain([dock().plan_key(None), dock().name.deed_key()]) {
+        for broker in [0, 1] {
+            let mut draft = log.draft(broker, "dock/a=");
+            draft.offer.common.writes =
+                List::first_of([proofs::transaction::Write { key: key.clone(), ..draft.offer.common.writes[0].clone() }]);
+            assert_eq!(log.submit(draft.sign()), Some(Verdict::Denied(Denial::Key { name: 0 })));
+        }
+    }
+    let release = amendment(1, claim, Edit::Release(None));
+    for (broker, amendment) in [(2, release.clone()), (2, eviction(1)), (1, eviction(1)), (0, eviction(65_537))] {
+        assert_eq!(send(&mut log, broker, amending([amendment])), denied(Refusal::NotParty));
+    }
+    commit(&mut log, 0, amending([release]));
+    assert_eq!(log.own_board(1, 0).claims()[0].state, State::Evicted);
+}
+
+#[test]
+fn a_hold_lapses_unless_the_party_that_it_names_confirms_it_in_time() {
+    let mut log = Log::default();
+    let lapse = Time(log.tip.header().time.0 + 5 * 200);
+    let held = |lane| taking([Take { hold: Some(Hold { lapse, confirmer: Party::Owner }), ..door(lane).takes[0].clone() }]);
+    let [one, other] = [0, 1].map(|lane| amending([amendment(1, book(&mut log, 1, held(lane)), Edit::Confirm)]));
+    commit(&mut log, 0, one);
+    commit(&mut log, 1, other.clone());
+    assert_eq!(states(&log), [State::Standing; 2]);
+    let late = [log.claim(0, Claims { deadline: Some(lapse), ..other.clone() }), log.claim(1, held(2)), log.claim(0, other)];
+    assert_eq!(log.add(&late.map(|draft| draft.sign()))[..2], [denied(Refusal::Lapsed); 2]);
+    assert_eq!(states(&log), [State::Standing, State::Lapsed]);
+}
+
+#[test]
+fn each_guard_conflicts_with_just_what_it_names() {
+    let rows_of = |broker| Against::RowsOf(BrokerId(broker));
+    let guards = [Against::AnyRow, rows_of(1), rows_of(2), Against::Freeing { until: None }, Against::FreeingIfPassedOver { until: None }];
+    let elsewhere = amending([Amendment { page: page(1), ..eviction(1) }]);
+    for (signer, since, expected) in [
+        (1, door(0), [false, false, true, true, true]),
+        (0, amending([eviction(2)]), [false, true, false, false, true]),
+        (0, elsewhere, [true; 5]),
+    ] {
+        let mut log = Log::default();
+        let guarded = guards.map(|against| {
+            let guards = List::first_of([Guard { resource: dock(), page: page(0), against }]);
+            log.claim(3, Claims { guards, ..Claims::default() }).sign()
+        });
+        commit(&mut log, signer, since);
+        assert_eq!(Vec::from_iter(log.add(&guarded).iter().map(is_claimed)), expected);
+    }
+}
+
+#[test]
+fn a_booking_and_an_edit_of_its_plan_never_both_commit() {
+    let (mut log, mut firsts) = (Log::default(), [0; 2]);
+    let race = |log: &Log, lane| {
+        let booking = log.draft(1, dock().plan_key(None).as_str()).claiming(door(lane));
+        [booking, log.draft(0, dock().folder().as_str()).claiming(publishing("new", &[]))].map(|it| it.sign())
+    };
+    for lane in 0..12 {
+        let verdicts = log.add(&race(&log, lane));
+        let winner = verdicts.iter().position(is_claimed).unwrap();
+        assert_eq!(verdicts[1 - winner], conflict(0, log.tip.id.height.0));
+        firsts[winner] += 1;
+    }
+    assert!(firsts[0] > 0 && firsts[1] > 0);
+    for first in [0, 1] {
+        let both = race(&log, 99);
+        assert!(is_claimed(&log.submit(both[first].clone())));
+        assert_eq!(conflict(0, log.tip.id.height.0), log.submit(both[1 - first].clone()));
+    }
+}
+
+#[test]
+fn a_plan_is_written_only_in_its_signers_resource_and_cannot_rename_a_lane() {
+    let mut log = Log::default();
+    let stale = log.claim(0, publishing("stale", &[])).sign();
+    commit(&mut log, 0, publishing("first", &["a", "b"]));
+    assert_eq!(log.submit(stale), contested(Cause::Plan(0)));
+    commit(&mut log, 0, publishing("second", &["b", "c", "a", "d"]));
+    commit(&mut log, 1, publishing("rival", &["x"]));
+    assert_eq!(log.get(dock().plan_key(None).as_str()).unwrap(), "second");
+    let rows = log.list(&dock().folder());
+    assert!(rows.iter().all(|row| dock().head().contains(&row.key)));
+    let names = LaneNames::new([], &rows);
+    let lanes = ["a", "b", "c", "d"].map(|door| names.lane(&Label::new(door).unwrap()).map(Lane::number));
+    assert_eq!(lanes, [Some(0), Some(1), None, Some(3)]);
+    let listed = log.list(&Kind::Facility.listings(None));
+    assert!(listed.iter().map(|row| Listing::parse(row).unwrap().resource.owner.0).eq([0, 1]));
+}
+
+#[test]
+fn a_name_gets_one_deed_for_good() {
+    let (mut log, name) = (Log::default(), &dock().name);
+    let mut unproved = log.deed(3, name);
+    unproved.offer.holders = List::first_of(unproved.offer.holders.into_iter().take(2));
+    assert_eq!(log.submit(unproved.sign()), denied(Refusal::NameTaken));
+    let [one, other, late] = [0, 1, 2].map(|broker| log.deed(broker, name).sign());
+    let verdicts = log.add(&[one, other]);
+    let winner = verdicts.iter().position(is_claimed).unwrap();
+    assert_eq!([verdicts[1 - winner], log.submit(late)], [contested(Cause::Deed(0)); 2]);
+    for broker in [0, 1] {
+        assert_eq!(log.submit(log.deed(broker, name).sign()), denied(Refusal::NameTaken));
+    }
+    assert_eq!(Deed::parse(&log.list(&name.deed_key().folder())[0]).unwrap().0.owner, BrokerId(winner as u32));
+}
+
+#[test]
+fn a_bar_denies_takes_and_amendments_at_its_owners_resources_until_it_is_lifted() {
+    let mut log = Log::default();
+    let claim = book(&mut log, 1, door(0));
+    let bar = |log: &mut Log, is_barred| log.submit(log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred }));
+    assert_eq!(bar(&mut log, true), COMMITTED);
+    for claims in [door(1), amending([amendment(1, claim, Edit::Confirm)])] {
+        assert_eq!(send(&mut log, 1, claims), denied(Refusal::Barred));
+    }
+    commit(&mut log, 2, door(2));
+    let elsewhere = Resource { owner: BrokerId(2), ..dock() };
+    commit(&mut log, 1, taking([Take { resource: elsewhere, ..door(1).takes[0].clone() }]));
+    assert_eq!(bar(&mut log, false), COMMITTED);
+    commit(&mut log, 1, door(1));
+}
+
+#[test]
+fn anyone_frees_an_expelled_holders_doors_and_no_one_books_at_an_expelled_owners() {
+    let mut log = Log::default();
+    commit(&mut log, 3, door(0));
+    let replacing = Claims { takes: door(0).takes, ..amending([eviction(3)]) };
+    assert_eq!(send(&mut log, 1, replacing.clone()), denied(Refusal::NotParty));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(3))])), COMMITTED);
+    let claim = book(&mut log, 1, replacing);
+    assert_eq!(states(&log), [State::Evicted, State::Standing]);
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(0))])), COMMITTED);
+    assert_eq!(send(&mut log, 1, door(1)), denied(Refusal::OwnerExpelled));
+    commit(&mut log, 1, amending([amendment(1, claim, Edit::Release(None))]));
+}
+
+#[test]
+fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
+    let mut log = Log::default();
+    let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);
+    (0..Limits::PROTOCOL.window_rows / 512).for_each(|_| commit(&mut log, 1, amending(vec![note.clone(); 512])));
+    assert_eq!(send(&mut log, 1, door(0)), Some(Verdict::Full));
+    commit(&mut log, 2, door(0));
+    commit(&mut log, 0, amending([note, eviction(1)]));
+    log.idle(64 - log.tip.id.height.0);
+    assert_eq!(send(&mut log, 1, door(1)), Some(Verdict::Full));
+    commit(&mut log, 1, door(1));
+}
+
+#[test]
+fn the_rows_of_claims_take_their_share_of_a_shards_room() {
+    let mut log = Log::new(found(&[(1, 1); 4], Settings { shards: Shards::new(1).unwrap(), ..settings() }));
+    let night = |day: u32| take([wish(1440 * day..1440 * day + 9, [0], 1), wish(1440 * day + 1430..1440 * day + 1450, [1], 1)]);
+    let hog = (0..600).map(|nth| log.claim(1, taking((0..10).map(|each| night(5 * nth + each / 2)))).sign());
+    let all = Vec::from_iter(hog.chain([log.claim(2, door(5)).sign()]));
+    let (room, verdicts) = (log.tip.table.room(proofs::Shard(0)), log.add(&all));
+    assert!(is_claimed(&verdicts[600]) && verdicts.contains(&Some(Verdict::Full)));
+    let used = log.block(1).runs.as_ref().unwrap().values().next().unwrap().summary().weight;
+    assert!((room / 100 * 98..=room).contains(&used), "{used} of {room}");
+}
+
+#[test]
+fn the_worst_claims_keep_the_window_under_its_cap() {
+    let at = |nth: u32| Resource { name: Name::new(Kind::Trailer, &format!("{nth:x}")).unwrap(), ..dock() };
+    let hold = Some(Hold { lapse: Time(u64::MAX), confirmer: Party::Owner });
+    let takes = |nth: u32, hold, lanes: u16| {
+        let one = take([wish(0..9, 0..lanes, lanes.into())]);
+        taking((0..10).map(|each| Take { resource: at(10 * nth + each), hold, ..one.clone() }))
+    };
+    let release = amendment(1, Target::Old(Default::default()), Edit::Release(None));
+    let worst: [&dyn Fn(u32) -> Claims; 4] = [&|nth| takes(nth, None, 1), &|nth| takes(nth, hold, 1), &|nth| takes(nth, None, 100), &|nth| {
+        amending((0..100).map(|each| Amendment { resource: at(100 * nth + each), ..release.clone() }))
+    }];
+    for claims in worst {
+        let mut log = Log::new(found(&[(1, 1); 4], Settings::default()));
+        let fit = BLOCK_WEIGHT_MAX / weight(&log.claim(1, claims(9999)).sign());
+        let block = Vec::from_iter((0..fit as u32).map(|nth| log.claim(1, claims(nth)).sign()));
+        assert!(log.add(&block).iter().all(is_claimed));
+        assert!(64 * log.tip.window.bytes() < 256_000_000, "{} bytes", log.tip.window.bytes());
+    }
+}
+
+#[test]
+fn an_appointment_weighs_under_900_for_any_number_of_doors() {
+    let (log, plan) = (Log::default(), dock().plan_key(None));
+    let steps = format!("{plan} @b0/.keys/seal-to @b1/.keys/seal-to @b1/.freight/records/{:020}:={:0200}", 0, 0);
+    for doors in [1, 60, 256] {
+        let booking = log.draft(1, &steps).claiming(taking([take([wish(480..570, 0..doors, 1)])])).sign();
+        assert!(weight(&booking) < 900 && booking.encoded_len() <= 550, "{}", booking.encoded_len());
+    }
+}
+
+/// Broker 0 has version 1's plan for the dock, and broker 1 has the deed to another facility.
+fn on_version_1() -> Log {
+    let mut log = Log::new(found_on(Protocol::V1, &[(1, 1); 4], settings()));
+    let held = |name: &str| Decree::Declare(Namespace { name: name.parse().unwrap(), sharing: Sharing::Held { steward: None } });
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &["facility", "space"].map(held))), COMMITTED);
+    for (broker, key) in [(0, "facility/ord/plan"), (1, "facility/dfw/plan/deed")] {
+        assert_eq!(put(&mut log, broker, key), COMMITTED);
+    }
+    log
+}
+
+fn put(log: &mut Log, broker: u32, key: &str) -> Option<Verdict> {
+    log.submit(log.draft(broker, &format!("{key}=1")).showing(key, log.prove(key)).sign())
+}
+
+#[test]
+fn version_1_has_no_claims_and_those_that_read_before_the_switch_are_too_old() {
+    let mut log = on_version_1();
+    let (pool, opening) = log.opening();
+    for transaction in [log.claim(1, door(0)).sign(), log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred: true })] {
+        let payload = log.payload(&[log.batch(&[transaction])]);
+        assert!(Payload::check(payload.into(), &pool.committee(opening.round), Seats::from_iter([0])).is_none());
+    }
+    log.switch();
+    log.idle(1);
+    let first = log.tip.header().protocol_since.0;
+    assert_eq!(log.submit(log.claim(1, door(0)).read_at(first - 1).sign()), Some(Verdict::TooOld));
+    assert!(is_claimed(&log.submit(log.claim(1, door(0)).read_at(first).sign())));
+}
+
+#[test]
+fn no_rival_gets_the_deed_to_a_facility_of_version_1() {
+    let mut log = on_version_1();
+    log.switch();
+    log.idle(1);
+    for (owner, name) in [(0, "ord"), (1, "dfw")] {
+        let name = &Name::new(Kind::Facility, name).unwrap();
+        assert_eq!(log.submit(log.deed(2, name).sign()), denied(Refusal::NameTaken));
+        assert!(is_claimed(&log.submit(log.deed(owner, name).sign())));
+    }
+}
