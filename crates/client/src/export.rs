@@ -20,7 +20,7 @@ use proofs::{BadProof, Height, Shard};
 use crate::{Client, Error};
 
 /// The last byte is the format's version.
-pub const MAGIC: &[u8; 21] = b"harborline snapshot\0\x02";
+pub const MAGIC: &[u8; 21] = proofs::version::EXPORT;
 
 /// A shard's rows follow each other in order, and end with a `None`.
 type Line = Option<(Row, Past)>;

@@ -20,7 +20,7 @@ type Wrapped = ([u8; 32], [u8; 48]);
 /// The format's version, the content key for each recipient, and the ciphertext.
 type Envelope = (u8, List<Wrapped, 2>, List<u8, { Value::BYTES_MAX }>);
 
-const VERSION: u8 = 1;
+const VERSION: u8 = proofs::version::SEALING;
 const INFO: &[u8] = b"harborline freight";
 
 /// A secret that opens what is sealed to one broker.

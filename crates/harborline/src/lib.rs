@@ -33,6 +33,7 @@ mod serve;
 mod signals;
 mod terminal;
 mod torture;
+mod upgrade;
 
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -71,6 +72,9 @@ enum Command {
         after_help = "Example, which docs/runbook.md goes on with:\n  harborline recover salvage --dir ~/peer"
     )]
     Recover(recover::Command),
+    /// Move the log to this program's protocol version
+    #[command(subcommand, after_help = "Example:\n  harborline upgrade ready --dir ~/peer")]
+    Upgrade(upgrade::Command),
     #[command(flatten)]
     Past(past::Command),
     #[command(
@@ -129,6 +133,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Office(command) => office::run(command)?,
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
+        Command::Upgrade(command) => upgrade::run(command)?,
         Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", load::bench::run(&args)?),

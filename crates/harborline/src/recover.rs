@@ -20,7 +20,7 @@ use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salv
 use crate::home::{self, Home};
 
 /// The files that brokers send each other start with this. The last byte is the format's version.
-const MAGIC: &[u8] = b"harborline recovery\0\x04";
+const MAGIC: &[u8] = proofs::version::RECOVERY;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

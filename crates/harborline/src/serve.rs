@@ -154,6 +154,7 @@ async fn serve(
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     tokio::spawn(gateway.serve(http, office));
+    tokio::spawn(crate::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }

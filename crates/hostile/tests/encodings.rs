@@ -1,17 +1,40 @@
-//! Laptops upgrade late, so an encoding changes only on purpose. If one must, raise the version of the links,
-//! the journal or the genesis file, and run this with `HARBORLINE_REPIN=1` to store the new digests.
+//! Laptops upgrade late, so an encoding changes only on purpose. If one of the newest protocol version must, see
+//! `proofs::version`, and run this with `HARBORLINE_REPIN=1` to store the new digests.
 
 use fixtures::Log;
 use harborline_hostile::TARGETS;
-use proofs::Hash;
 use proofs::codec::encode;
+use proofs::{Hash, Protocol};
 use protocol::record::{Record, Shelved};
 
 const PINNED: &str = "tests/encodings.txt";
 
+/// Release 882db9df made these digests. They are never stored again: its users' folders and files depend on them.
+#[test]
+fn version_1_is_frozen() {
+    assert_eq!(digests(stored(Protocol::V1)), include_str!("encodings-v1.txt"));
+}
+
 #[test]
 fn what_is_sent_signed_or_stored_keeps_its_encoding() {
-    let log = Log::busy(7);
+    let messages = TARGETS.iter().find(|target| target.name == "messages").unwrap();
+    let digests =
+        digests([stored(Protocol::NEWEST), vec![("messages", (messages.seeds)().concat())]].concat());
+    if std::env::var_os("HARBORLINE_REPIN").is_some() {
+        std::fs::write(PINNED, &digests).unwrap();
+    }
+    let pinned = std::fs::read_to_string(PINNED).unwrap();
+    assert!(digests == pinned, "read the top of this file, for they are now:\n{digests}");
+}
+
+fn digests(encodings: Vec<(&str, Vec<u8>)>) -> String {
+    encodings.iter().map(|(name, bytes)| format!("{:?} {name}\n", Hash::of("pinned", bytes))).collect()
+}
+
+/// A sample of all that is signed or stored under `protocol`.
+fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
+    let mut log = Log::new(fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings()));
+    (0..7).for_each(|_| log.push(log.decide(&log.traffic()).block));
     let (block, ran) = (log.block(7), log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]));
     let offer =
         log.draft(0, "dock/ dock/a @b0/a=").choosing(["held/a:=1"]).showing("held/a", log.prove("held/a"));
@@ -33,22 +56,14 @@ fn what_is_sent_signed_or_stored_keeps_its_encoding() {
             ran.coded.share([3, 150].into_iter().collect()),
         ),
     ];
-    let messages = TARGETS.iter().find(|target| target.name == "messages").unwrap();
-    let encodings = [
+    vec![
         ("genesis", log.genesis.to_file()),
         ("transaction", encode(offer.sign().transaction())),
         ("journal records", encode(&records)),
         ("shelved items", encode(&shelved)),
-        ("messages", (messages.seeds)().concat()),
         ("body", encode(&ran.coded.coding())),
         ("search", encode(&log.search(block.step.changes.outcomes.all()[0].id, 5, 7))),
         ("read proof", encode(&log.prove("dock/1"))),
         ("fold", encode(&log.fold("dock/1", 7))),
-    ];
-    let digests = encodings.map(|(name, bytes)| format!("{:?} {name}\n", Hash::of("pinned", &bytes)));
-    if std::env::var_os("HARBORLINE_REPIN").is_some() {
-        std::fs::write(PINNED, digests.concat()).unwrap();
-    }
-    let pinned = std::fs::read_to_string(PINNED).unwrap();
-    assert!(digests.concat() == pinned, "read the top of this file, for they are now:\n{}", digests.concat());
+    ]
 }

@@ -1,42 +1,46 @@
-//! The first bytes that each end sends: the version that it speaks and the federation that it belongs to.
+//! The first bytes that each end sends: its newest version, its federation, and its oldest version.
 //!
-//! Their layout never changes, so any two versions can tell their users why they will not talk.
+//! A link speaks the newest version that both ends know. The layout never changes, so two programs that share no version
+//! can tell their users why they will not talk. Version 8 and earlier sent only the first two fields.
 
-use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
-use proofs::{FederationId, codec};
+use proofs::{FederationId, codec, version};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Fault;
 
-/// Covers the fragments and the messages inside them.
-const VERSION: u16 = 8;
-
 pub struct Greeting {
-    version: u16,
+    versions: RangeInclusive<u16>,
     federation: Vec<u8>,
 }
 
 impl Greeting {
     pub fn new(federation: &FederationId) -> Self {
-        Self { version: VERSION, federation: codec::encode(federation) }
+        Self { versions: version::LINKS, federation: codec::encode(federation) }
     }
 
     pub async fn say(&self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<(), Fault> {
-        stream.write_all(&[&self.version.to_le_bytes()[..], &self.federation].concat()).await?;
+        let [oldest, newest] = [self.versions.start(), self.versions.end()].map(|each| each.to_le_bytes());
+        stream.write_all(&[&newest[..], &self.federation, &oldest].concat()).await?;
         Ok(stream.flush().await?)
     }
 
-    /// Reads the other end's greeting, which must be the same as this one.
-    pub async fn expect(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<(), Fault> {
-        let version = stream.read_u16_le().await?;
+    /// Reads the other end's greeting, and returns the version that the link speaks.
+    pub async fn expect(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<u16, Fault> {
+        let newest = stream.read_u16_le().await?;
         let mut federation = vec![0; self.federation.len()];
         stream.read_exact(&mut federation).await?;
-        match version.cmp(&self.version) {
-            Ordering::Greater => Err(Fault::TooNew(version)),
-            Ordering::Less => Err(Fault::TooOld(version)),
-            Ordering::Equal if federation != self.federation => Err(Fault::OtherFederation),
-            Ordering::Equal => Ok(()),
+        if newest < *self.versions.start() {
+            return Err(Fault::TooOld(newest));
+        }
+        let (oldest, agreed) = (stream.read_u16_le().await?, newest.min(*self.versions.end()));
+        if oldest > agreed {
+            Err(Fault::TooNew(oldest))
+        } else if federation != self.federation {
+            Err(Fault::OtherFederation)
+        } else {
+            Ok(agreed)
         }
     }
 }
@@ -46,13 +50,24 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn another_version_is_named_as_newer_or_older() {
-        let ours = Greeting { version: 2, federation: vec![7] };
-        let mut said = Vec::new();
+    async fn both_ends_agree_on_the_newest_version_that_they_share_or_name_the_other_as_newer_or_older() {
+        let hear = async |ours, theirs| {
+            let ([ours, theirs], mut said) =
+                ([ours, theirs].map(|versions| Greeting { versions, federation: vec![7] }), Vec::new());
+            theirs.say(&mut said).await.unwrap();
+            ours.expect(&mut &said[..]).await
+        };
+        assert_eq!([hear(2..=3, 3..=4).await, hear(3..=4, 2..=3).await], [Ok(3), Ok(3)]);
+        assert_eq!(hear(3..=4, 3..=4).await, Ok(4));
+        assert_eq!(hear(2..=3, 4..=5).await, Err(Fault::TooNew(4)));
+        assert_eq!(hear(4..=5, 2..=3).await, Err(Fault::TooOld(3)));
+    }
+
+    #[tokio::test]
+    async fn the_last_release_reads_our_greeting_and_we_read_its_shorter_one() {
+        let (ours, mut said) = (Greeting { versions: 9..=10, federation: vec![7] }, Vec::new());
         ours.say(&mut said).await.unwrap();
-        assert_eq!(said, [2, 0, 7]);
-        assert_eq!(ours.expect(&mut &said[..]).await, Ok(()));
-        assert_eq!(ours.expect(&mut &[3, 0, 7][..]).await, Err(Fault::TooNew(3)));
-        assert_eq!(ours.expect(&mut &[1, 0, 7][..]).await, Err(Fault::TooOld(1)));
+        assert_eq!(said, [10, 0, 7, 9, 0]);
+        assert_eq!(ours.expect(&mut &[8, 0, 7][..]).await, Err(Fault::TooOld(8)));
     }
 }

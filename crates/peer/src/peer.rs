@@ -15,7 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::Presence;
-use proofs::{CertifiedHeader, Genesis, Height, SecretKey, Shard};
+use proofs::{CertifiedHeader, Genesis, Height, Protocol, SecretKey, Shard};
 use protocol::keeper::Progress;
 use protocol::node;
 use protocol::record::Shelf;
@@ -157,6 +157,11 @@ impl Peer {
     pub async fn stopped(&self) -> String {
         let why = self.ended.clone().wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
         why.unwrap_or_default()
+    }
+
+    /// Has the peer tell the log that it may run `protocol`.
+    pub fn say_ready(&self, protocol: Protocol) {
+        self.shared.roles().post.node.put(Rank::Own, node::Input::Ready(protocol));
     }
 
     /// Tells the log that this peer is going, and waits a little for that to be saved. It goes on working meanwhile.

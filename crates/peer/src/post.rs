@@ -300,7 +300,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_there_is_no_room_for_is_told_at_once() {
-        let federation = Federation { id: FederationId(Hash::ZERO), settings: Settings::default() };
+        let federation = Federation {
+            id: FederationId(Hash::ZERO),
+            settings: Settings::default(),
+            generation: Default::default(),
+        };
         let config = |seed| Config::new(SecretKey::from_seed([seed; 32]), federation.id);
         let listener = Listener::bind("127.0.0.1:0").unwrap();
         let address = listener.address().to_string().parse().unwrap();
@@ -325,7 +329,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_strangers_read_waits_among_the_strangers_where_anyone_is_answered() {
-        let federation = Federation { id: FederationId(Hash::ZERO), settings: Settings::default() };
+        let federation = Federation {
+            id: FederationId(Hash::ZERO),
+            settings: Settings::default(),
+            generation: Default::default(),
+        };
         let config = Config::new(SecretKey::from_seed([1; 32]), federation.id);
         let peer = Post::new(config, federation, 1, None, Arc::default());
         let question = Question::Feed { height: Height(0), shards: List::first_of([]) };

@@ -68,6 +68,7 @@ impl Federation {
             registry: Arc::new(Registry::found(brokers, peers, Vec::new(), settings.shards, 4).unwrap()),
             imported: Default::default(),
             predecessor: None,
+            v2: Default::default(),
         };
         let genesis = Arc::new(Genesis::new(founding).unwrap());
         let federation = Self { genesis, addresses, folder: TempDir::new().unwrap() };

@@ -13,10 +13,13 @@ use crate::pool::{Pool, Roster};
 use crate::registry::{Name, Registry};
 use crate::succession::Predecessor;
 use crate::table::{Cadence, Table};
-use crate::{BrokerId, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Shards, Time};
+use crate::version::{self, extended};
+use crate::{
+    BrokerId, Epoch, FederationId, Generation, Hash, Header, Height, Leaf, Protocol, Round, Shards, Time,
+};
 
-/// A genesis file starts with this. The last byte is the format's version.
-const MAGIC: &[u8; 12] = b"harborline\0\x09";
+/// A genesis file starts with this, and then one of [`version::GENESIS`].
+const MAGIC: [u8; 11] = *b"harborline\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
@@ -43,7 +46,7 @@ pub struct Settings {
     pub origin: Height,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Founding {
     pub name: Name,
     pub time: Time,
@@ -52,6 +55,16 @@ pub struct Founding {
     /// The root of each shard's imported rows, or none at all if the store starts empty.
     pub imported: List<Hash, { Shards::COUNT_MAX }>,
     pub predecessor: Option<Box<Predecessor>>,
+    pub v2: FoundingV2,
+}
+
+extended!(Founding { name, time, settings, registry, imported, predecessor } + { v2 });
+
+/// What protocol version 2 adds to a founding. Under version 1 every field has its default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FoundingV2 {
+    /// The generation of the log's first federation: 0, unless that was restored from an export.
+    pub first_generation: Generation,
 }
 
 /// A founding that makes sense, and what follows from it.
@@ -69,6 +82,7 @@ pub struct Genesis {
 pub struct Federation {
     pub id: FederationId,
     pub settings: Settings,
+    pub generation: Generation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -172,6 +186,11 @@ impl Settings {
         (2 * self.presence_blocks()).max(256)
     }
 
+    /// How long nine-tenths of the stake waits for the rest to be ready for a new protocol version.
+    pub fn upgrade_delay_blocks(&self) -> u64 {
+        self.presence_blocks()
+    }
+
     pub fn check(&self) -> Result<(), BadGenesis> {
         let need = |holds, otherwise| if holds { Ok(()) } else { Err(BadGenesis::Setting(otherwise)) };
         // The archive sends an epoch's headers in one message.
@@ -190,10 +209,24 @@ impl Settings {
 
 impl Founding {
     fn digest(&self) -> Hash {
-        Hash::of(
+        let digest = Hash::of(
             "founding",
             &(&self.name, self.time, self.settings, self.registry.root(), &self.imported, &self.predecessor),
-        )
+        );
+        if self.is_extended() { Hash::of("founding 2", &(digest, &self.v2)) } else { digest }
+    }
+
+    fn federation(&self, id: Hash) -> Federation {
+        let recoveries = self.predecessor.as_ref().map_or(0, |old| old.earlier.len() as u32 + 1);
+        let generation = self.v2.first_generation.plus(recoveries);
+        Federation { id: FederationId(id), settings: self.settings, generation }
+    }
+
+    /// The version of its genesis file, unless no version can hold it.
+    fn file_version(&self) -> Option<u8> {
+        let protocol = self.registry.protocol();
+        let (_, version) = version::GENESIS.into_iter().find(|(each, _)| *each == protocol)?;
+        (protocol > Protocol::V1 || !self.is_extended()).then_some(version)
     }
 }
 
@@ -205,6 +238,9 @@ impl Genesis {
     pub fn new(founding: Founding) -> Result<Self, BadGenesis> {
         let settings = founding.settings;
         settings.check()?;
+        founding
+            .file_version()
+            .ok_or(BadGenesis::Setting("its protocol version does not allow this founding"))?;
         if ![0, settings.shards.count()].contains(&founding.imported.len()) {
             return Err(BadGenesis::Setting("an import has one root for each shard"));
         }
@@ -225,14 +261,13 @@ impl Genesis {
             }
         }
         let seed = founding.digest();
-        let nameless = Federation { id: FederationId(seed), settings };
-        let pool = Pool::draw(nameless, Epoch(1), seed, &founding.registry, &[]);
+        let pool = Pool::draw(founding.federation(seed), Epoch(1), seed, &founding.registry, &[]);
         Ok(Self::with(founding, pool.ok_or(BadGenesis::Setting("no one can vote"))?.roster().clone()))
     }
 
     fn with(founding: Founding, roster: Roster) -> Self {
-        let id = FederationId(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
-        let federation = Federation { id, settings: founding.settings };
+        let federation =
+            founding.federation(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
         Self { founding, federation, pool: Pool::new(federation, roster), signatures: BTreeMap::new() }
     }
 
@@ -251,18 +286,17 @@ impl Genesis {
     /// Reads only the front of a genesis file, whose size does not depend on the number of peers. Its registry
     /// shows the brokers and the namespaces. That is enough for anyone but the members of the first pool.
     pub fn from_front(reader: &mut impl Read) -> Result<Self, BadGenesis> {
-        let (version, name) = MAGIC.split_last().expect("not empty");
-        let magic = <[u8; MAGIC.len()]>::deserialize_reader(reader).map_err(|_| BadGenesis::NotGenesis)?;
-        match magic.strip_prefix(name) {
-            Some([found]) if found == version => {}
-            Some([found]) if found > version => return Err(BadGenesis::TooNew(*found)),
-            Some([found]) => return Err(BadGenesis::TooOld(*found)),
+        let [(_, oldest), .., (_, newest)] = version::GENESIS;
+        let version = match <([u8; MAGIC.len()], u8)>::deserialize_reader(reader) {
+            Ok((MAGIC, found)) if found > newest => return Err(BadGenesis::TooNew(found)),
+            Ok((MAGIC, found)) if found < oldest => return Err(BadGenesis::TooOld(found)),
+            Ok((MAGIC, found)) => found,
             _ => return Err(BadGenesis::NotGenesis),
-        }
+        };
         let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
         let (founding, roster, id) = front.map_err(|error| codec::Malformed(error.to_string()))?;
         let genesis = Self::with(founding, roster);
-        if genesis.id() != id {
+        if genesis.id() != id || genesis.founding.file_version() != Some(version) {
             return Err(changed());
         }
         // A table with rows hidden has the same root, and a smaller total of stake.
@@ -274,7 +308,8 @@ impl Genesis {
 
     pub fn to_front(&self) -> Vec<u8> {
         let founding = Founding { registry: self.registry().only_brokers().into(), ..self.founding.clone() };
-        codec::encode(&(MAGIC, founding, self.pool.roster(), self.id()))
+        let version = founding.file_version().expect("checked when this genesis was made");
+        codec::encode(&(MAGIC, version, founding, self.pool.roster(), self.id()))
     }
 
     pub fn to_file(&self) -> Vec<u8> {
@@ -344,6 +379,8 @@ impl Genesis {
             load: 0,
             weight: 0,
             quiet: u8::MAX,
+            protocol: self.registry().protocol(),
+            protocol_since: self.registry().protocol_since(),
         }
     }
 }

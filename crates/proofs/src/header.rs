@@ -10,9 +10,10 @@ use crate::certificate::{Aggregate, BlockId, Certificate, Motion, Statement};
 use crate::log::{ConsistencyProof, Frontier, Subtree, leaf_hash};
 use crate::pieces::Coding;
 use crate::pool::Pool;
-use crate::{BadProof, Epoch, Genesis, Hash, Height, Round, Time, codec};
+use crate::version::extended;
+use crate::{BadProof, Epoch, Genesis, Hash, Height, Protocol, Round, Time, codec};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub height: Height,
     pub epoch: Epoch,
@@ -41,8 +42,20 @@ pub struct Header {
     pub load: u32,
     /// The weight of the payload's transactions, by which leaders judge how much a round can take.
     pub weight: u32,
-    /// How many blocks in a row, up to this one, have had nothing but the registry's actions. It stops at 255.
+    /// How many blocks in a row, up to this one, have had nothing but the registry's actions. It stops at 255,
+    /// or at 1 while the log is switching versions, which keeps blocks coming at full pace.
     pub quiet: u8,
+    /// The version of the rules that decided this block.
+    pub protocol: Protocol,
+    /// The height of the first block under that version, or 0 if the log was founded on it.
+    pub protocol_since: Height,
+}
+
+extended! {
+    Header {
+        height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
+        transactions, load, weight, quiet,
+    } + { protocol, protocol_since }
 }
 
 /// A header with the log before it, which together give the log's root.

@@ -41,13 +41,15 @@ pub mod transaction;
 pub mod tree;
 pub mod trie;
 mod twig;
+pub mod version;
 
 pub use genesis::{Federation, Genesis};
 pub use hash::{FederationId, Hash};
 pub use header::{CertifiedHeader, Descendant, Header, Leaf, SealedHeader};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
-pub use numbers::{BrokerId, Epoch, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use numbers::{BrokerId, Epoch, Generation, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use version::Protocol;
 
 /// Why a proof was rejected. Whoever sent it is lying, or belongs to another federation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

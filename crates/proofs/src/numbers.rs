@@ -67,6 +67,10 @@ counter! {
     /// One committee's attempt at a block, counted from 1 within its epoch.
     Round(u32)
 }
+counter! {
+    /// How many recoveries and restores lie behind a log. Either may use heights again, so it orders before a height.
+    Generation(u32)
+}
 number! {
     /// A broker's place in the registry.
     BrokerId(u32)

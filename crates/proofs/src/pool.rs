@@ -15,8 +15,10 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
+use crate::version::extended;
 use crate::{
-    BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerId, PeerKey, Round,
+    BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey,
+    Protocol, Round,
 };
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
@@ -50,7 +52,7 @@ pub struct Member {
 }
 
 /// A pool as it is sent and stored.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
     pub epoch: Epoch,
     pub seed: Hash,
@@ -61,7 +63,12 @@ pub struct Roster {
     pub crews: List<MemberId, { SEATS * Self::CREW_MAX }>,
     /// As it was in the registry that this pool was drawn from.
     pub attendance: Attendance,
+    /// The version of the rules for the epoch's blocks, and the height of the log's first block under that version.
+    pub protocol: Protocol,
+    pub protocol_since: Height,
 }
+
+extended!(Roster { epoch, seed, members, crews, attendance } + { protocol, protocol_since });
 
 /// A roster that was drawn here, or that a certified header names.
 #[derive(Debug)]
@@ -203,12 +210,17 @@ impl Pool {
             return None;
         }
         let (members, crews) = (List::first_of(members), List::first_of(crews));
-        Some(Self::new(federation, Roster { epoch, seed, members, crews, attendance }))
+        let (protocol, protocol_since) = registry.protocol_drawn();
+        Some(Self::new(
+            federation,
+            Roster { epoch, seed, members, crews, attendance, protocol, protocol_since },
+        ))
     }
 
-    /// The same crews for another epoch, when there is no one else to draw.
-    pub fn again(&self, seed: Hash) -> Arc<Self> {
-        Self::new(self.federation, Roster { epoch: self.epoch().next(), seed, ..self.roster.clone() })
+    /// The same crews for another epoch, when `registry` has no one to draw.
+    pub fn again(&self, seed: Hash, registry: &Registry) -> Arc<Self> {
+        let (epoch, (protocol, protocol_since)) = (self.epoch().next(), registry.protocol_drawn());
+        Self::new(self.federation, Roster { epoch, seed, protocol, protocol_since, ..self.roster.clone() })
     }
 
     /// Accepts the roster that `header` names as the next.
@@ -247,6 +259,16 @@ impl Pool {
 
     pub fn epoch(&self) -> Epoch {
         self.roster.epoch
+    }
+
+    /// The version of the rules for this pool's blocks.
+    pub fn protocol(&self) -> Protocol {
+        self.roster.protocol
+    }
+
+    /// The height of the first block under that version, or 0 if the log was founded on it.
+    pub fn protocol_since(&self) -> Height {
+        self.roster.protocol_since
     }
 
     pub fn roster(&self) -> &Roster {

@@ -165,7 +165,7 @@ impl Provenance {
 
 impl ReceiptFile {
     /// The last byte is the format's version.
-    pub const MAGIC: &[u8; 20] = b"harborline receipt\0\x02";
+    pub const MAGIC: &[u8; 20] = crate::version::RECEIPT;
 
     pub fn to_file(&self) -> Vec<u8> {
         codec::encode(&(Self::MAGIC, self))

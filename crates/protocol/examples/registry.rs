@@ -40,6 +40,7 @@ fn holding(peers: u32) {
         registry,
         imported: Default::default(),
         predecessor: None,
+        v2: Default::default(),
     });
     let mut log = Log::new(genesis.unwrap().into());
 

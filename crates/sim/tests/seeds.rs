@@ -6,12 +6,18 @@ use std::thread;
 
 use fixtures::may_fail;
 use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
-use proofs::memo;
+use proofs::{Protocol, memo};
 use protocol::liar::{Habits, Lie};
 
 fn pass(plan: Plan) -> Report {
     let name = plan.to_string();
     memo::during(|| run(plan)).unwrap_or_else(|why| panic!("{name}: {why}"))
+}
+
+/// A seed that once found a fault. The genesis decides every draw, so only version 1 has the run that found it.
+fn replay(plan: Plan) {
+    pass(Plan { protocol: Protocol::V1, ..plan.clone() });
+    pass(plan);
 }
 
 /// Four equal, honest peers that each keep every shard, with brokers that do all but overload them, and no faults.
@@ -53,7 +59,7 @@ fn with_lying_keepers(seed: u64, count: usize) -> Plan {
 fn the_first_seeds_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let (_, failures) =
-        run_plans((1..=(10 * cores as u64).min(300)).map(Plan::new).collect(), cores, |_, _, _| {});
+        run_plans((1..=(10 * cores as u64).min(300)).map(Plan::random).collect(), cores, |_, _, _| {});
     assert!(
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
@@ -366,47 +372,56 @@ fn an_empty_disk_is_mended_even_if_the_clock_is_behind() {
     }
 }
 
+#[test]
+fn the_log_switches_versions_under_every_fault_and_a_liar() {
+    for seed in 1..=4 {
+        let plan =
+            Plan { faults: Fault::ALL.into(), blocks: 120, ..with_liar(seed, &Habits::default().lies) };
+        assert_eq!(pass(plan.with_switch()).count("switches of protocol version"), 1, "seed {seed}");
+    }
+}
+
 /// Seed 4874. Peers that restarted with a record from before a snapshot had its digest freed their pieces of it.
 #[test]
 fn a_snapshot_is_not_freed_on_the_word_of_an_older_record() {
-    pass(Plan::new(4874));
+    replay(Plan::new(4874));
 }
 
 /// Seed 3589. A peer's word for a snapshot reached the log after its disk was wiped, and it called itself mended.
 #[test]
 fn a_peer_is_mending_while_it_lacks_what_it_reported_before_its_disk_was_lost() {
-    pass(Plan::new(3589));
+    replay(Plan::new(3589));
 }
 
 /// Seed 257. Each old write cost a turn round all the keepers, and a liar could hold each turn for seconds.
 #[test]
 fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {
-    pass(Plan::new(257));
+    replay(Plan::new(257));
 }
 
 /// Every disk kept a header that a descendant had certified, and lost those after it. Each peer then threw away
 /// the notarizations that it needed to seal them again, as being of rounds that were over.
 #[test]
 fn headers_that_every_disk_lost_are_sealed_again() {
-    pass(Plan::new(3286));
+    replay(Plan::new(3286));
 }
 
 /// A peer that had leapt came back at a tip from before the leap, without its votes since.
 #[test]
 fn a_leap_is_not_forgotten() {
-    pass(Plan::new(4336));
+    replay(Plan::new(4336));
 }
 
 /// A flipped bit lengthened the shelf's last item, which read well until the next was added.
 #[test]
 fn a_piece_that_seems_whole_after_a_flipped_bit_stays_whole() {
-    pass(Plan::new(8588));
+    replay(Plan::new(8588));
 }
 
 /// A minute's pause counted as a minute wasted on one epoch, so a withheld snapshot had the next minute to itself.
 #[test]
 fn a_pause_is_not_held_against_the_bundle_that_was_being_sought() {
-    pass(Plan::new(1206));
+    replay(Plan::new(1206));
 }
 
 /// `count` equal peers, of which the last lies.
@@ -526,7 +541,7 @@ fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_r
 /// This peer owes pieces of blocks whose other seats have gone.
 #[test]
 fn an_empty_disk_is_mended_though_the_other_seats_of_its_old_blocks_have_gone() {
-    pass(Plan::new(234).with_churn());
+    replay(Plan::new(234).with_churn());
 }
 
 #[test]
@@ -616,7 +631,7 @@ fn every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie() {
 fn a_revoked_peer_with_half_of_the_stake_hands_on_its_part_of_the_archive() {
     let plan = Plan { stakes: vec![1400, 1400, 10_700, 6499], ..equals(1, 4, &[Lie::Garbled]) };
     pass(plan.with_churn());
-    pass(Plan::new(151).with_churn());
+    replay(Plan::new(151).with_churn());
 }
 
 /// The same for a snapshot, which no seat has. It must be handed on long before the next would take its place.
@@ -703,7 +718,7 @@ fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
+    let plans = (10_001..).map(Plan::random).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }
@@ -723,7 +738,7 @@ fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() 
 /// Seed 4568. A peer reckoned its start as the tip's time less all that it had run, though the tip had stood still.
 #[test]
 fn a_stall_does_not_end_the_mending_of_a_peer_that_started_with_its_clock_behind() {
-    pass(Plan::new(4568));
+    replay(Plan::new(4568));
     for seed in 1..=3 {
         pass(Plan { ordeal: Some(Ordeal::Stall), work: vec![Work::Book], ..calm(seed) });
     }

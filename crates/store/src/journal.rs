@@ -26,7 +26,7 @@ const DAMAGED: &str = "journal.damaged";
 
 const MAGIC: [u8; 18] = *b"harborline journal";
 /// Covers the shelf too.
-const VERSION: u16 = 3;
+const VERSION: u16 = proofs::version::JOURNAL;
 const LABEL_BYTES: usize = MAGIC.len() + 2 + 32 + CHECKSUM_BYTES;
 const MARK_BYTES: usize = 8 + CHECKSUM_BYTES;
 const ENTRIES_AT: usize = LABEL_BYTES + 2 * MARK_BYTES;

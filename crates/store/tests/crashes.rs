@@ -43,6 +43,8 @@ fn leaf(height: u64) -> Leaf {
         load: 0,
         weight: 0,
         quiet: 0,
+        protocol: Default::default(),
+        protocol_since: Height(0),
     };
     Leaf { header, before: Frontier::default() }
 }
@@ -217,6 +219,8 @@ fn a_real_directory_keeps_it_all() {
         members: Default::default(),
         crews: Default::default(),
         attendance: Default::default(),
+        protocol: Default::default(),
+        protocol_since: Height(0),
     };
     store.apply(Disk::Shelve(Shelved::Roster(Box::new(roster.clone())))).unwrap();
     (1..=8).for_each(|height| take_part(&mut store, height).unwrap());

@@ -112,6 +112,7 @@ fn genesis(epoch_blocks: u64, held: &[&str], ghosts: u32) -> Genesis {
         registry,
         imported: Default::default(),
         predecessor: None,
+        v2: Default::default(),
     })
     .unwrap()
 }

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use proofs::Protocol;
 
 use super::{How, Whose};
 use crate::gateway::shapes::{self, Status, Stuck};
@@ -48,8 +49,9 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
     let mut words = format!(
         "Peer {name} of broker {broker} is {serving}, in federation {federation}.\n\
          The log is at height {height} (epoch {epoch}, round {round}), with root {root}.\n\
-         Its newest block is {:.1} s old.",
-        *age_ms as f64 / 1000.0
+         Its newest block is {:.1} s old.\n{}",
+        *age_ms as f64 / 1000.0,
+        crate::upgrade::in_words(Protocol(status.protocol), status.ready_for_protocol.map(Protocol))
     );
     if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), fragile_vaults, bytes, .. } =
         status.archive

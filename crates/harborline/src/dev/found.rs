@@ -105,6 +105,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         registry,
         imported,
         predecessor: None,
+        v2: Default::default(),
     })?;
     let (file, front) = (genesis.to_file(), genesis.to_front());
 

@@ -278,7 +278,7 @@ pub fn writer(federation: &Path, broker: usize) -> Result<SecretKey> {
     Ok(SecretKey::from_seed(seed.context("the file of writers' keys is damaged")?))
 }
 
-fn homes(dir: &Path) -> Result<Vec<(u32, Home)>> {
+pub fn homes(dir: &Path) -> Result<Vec<(u32, Home)>> {
     Ok(list::numbers(dir)?.into_iter().map(|number| (number, peer_home(dir, number))).collect())
 }
 

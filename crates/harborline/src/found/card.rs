@@ -195,6 +195,7 @@ pub fn found(args: &Found) -> Result<()> {
         registry: Arc::new(registry),
         imported,
         predecessor: None,
+        v2: Default::default(),
     })?;
     home::write_new(&args.out, &genesis.to_file())?;
     say!("{}", super::describe(&genesis));

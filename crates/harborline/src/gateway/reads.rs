@@ -147,6 +147,8 @@ pub fn status_of(gateway: &Gateway) -> Status {
         age_ms: age.as_millis() as u64,
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
+        protocol: node.tip.protocol.0,
+        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.ready.0),
         // A disk that was rolled back has every shard, as of some old block.
         serving: serving && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),

@@ -42,6 +42,10 @@ pub struct Status {
     pub age_ms: u64,
     pub epoch: u32,
     pub round: u32,
+    /// The protocol version that the log runs at that height.
+    pub protocol: u8,
+    /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
+    pub ready_for_protocol: Option<u8>,
     /// Whether this peer has caught up, and answers for all of its shards. Until it has, `height` may be lower than
     /// it was before the peer started.
     pub serving: bool,

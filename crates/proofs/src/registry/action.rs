@@ -12,7 +12,8 @@ use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::identity::{Signature, all_signed};
 use crate::{
-    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards, Time,
+    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, SecretKey, Shard,
+    Shards, Time,
 };
 
 /// A BLS signature takes about as long to check as this many transactions do.
@@ -40,6 +41,8 @@ pub enum Action {
     Cosign(Height, BlsSignature),
     /// What it has done for this vault.
     Archive(Shard, Report),
+    /// Its operator has said that it may run this protocol version.
+    Ready(Protocol),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -169,6 +172,10 @@ pub enum Refusal {
     TooOften,
     #[error("that is this broker's last voter, and its empty seats would stop the log within two epochs")]
     LastVoter,
+    #[error(
+        "it needs a newer protocol version than the log runs: finish the upgrade with `harborline upgrade ready`"
+    )]
+    NotUpgraded,
 }
 
 impl Card {
@@ -245,6 +252,26 @@ impl Resolution {
 }
 
 impl Action {
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        let of_decree = |decree: &Decree| match decree {
+            Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
+        };
+        match self {
+            Self::Order { order, .. } => match order {
+                Order::Enrol { .. } | Order::Rotate(..) | Order::Rekey { .. } => Protocol::V1,
+                Order::Revoke(_) | Order::Retire(_) => Protocol::V1,
+            },
+            Self::Resolve(resolution, _) => {
+                resolution.decrees.iter().map(of_decree).max().unwrap_or_default()
+            }
+            Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
+            Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
+            // The only addition to version 1, which had no way to leave it.
+            Self::Ready(_) => Protocol::V1,
+        }
+    }
+
     fn card(&self) -> Option<(BrokerId, &Card)> {
         match self {
             Self::Order { broker, order: Order::Enrol { card, .. } | Order::Rotate(_, card), .. } => {
@@ -301,7 +328,7 @@ impl Action {
             Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
             Self::Archive(..) => 8,
-            Self::Present(_) | Self::Leave | Self::Move(_) => 2,
+            Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,
         };
         besides_keys + BLS_CHECKS * self.new_keys().len()
     }

@@ -54,6 +54,7 @@ impl Registry {
     pub fn draft(&self, settings: Settings, last: &Leaf, time: Time) -> Draft<'_> {
         let Header { height, brokers, .. } = last.header;
         let mut registry = self.clone();
+        registry.switch_at(height.next());
         if settings.is_landmark(height) {
             registry.rows.landmarks.open(last.id(), brokers, &self.rows.brokers);
         }
@@ -91,6 +92,7 @@ impl Registry {
         draft.reassign();
         draft.tend_archive(last);
         draft.rotate(&last.header, stalled);
+        draft.plan_switch();
         draft.registry
     }
 
@@ -143,6 +145,7 @@ impl Draft<'_> {
     }
 
     fn attempt(&mut self, Deed { signer, read_height, action }: &Deed) -> Result<(), Refusal> {
+        unless(action.protocol() <= self.protocol(), Refusal::NotUpgraded)?;
         let own = self.parent.find(signer).filter(|(_, peer)| peer.address.is_some());
         let own = own.map(|(id, peer)| (id, peer.broker)).ok_or(Refusal::NotEnrolled);
         match &**action {
@@ -159,6 +162,7 @@ impl Draft<'_> {
             Action::Resolve(resolution, approvals) => self.resolve(resolution, approvals),
             Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
+            Action::Ready(protocol) => self.hear_ready(own?.0, *protocol),
             Action::Move(address) => self.move_to(own?.0, address),
             Action::Filled(shards) => self.filled(own?.0, shards),
             Action::Archive(vault, report) => self.hear_report(own?.0, *vault, report),
@@ -291,7 +295,8 @@ impl Draft<'_> {
         let has_room = has_room(own, registry.index.keys.len(), brokers);
         unless(has_room && registry.rows.peers.len() < u32::MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
-        registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
+        registry
+            .add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never, registry.protocol()) });
         self.return_stranded_shards(PeerId(self.registry.rows.peers.len() - 1));
         self.tend_witness(broker, None)
     }

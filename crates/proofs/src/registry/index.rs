@@ -4,7 +4,7 @@ use imbl::{HashMap, OrdSet};
 
 use super::{Entry, Presence, Registry, Rows};
 use crate::committee::SEATS;
-use crate::{BrokerId, Height, PeerId, PeerKey, Writer};
+use crate::{BrokerId, Height, PeerId, PeerKey, Protocol, Writer};
 
 pub const ANYONE: [PeerId; 2] = [PeerId(0), PeerId(u32::MAX)];
 /// A peer that has been absent for this many blocks is called, in case all the peers that it knows have gone.
@@ -17,10 +17,11 @@ pub struct Index {
     /// With whether each may write, so that a booking needs one look.
     pub keys: HashMap<PeerKey, (Writer, bool)>,
     by_broker: OrdSet<(BrokerId, PeerId)>,
-    /// These three hold only the peers that are present.
+    /// These four hold only the peers that are present.
     pub by_presence: OrdSet<(Presence, PeerId)>,
     pub by_load: OrdSet<(BrokerId, u32, PeerId)>,
     by_seat: OrdSet<(u8, PeerId)>,
+    pub by_readiness: OrdSet<(Protocol, PeerId)>,
 }
 
 fn seat(id: PeerId) -> u8 {
@@ -52,6 +53,7 @@ impl Index {
         let present = entries.map(|entry| entry.filter(|entry| entry.presence.is_present()));
         refile(&mut self.by_presence, present.map(|entry| Some((entry?.presence, id))));
         refile(&mut self.by_load, present.map(|entry| Some((entry?.peer.broker, entry?.load(), id))));
+        refile(&mut self.by_readiness, present.map(|entry| Some((entry?.ready, id))));
         refile(&mut self.by_seat, present.map(|entry| entry.map(|_| (seat(id), id))));
     }
 }

@@ -19,6 +19,7 @@ mod presence;
 mod recover;
 mod rotation;
 mod rows;
+mod upgrade;
 mod vault;
 mod witness;
 
@@ -41,10 +42,12 @@ pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
+use self::upgrade::Upgrade;
 pub use self::vault::{Duty, Former, Health, Post, PostId, Rebuildable, Renewal, Report, Vault, panel};
 use crate::codec::List;
 use crate::landmark::Landmarks;
-use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards, Writer};
+use crate::version::extended;
+use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Shard, Shards, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRegistry {
@@ -62,7 +65,7 @@ pub enum BadRegistry {
     TooLarge,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 struct Head {
     namespaces: List<Namespace, 255>,
     /// The number that the next resolution must bear.
@@ -75,6 +78,18 @@ struct Head {
     archive: Health,
     rebuildable: Rebuildable,
     safe_epochs: Orders,
+    v2: HeadV2,
+}
+
+extended! {
+    Head { namespaces, resolutions, considered, next_shard, hurried, archive, rebuildable, safe_epochs } + { v2 }
+}
+
+/// What protocol version 2 adds to the registry. Every excerpt carries it. Under version 1 every field but `upgrade`
+/// keeps its default value, and `upgrade` does until peers say that they are ready.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct HeadV2 {
+    upgrade: Upgrade,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -142,7 +157,7 @@ impl Registry {
             keepers: keepers.into_iter().map(|peers| Keepers { peers, ..Keepers::default() }).collect(),
             ..Rows::default()
         };
-        let mut registry = Self { rows, index: Index::default() };
+        let mut registry = Self { rows, index: Index::default() }.starting_on(Protocol::NEWEST);
         for (peer, shards) in peers.into_iter().zip(kept) {
             if registry.broker(peer.broker).is_none() {
                 return Err(BadRegistry::NoSuchBroker(peer.name));
@@ -151,7 +166,10 @@ impl Registry {
                 return Err(BadRegistry::Twice(peer.key.to_string()));
             }
             let presence = if peer.address.is_some() { Presence::Present(Epoch(0)) } else { Presence::Never };
-            registry.add(Entry { shards: List::first_of(shards), ..Entry::new(peer, presence) });
+            registry.add(Entry {
+                shards: List::first_of(shards),
+                ..Entry::new(peer, presence, Protocol::NEWEST)
+            });
         }
         if registry.line().is_empty() { Err(BadRegistry::NoVoters) } else { Ok(registry) }
     }

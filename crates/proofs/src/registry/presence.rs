@@ -115,8 +115,10 @@ impl Draft<'_> {
         let stakes = self.stakes.get_or_init(|| {
             // A refused order can be given again in each block, so one voter that is present stands for all of its broker's.
             let last = |id| {
-                let mut present = self.parent.present_of(id).filter_map(|peer| self.parent.entry(peer));
-                let voter = present.find(|entry| entry.peer.voter.is_some()).map(|entry| entry.presence);
+                let present = self.parent.present_of(id).filter_map(|peer| self.parent.entry(peer));
+                let voters = present.filter(|entry| entry.peer.voter.is_some());
+                let voter =
+                    voters.map(|entry| self.parent.presence_in_draw(entry)).find(|it| it.is_present());
                 voter.or_else(|| Some(self.parent.stake_of(id)?.last)).unwrap_or(Presence::Never)
             };
             let staked = self.parent.brokers().filter(|(_, broker)| broker.stake > 0);
@@ -230,12 +232,12 @@ impl Registry {
     pub fn stake_of(&self, broker: BrokerId) -> Option<Stake<'_>> {
         let stake = Some(self.broker(broker)?.stake).filter(|stake| *stake > 0)?;
         let entries = self.peers_of(broker).map(|(_, entry)| entry);
-        let voters: Vec<&Entry> = entries.filter(|entry| entry.peer.voter.is_some()).collect();
-        let latest = voters.iter().map(|entry| entry.presence).max();
+        let voters = entries.filter(|entry| entry.peer.voter.is_some());
+        let voters: Vec<(&Entry, _)> = voters.map(|entry| (entry, self.presence_in_draw(entry))).collect();
+        let latest = voters.iter().map(|(_, presence)| *presence).max();
         let last = latest.max(self.account(broker)?.vacated.map(Presence::Gone))?;
-        let voters =
-            voters.iter().filter(|entry| Some(entry.presence) == latest || entry.presence.is_present());
-        let voters = voters.map(|entry| &entry.peer).collect();
+        let voters = voters.iter().filter(|(_, presence)| Some(*presence) == latest || presence.is_present());
+        let voters = voters.map(|(entry, _)| &entry.peer).collect();
         (last != Presence::Never).then_some(Stake { broker, stake, voters, last })
     }
 
@@ -277,7 +279,7 @@ mod tests {
                 let key = PeerKey(Hash::of("peer", &registry.rows.peers.len()).0);
                 let (name, voter) = (card.name.clone(), (lot(3) > 0).then(|| voter.clone()));
                 let peer = Peer { name, key, broker, address: None, may_write: true, voter };
-                registry.add(Entry::new(peer, any_presence(lot)));
+                registry.add(Entry::new(peer, any_presence(lot), registry.protocol()));
             }
         }
         // The index of the present must follow every change.

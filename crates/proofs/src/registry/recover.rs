@@ -41,6 +41,7 @@ impl Registry {
         for (id, account) in registry.clone().rows.accounts.iter().filter(|(_, it)| it.vacated.is_some()) {
             registry.rows.accounts.set(id, Some(Account { vacated: None, ..account.clone() }));
         }
+        registry.forget_readiness();
         // They were signed for the old identity.
         registry.rows.landmarks = Default::default();
         if registry.line().is_empty() { Err(Refusal::NoVoters) } else { Ok(registry) }

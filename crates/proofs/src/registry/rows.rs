@@ -5,7 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Duty, Presence};
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
 use crate::codec::{List, Text};
-use crate::{Address, BrokerId, Contact, Height, PeerId, PeerKey, Shard, Shards, Time};
+use crate::version::extended;
+use crate::{Address, BrokerId, Contact, Height, PeerId, PeerKey, Protocol, Shard, Shards, Time};
 
 pub const BROKERS_MAX: usize = 65_535;
 pub const PEERS_MAX: usize = 1_000_000;
@@ -98,7 +99,7 @@ pub struct Account {
 }
 
 /// A peer, and what the log has made of it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub peer: Peer,
     pub presence: Presence,
@@ -116,7 +117,11 @@ pub struct Entry {
     pub(super) lapses: u16,
     /// The read height of its last word on its presence, so that an older word cannot overrule it.
     pub(super) spoke_at: Height,
+    /// The newest protocol version that it has said it is ready for, or else the one under which it was enrolled.
+    pub ready: Protocol,
 }
+
+extended!(Entry { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at } + { ready });
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Keepers {
@@ -143,9 +148,9 @@ impl Voter {
 }
 
 impl Entry {
-    pub(super) fn new(peer: Peer, presence: Presence) -> Self {
+    pub(super) fn new(peer: Peer, presence: Presence, ready: Protocol) -> Self {
         let (arrived, changed, shards, filling, duties, lapses, spoke_at) = Default::default();
-        Self { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at }
+        Self { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at, ready }
     }
 }
 

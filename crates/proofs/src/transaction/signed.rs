@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::sheaf::climb;
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
-use crate::FederationId;
 use crate::identity::all_signed;
+use crate::{FederationId, Protocol};
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
 #[derive(Clone, Debug)]
@@ -32,9 +32,18 @@ pub enum BadTransaction {
     TooManyKeys,
     #[error("a signature inside its action is wrong, or it names keys as well: make it again")]
     BadAction,
+    #[error("{}", crate::registry::Refusal::NotUpgraded)]
+    NotUpgraded,
 }
 
 pub type Rejected = (TransactionId, BadTransaction);
+
+impl Transaction {
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        self.action().map_or(Protocol::V1, |action| action.protocol())
+    }
+}
 
 impl Admissible {
     pub(super) fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {

@@ -62,15 +62,13 @@ impl Draw {
         self.lots = Hash::of("lots", &(self.lots, opening.lot));
     }
 
-    pub fn next_pool(&mut self, pool: &Pool, frozen: Option<Arc<Registry>>) -> Arc<Pool> {
+    pub fn next_pool(&mut self, pool: &Pool, frozen: &Registry) -> Arc<Pool> {
         self.strikes.retain(|_, strikes| *strikes > 0);
         let mut benched: Vec<_> = self.strikes.keys().copied().collect();
         benched.sort_by_key(|broker| std::cmp::Reverse(self.strikes[broker]));
         self.strikes.values_mut().for_each(|strikes| *strikes -= 1);
         let seed = Hash::of("seed", &(pool.roster().seed, self.lots));
-        let draw = |frozen: Arc<Registry>| {
-            Pool::draw(pool.federation(), pool.epoch().next(), seed, &frozen, &benched)
-        };
-        frozen.and_then(draw).unwrap_or_else(|| pool.again(seed))
+        Pool::draw(pool.federation(), pool.epoch().next(), seed, frozen, &benched)
+            .unwrap_or_else(|| pool.again(seed, frozen))
     }
 }

@@ -91,6 +91,9 @@ impl Payload {
         if batch.transactions().map(weight).sum::<usize>() > BLOCK_WEIGHT_MAX {
             return None;
         }
+        if batch.transactions().any(|each| each.protocol() > pool.protocol()) {
+            return None;
+        }
         let ours = batch.signatures().iter().enumerate().filter(|(nth, _)| is_ours(*nth));
         let mut claims = Vec::from_iter(ours.map(|(_, claim)| *claim));
         // Only a member that will cast no vote on the strength of this check gives no seats.

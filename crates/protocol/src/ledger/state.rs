@@ -144,7 +144,7 @@ impl State {
         let mut frozen = if starts_epoch { Some(self.registry.clone()) } else { self.frozen.clone() };
         draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, opening);
         let next_pool = if height == settings.drawing(pool.epoch()) {
-            Some(draw.next_pool(pool, frozen.take()))
+            frozen.take().map(|frozen| draw.next_pool(pool, &frozen))
         } else {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };
@@ -178,9 +178,13 @@ impl State {
             weight,
             quiet: if transactions as usize > changes.deeds.len() {
                 0
+            } else if registry.is_switching() {
+                1
             } else {
                 parent.quiet.saturating_add(1)
             },
+            protocol: pool.protocol(),
+            protocol_since: pool.protocol_since(),
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });

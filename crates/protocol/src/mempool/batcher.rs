@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use proofs::codec::List;
 use proofs::committee::TERM_SPAN;
 use proofs::pool::MemberId;
-use proofs::transaction::{SignedTransaction, Transaction, TransactionId};
+use proofs::transaction::{BadTransaction, SignedTransaction, Transaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
 
 use super::cap::Cap;
@@ -233,6 +233,13 @@ impl Batcher {
         }
         if transaction.read_height() > tip.id.height.plus(BEHIND_BLOCKS_MAX) {
             return Err(TurnedBack::NotGathering);
+        }
+        if transaction.protocol() > tip.header().protocol {
+            // A client that is ahead of us may have seen the switch.
+            return Err(match client.known.max(transaction.read_height()) > tip.id.height {
+                true => TurnedBack::NotGathering,
+                false => TurnedBack::Invalid(BadTransaction::NotUpgraded),
+            });
         }
         if !insist && tip.dooms(transaction) {
             return Err(TurnedBack::Doomed { by: tip.id.height });

@@ -200,6 +200,7 @@ impl Builder {
         let Part { round, number, transactions, .. } = part;
         if schedule.pool().is_batcher(from)
             && !self.shunned.contains(&from)
+            && transactions.iter().all(|each| each.protocol() <= schedule.pool().protocol())
             && let Some(open) = self.open(schedule, round)
         {
             let count = open.admit((from, number), transactions.iter(), cap);

@@ -1,5 +1,5 @@
 //! What a peer tells the log of itself: that it is present or leaving, where it listens, which shards it has
-//! filled, and its broker's signature of each landmark.
+//! filled, which protocol version it is ready for, and its broker's signature of each landmark.
 //!
 //! It says whatever its entry does not show yet, and says it again every few blocks until the entry does. So it
 //! needs no receipts, and says nothing more while the log stands still.
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use proofs::codec::List;
 use proofs::registry::{Action, Presence};
 use proofs::transaction::{Offer, SignedTransaction, Transaction};
-use proofs::{Hash, Height, PeerKey, Shard, landmark};
+use proofs::{Hash, Height, PeerKey, Protocol, Shard, landmark};
 
 use super::Context;
 use super::place::{Enrolled, Place};
@@ -24,11 +24,14 @@ const COSIGNINGS: u32 = 2;
 #[derive(Default)]
 pub struct Herald {
     pub is_leaving: bool,
+    /// The protocol version that its operator has said it may run.
+    allowed: Protocol,
     filled: BTreeSet<Shard>,
     /// The height at which it last looked for something to say.
     looked_at: Option<(Height, Height)>,
     presence: Said,
     address: Said,
+    readiness: Said,
     shards: Said,
     landmark: (Height, Said),
 }
@@ -47,6 +50,10 @@ impl Herald {
         (self.is_leaving, self.looked_at, self.presence) = (true, None, Said::default());
     }
 
+    pub fn allow(&mut self, protocol: Protocol) {
+        (self.allowed, self.looked_at) = (protocol, None);
+    }
+
     /// The keeper's word that it serves these shards.
     pub fn filled(&mut self, shards: &[Shard]) {
         self.filled.extend(shards);
@@ -62,6 +69,10 @@ impl Herald {
         }
         let presence = self.presence_due(cx, enrolled);
         self.presence.say(cx, place, presence);
+
+        // Once the log has switched there is no way back, and so nothing left for the operator to decide.
+        let ready = self.allowed.max(cx.chain.tip().protocol).min(Protocol::NEWEST);
+        self.readiness.say(cx, place, (entry.ready < ready).then_some(Action::Ready(ready)));
 
         let moved =
             cx.me.options.address.clone().filter(|address| entry.peer.address.as_ref() != Some(address));

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Presence, Registry};
-use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
+use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
 
 pub(crate) use self::context::Context;
 pub(crate) use self::context::Me;
@@ -82,6 +82,8 @@ pub enum Input {
     Open,
     /// The peer is about to stop, and should say so.
     Leave,
+    /// The operator says that the peer may run this protocol version.
+    Ready(Protocol),
     Woke,
 }
 
@@ -303,6 +305,7 @@ impl Roles {
                 rebuild::inherited(cx, height)
             }
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
+            Input::Ready(protocol) => self.herald.allow(protocol),
             Input::Woke => {}
         }
     }

@@ -283,6 +283,7 @@ impl Remains {
             // The beginnings do not tell an import that had no rows from no import.
             imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },
             predecessor: Some(Box::new(predecessor)),
+            v2: old.founding().v2.clone(),
         })?)
     }
 }

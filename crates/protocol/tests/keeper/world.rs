@@ -53,7 +53,16 @@ fn genesis(shards: Shards, imported: Vec<proofs::Hash>) -> Genesis {
     let registry = Arc::new(Registry::found(vec![broker], vec![seat], Vec::new(), shards, 1).unwrap());
     let settings = Settings { shards, fold_period: FOLD_PERIOD, fold_periods_max: 1, ..Settings::default() };
     let (name, imported) = ("test".parse().unwrap(), List::first_of(imported));
-    Genesis::new(Founding { name, time: Time(0), settings, registry, imported, predecessor: None }).unwrap()
+    Genesis::new(Founding {
+        name,
+        time: Time(0),
+        settings,
+        registry,
+        imported,
+        predecessor: None,
+        v2: Default::default(),
+    })
+    .unwrap()
 }
 
 #[derive(Default)]

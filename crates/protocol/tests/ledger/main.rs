@@ -11,6 +11,7 @@ mod rights;
 mod room;
 mod rotation;
 mod snapshots;
+mod upgrade;
 mod window;
 
 use proofs::Height;

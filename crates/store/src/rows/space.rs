@@ -16,7 +16,7 @@ use crate::checksum::{CHECKSUM_BYTES, checksum, seal, unseal};
 
 /// No two extents share a page, so a torn write cannot harm a neighbour.
 const PAGE_BYTES: u64 = 4096;
-const FORMAT: &[u8] = b"harborline rows 2";
+const FORMAT: &[u8] = proofs::version::ROWS;
 const SLOT_BYTES: usize = 3 * 8 + 2 * CHECKSUM_BYTES;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,134 @@
+//! Every version that Harborline writes, in one place.
+//!
+//! A [`Protocol`] version names the rules by which blocks are decided, and the encodings that the log commits to. A
+//! released version is frozen, and every later program still verifies it. The constants are the versions of files and
+//! links.
+//!
+//! To change a frozen encoding, append a variant to an enum, or add fields to a struct with [`extended!`].
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A version of the log's rules. Any number decodes, since peers announce versions that this program does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Protocol(pub u8);
+
+impl Protocol {
+    /// The rules of release 882db9df.
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The newest that this program runs. New federations start on it.
+    pub const NEWEST: Self = Self::V2;
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// Whatever names no version is of version 1.
+impl Default for Protocol {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The version of the genesis file of a federation that starts on each protocol version, oldest first.
+pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)];
+/// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
+pub const LINKS: RangeInclusive<u16> = 9..=9;
+/// A peer's write-ahead journal.
+pub const JOURNAL: u16 = 3;
+/// A keeper's stored rows.
+pub const ROWS: &[u8] = b"harborline rows 2";
+/// A sealed load.
+pub const SEALING: u8 = 1;
+
+// Files that users keep or pass on start with these. The last byte is the version.
+pub const RECEIPT: &[u8; 20] = b"harborline receipt\0\x02";
+pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x02";
+pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
+
+/// Starts a struct that has fields which version 1 lacks. It is no reachable height, epoch or count, and no name's length.
+pub(crate) const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa5];
+
+/// Implements Borsh for a struct that has gained fields since version 1: `extended!(Row { old, fields } + { new })`.
+///
+/// While every new field has its default value, the encoding is version 1's, and so is every hash of it. Otherwise
+/// [`EXTENDED`] and the new fields come first. Each value still has exactly one encoding.
+///
+/// Version 1's encoding must have at least eight bytes, and never start with [`EXTENDED`]. So the first old field
+/// must not be an extended struct itself.
+macro_rules! extended {
+    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? }) => {
+        impl $name {
+            fn is_extended(&self) -> bool {
+                $(!$crate::version::is_default(&self.$new))||+
+            }
+        }
+
+        impl borsh::BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                if self.is_extended() {
+                    writer.write_all(&$crate::version::EXTENDED)?;
+                    $(borsh::BorshSerialize::serialize(&self.$new, writer)?;)+
+                }
+                $(borsh::BorshSerialize::serialize(&self.$old, writer)?;)+
+                Ok(())
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                use borsh::BorshDeserialize as Decode;
+                let first: [u8; 8] = Decode::deserialize_reader(reader)?;
+                let is_extended = first == $crate::version::EXTENDED;
+                let reader = &mut std::io::Read::chain(if is_extended { &[][..] } else { &first[..] }, reader);
+                let value = Self {
+                    $($new: if is_extended { Decode::deserialize_reader(reader)? } else { Default::default() },)+
+                    $($old: Decode::deserialize_reader(reader)?,)+
+                };
+                if value.is_extended() != is_extended {
+                    return Err($crate::codec::invalid("a value of version 1 has a later version's encoding"));
+                }
+                Ok(value)
+            }
+        }
+    };
+}
+pub(crate) use extended;
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[derive(Debug, PartialEq)]
+    struct Row {
+        height: u64,
+        count: u8,
+        added: u16,
+    }
+    extended!(Row { height, count } + { added });
+
+    #[test]
+    fn an_extended_struct_has_one_encoding_which_is_the_old_one_until_a_new_field_is_set() {
+        let [old, new] = [0, 5].map(|added| Row { height: 7, count: 1, added });
+        assert_eq!(encode(&old), encode(&(7_u64, 1_u8)));
+        assert_eq!(encode(&new), encode(&(EXTENDED, 5_u16, 7_u64, 1_u8)));
+        assert_eq!(decode(&encode(&old)), Ok(old));
+        assert_eq!(decode(&encode(&new)), Ok(new));
+        assert!(decode::<Row>(&encode(&(EXTENDED, 0_u16, 7_u64, 1_u8))).is_err());
+    }
+}

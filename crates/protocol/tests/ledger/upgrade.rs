@@ -1,0 +1,136 @@
+//! When a log switches protocol versions, and who is drawn once it has.
+
+use fixtures::{Log, card, found_on, secret, settings};
+use proofs::genesis::Founding;
+use proofs::registry::{Action, Dropped, Order, Refusal};
+use proofs::{Epoch, Generation, Genesis, Height, Protocol};
+
+use crate::{COMMITTED, refused};
+
+fn on_version_1(brokers: &[(u32, u32)]) -> Log {
+    Log::new(found_on(Protocol::V1, brokers, settings()))
+}
+
+/// The first peer of each of these brokers says that it is ready.
+fn ready(log: &mut Log, brokers: std::ops::Range<u32>) {
+    let words = brokers.map(|broker| log.act(&format!("b{broker}.0"), Action::Ready(Protocol::V2)));
+    assert!(log.add(&Vec::from_iter(words)).iter().all(|verdict| *verdict == COMMITTED));
+}
+
+/// Runs the log up to `height`, with every peer present.
+fn run_to(log: &mut Log, height: u64) {
+    while log.tip.id.height.0 < height {
+        let (epoch, peers) = (log.opening().0.epoch(), log.tip.registry.peers());
+        let beating = peers.filter(|_| epoch != log.tip.header().epoch);
+        log.add(&Vec::from_iter(beating.map(|(_, peer)| log.act(&peer.name, Action::Present(epoch)))));
+    }
+}
+
+fn is_drawn(log: &Log, name: &str) -> bool {
+    log.opening().0.find(&secret(name).peer_key()).is_some()
+}
+
+#[test]
+fn once_all_are_ready_the_next_draw_switches_and_header_pool_and_registry_agree() {
+    let mut log = on_version_1(&[(1, 1); 4]);
+    log.idle(4);
+    ready(&mut log, 0..4);
+    log.idle(25);
+    for height in 2..=30 {
+        let (state, pool) = (&log.block(height).state, log.pool(height));
+        let (header, registry) = (log.certified(height), &state.registry);
+        let wanted = if height < 17 { (Protocol::V1, Height(0)) } else { (Protocol::V2, Height(17)) };
+        assert_eq!((header.protocol, header.protocol_since), wanted);
+        assert_eq!((pool.protocol(), pool.protocol_since()), wanted);
+        assert_eq!((registry.protocol(), registry.protocol_since()), wanted);
+        assert!(!(5..17).contains(&height) || header.quiet == 1, "blocks come at full pace until the switch");
+
+        // A member that restarts from a stored state, or that only follows deltas, gets the same block.
+        let stored = proofs::codec::encode(&log.block(height - 1).state.snapshot());
+        let stored: harborline_protocol::ledger::Snapshot = proofs::codec::decode(&stored).unwrap();
+        let parent = stored.verify(log.genesis.federation(), &log.certified(height - 1)).unwrap();
+        assert_eq!(parent.apply(pool, &log.block(height).step).unwrap().state.id, state.id);
+    }
+    assert!(log.tip.header().quiet > 3, "the log idles again");
+}
+
+#[test]
+fn under_nine_tenths_of_the_stake_never_switches_however_many_peers_it_has() {
+    // In the last, each broker has a second voter that is not ready.
+    for (brokers, count) in [(&[(1, 1); 4][..], 3), (&[(89, 1), (11, 1)], 1), (&[(1, 2); 4], 4)] {
+        let mut log = on_version_1(brokers);
+        ready(&mut log, 0..count);
+        run_to(&mut log, 100);
+        assert!(log.tip.header().protocol == Protocol::V1 && !log.tip.registry.is_switching());
+    }
+}
+
+#[test]
+fn nine_tenths_switch_after_the_delay_and_the_rest_have_no_seats_until_they_are_ready() {
+    let mut log = on_version_1(&[(1, 1); 10]);
+    ready(&mut log, 0..9);
+    run_to(&mut log, 79);
+    assert!(is_drawn(&log, "b9.0"));
+    run_to(&mut log, 100);
+    // Block 8 starts the 60 blocks' delay, and block 72 is the first to close an epoch after it.
+    assert_eq!(log.tip.header().protocol_since, Height(81));
+    assert!((81..=100).all(|height| log.pool(height).members().len() == 9));
+    ready(&mut log, 9..10);
+    run_to(&mut log, 120);
+    assert!(is_drawn(&log, "b9.0"));
+}
+
+#[test]
+fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
+    let mut log = on_version_1(&[(1, 1); 10]);
+    ready(&mut log, 0..9);
+    run_to(&mut log, 40);
+    log.submit(log.order(0, Order::Enrol { card: card(&log.genesis, 0, "late"), may_write: true }));
+    run_to(&mut log, 100);
+    assert_eq!(log.submit(log.act("late", Action::Ready(Protocol::V2))), COMMITTED);
+    run_to(&mut log, 180);
+    assert_eq!(log.tip.header().protocol_since, Height(177));
+}
+
+#[test]
+fn only_an_enrolled_peer_is_ready_and_only_once_for_the_next_version() {
+    let mut log = on_version_1(&[(1, 1); 4]);
+    let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
+    assert_eq!(say("stranger", 2), refused(Refusal::NotEnrolled));
+    assert_eq!([say("b0.0", 3), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
+    assert_eq!(say("b0.0", 2), COMMITTED);
+    assert_eq!([0, 1, 2].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
+}
+
+#[test]
+fn a_recovery_keeps_the_version_and_forgets_a_switch_that_was_to_come() {
+    let recovered = |log: &Log| {
+        log.tip.registry.recovered(settings(), &log.tip.leaf, |_| true, &Dropped::default()).unwrap()
+    };
+    let mut log = on_version_1(&[(1, 1); 4]);
+    ready(&mut log, 0..4);
+    log.idle(10);
+    assert_eq!(log.tip.registry.protocol_drawn(), (Protocol::V2, Height(17)));
+    assert!(recovered(&log).protocol() == Protocol::V1 && !recovered(&log).is_switching());
+    log.switch();
+    assert_eq!((recovered(&log).protocol(), recovered(&log).protocol_since()), (Protocol::V2, Height(17)));
+    assert_eq!(recovered(&log).line().len(), 4);
+}
+
+#[test]
+fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
+    for (protocol, version, other) in [(Protocol::V1, 9, 10), (Protocol::V2, 10, 9)] {
+        let genesis = found_on(protocol, &[(1, 1); 4], settings());
+        let mut file = genesis.to_file();
+        assert_eq!(Genesis::from_file(&file).unwrap().header().protocol, protocol);
+        assert_eq!((genesis.pool().epoch(), genesis.pool().protocol()), (Epoch(1), protocol));
+        assert_eq!(std::mem::replace(&mut file[b"harborline\0".len()], other), version);
+        assert!(Genesis::from_file(&file).is_err());
+
+        let mut restored: Founding = genesis.founding().clone();
+        restored.v2.first_generation = Generation(3);
+        let restored = Genesis::new(restored).ok().map(|it| Genesis::from_file(&it.to_file()).unwrap());
+        let found = restored.map(|it| (it.federation().generation, it.id() == genesis.id()));
+        assert_eq!(found, (protocol == Protocol::V2).then_some((Generation(3), false)));
+    }
+}

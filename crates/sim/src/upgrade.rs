@@ -1,0 +1,28 @@
+//! Operators who tell their peers to be ready for the newest protocol version, at no agreed time, while faults strike.
+
+use proofs::Protocol;
+
+use crate::Plan;
+use crate::world::{Sim, World};
+
+impl Plan {
+    /// What the command line and the sweeps run for `seed`. One in four has a switch, which takes no draw.
+    pub fn random(seed: u64) -> Self {
+        if seed % 4 == 1 { Self::new(seed).with_switch() } else { Self::new(seed) }
+    }
+
+    /// Has it start on version 1, and go on for long enough to switch.
+    pub fn with_switch(self) -> Self {
+        let blocks = self.blocks.max(3 * self.settings.epoch_blocks + 30);
+        Self { protocol: Protocol::V1, has_switch: true, blocks, ..self }
+    }
+}
+
+/// All consent within about five seconds. A peer that is down then, or yet to join, tells the log when it starts.
+pub async fn consent(sim: Sim) {
+    let count = sim.with(|world| world.hosts.len());
+    for place in 0..count {
+        sim.rest_ms(0..=10_000 / count as u64).await;
+        sim.with(|World { hosts, outside, .. }| hosts[place].consent(outside));
+    }
+}
