@@ -38,7 +38,10 @@ impl Entry {
 impl Sheet {
     /// The page as it was. See [`Shown`] for how far back that is true.
     pub fn replay(&self, moment: Moment) -> View {
-        self.view(&self.counted[..self.counted.partition_point(|entry| entry.moment() <= moment)], moment.time)
+        self.view(
+            &self.counted[..self.counted.partition_point(|entry| entry.moment() <= moment)],
+            moment.time,
+        )
     }
 
     /// The same sheet without the rows of `moment` and later.
@@ -54,7 +57,9 @@ impl Sheet {
         let moments = self.moments(now, shown);
         let parts = |moment: &Moment| {
             let view = self.replay(*moment);
-            Vec::from_iter(view.claims().iter().filter(|it| (it.holder, it.target) == (holder, target)).cloned())
+            Vec::from_iter(
+                view.claims().iter().filter(|it| (it.holder, it.target) == (holder, target)).cloned(),
+            )
         };
         // Live parts only shrink, so a claim is made, stands, shrinks and ends, in that order.
         let has_ended = |moment: &_| parts(moment).iter().map(|it| !it.is_live()).min() == Some(true);

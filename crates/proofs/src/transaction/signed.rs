@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::sheaf::climb;
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
-use crate::FederationId;
 use crate::claims::Name;
 use crate::identity::all_signed;
+use crate::{FederationId, Protocol};
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
 #[derive(Clone, Debug)]
@@ -33,11 +33,21 @@ pub enum BadTransaction {
     TooManyKeys,
     #[error("a signature inside its action is wrong, or it names keys as well: make it again")]
     BadAction,
+    #[error("{}", crate::registry::Refusal::NotUpgraded)]
+    NotUpgraded,
     #[error("it has claims, and choices or an action as well: send those apart")]
     BadClaims,
 }
 
 pub type Rejected = (TransactionId, BadTransaction);
+
+impl Transaction {
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        let of_claims = self.claims().map_or(Protocol::V1, |_| Protocol::V2);
+        self.action().map_or(Protocol::V1, |action| action.protocol()).max(of_claims)
+    }
+}
 
 impl Admissible {
     pub(super) fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
@@ -46,9 +56,13 @@ impl Admissible {
         // A deed is weighed for the keys that it must prove.
         let deeds = transaction.claims().map_or(0, |claims| claims.deeds.len());
         let shown = shown.saturating_sub(deeds * Name::DEED_KEYS_MAX);
-        if transaction.claims().is_some() && (transaction.action().is_some() || transaction.parts().count() > 1) {
+        if transaction.claims().is_some()
+            && (transaction.action().is_some() || transaction.parts().count() > 1)
+        {
             Err(BadTransaction::BadClaims)
-        } else if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
+        } else if (shown..=NAMES_MAX).contains(&transaction.name_count())
+            && transaction.writes_max() <= WRITES_MAX
+        {
             Ok(Self { id, transaction })
         } else {
             Err(BadTransaction::TooManyKeys)
