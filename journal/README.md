@@ -191,6 +191,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)
 - [Rows that `book-csv` dropped](dropped-rows.md)
+- [Input that was silently misread](typed-input.md)
+- [Firms with different time zone rules](time-zone-rules.md)
 - [Freight's input at its edges](freight-at-its-edges.md)
 - [Appointments that were stranded, and not named](stranded-unnamed.md)
 - [Appointments after a change of time zone or slot length](changed-clocks-and-slots.md)

@@ -50,6 +50,7 @@ impl Freight {
     }
 
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
+        request_key.map(client::RequestKey::parse).transpose().map_err(|why| raise_freight(why.into()))?;
         let open =
             || freight::Freight::open_at_least(self.broker.clone(), self.secret.clone(), self.min_height);
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;

@@ -174,7 +174,10 @@ impl Request<'_> {
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
-        let offer = |tx| async move { booking.offer(&tx, most, holder).await };
+        let offer = |tx| async move {
+            any_of.iter().flatten().try_for_each(crate::check_bookable)?;
+            booking.offer(&tx, most, holder).await
+        };
         let evidence = Evidence {
             places: &|found| booking.places(found),
             is_borne_out: &|found, rows| booking.is_borne_out(found, rows),

@@ -53,7 +53,8 @@ pub fn row(row: &Row, start: &str) -> bool {
 
 /// The body of any request, or a day or a version from its URL. An appointment is tried at a facility with `plan`.
 pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
-    let schedule = from_slice(plan).ok().and_then(|plan| Schedule::new(facility(), plan).ok());
+    let plan = from_slice(plan).ok().and_then(|plan: crate::Plan| plan.tidied(&[]).ok());
+    let schedule = plan.and_then(|plan| Schedule::new(facility(), plan).ok());
     let book = |start: &str, minutes| schedule.as_ref().is_some_and(|it| try_to_book(it, start, minutes));
     let (place, own) = (keys::plan(&facility()), || SealingKey::from_seed([1; 32]).public());
     let seal =
@@ -65,5 +66,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
         | from_slice(bytes).is_ok_and(|to: MoveRequest| book(&to.start, to.minutes.unwrap_or(60)))
         | from_slice::<Capacity>(bytes).is_ok()
         | parse_day(&text).map(|day| schedule.as_ref().map(|it| Span::of_day(day, &it.zone))).is_ok()
+        | crate::Hours::default().add(&text).is_ok()
+        | client::RequestKey::parse(&text).is_ok_and(|key| key.as_str() != text.trim())
         | text.parse::<Replaces>().is_ok()
 }

@@ -3,13 +3,15 @@
 use std::fmt;
 
 use proofs::Value;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::Error;
-use crate::error::{quoted, require};
+use crate::error::quoted;
+use crate::typed::DASHES;
 
-/// Two names that differ only in case or in spacing are equal.
+/// Two names that differ only in case, spacing or accents are equal.
 ///
-/// Only ASCII is allowed, so that no letter can pass for another, and every release folds case alike.
+/// Names are compared by an ASCII form, so that no letter can pass for another, and every release folds a name alike.
 #[derive(Clone, Debug)]
 pub struct Name {
     spelling: String,
@@ -21,22 +23,54 @@ impl Name {
 
     /// `kind` says what is being named, for the error.
     pub fn new(kind: &str, text: &str) -> Result<Self, Error> {
-        let spelling = text.split_whitespace().collect::<Vec<_>>().join(" ");
-        require!(
-            spelling.len() <= Self::BYTES_MAX
-                && spelling.bytes().any(|byte| byte.is_ascii_alphanumeric())
-                && spelling.bytes().all(|byte| matches!(byte, b' '..=b'~') && byte != b'/'),
-            "{} cannot name a {kind}: use up to {} ASCII characters, with a letter or a digit and no slash",
-            quoted(text),
-            Self::BYTES_MAX
-        );
-        Ok(Self { folded: spelling.to_ascii_lowercase(), spelling })
+        let words = text.split_whitespace().collect::<Vec<_>>().join(" ");
+        let spelling = if words.is_ascii() { words } else { words.nfc().collect() };
+        let is_sound = |folded: &String| {
+            folded.len() <= Self::BYTES_MAX && folded.bytes().any(|byte| byte.is_ascii_alphanumeric())
+        };
+        let folded = fold(&spelling).filter(is_sound).ok_or_else(|| {
+            Error::Invalid(format!(
+                "{} cannot name a {kind}: use up to {} ASCII characters or accented Latin letters, with a letter or a \
+                 digit and no slash",
+                quoted(text),
+                Self::BYTES_MAX
+            ))
+        })?;
+        Ok(Self { folded, spelling })
     }
 
     /// The spelling that keys use.
     pub fn folded(&self) -> &str {
         &self.folded
     }
+}
+
+/// The lower-case ASCII form of a name in NFC. Stored keys are made from it, so a mapping may be added but never changed.
+fn fold(spelling: &str) -> Option<String> {
+    let mut folded = String::with_capacity(spelling.len());
+    for each in spelling.chars() {
+        match each {
+            '/' => return None,
+            ' '..='~' => folded.push(each),
+            'ß' | 'ẞ' => folded.push_str("ss"),
+            'Æ' | 'æ' => folded.push_str("ae"),
+            'Œ' | 'œ' => folded.push_str("oe"),
+            'Þ' | 'þ' => folded.push_str("th"),
+            'Ð' | 'ð' | 'Đ' | 'đ' => folded.push('d'),
+            'Ø' | 'ø' => folded.push('o'),
+            'Ł' | 'ł' => folded.push('l'),
+            'ı' => folded.push('i'),
+            '‘' | '’' => folded.push('\''),
+            _ if DASHES.contains(&each) => folded.push('-'),
+            // These blocks of Latin letters are full, and Unicode never changes how a character decomposes.
+            '\u{c0}'..='\u{24f}' | '\u{1e00}'..='\u{1eff}' => {
+                folded.push(each.nfd().next().filter(char::is_ascii_alphabetic)?)
+            }
+            _ => return None,
+        }
+    }
+    folded.make_ascii_lowercase();
+    Some(folded)
 }
 
 impl PartialEq for Name {
@@ -86,6 +120,20 @@ impl fmt::Display for Id {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_accented_name_keeps_its_spelling_and_folds_to_ascii() {
+        for (typed, spelling, folded) in [
+            ("Montréal-1", "Montréal-1", "montreal-1"),
+            ("MONTRE\u{301}AL–1", "MONTRÉAL–1", "montreal-1"),
+            ("Łódź Straße Đà Nẵng", "Łódź Straße Đà Nẵng", "lodz strasse da nang"),
+            ("O’Hare", "O’Hare", "o'hare"),
+        ] {
+            let name = Name::new("facility", typed).unwrap();
+            assert_eq!((&*name.to_string(), name.folded()), (spelling, folded));
+        }
+        assert!(Name::new("door", &"é".repeat(48)).is_ok() && Name::new("door", &"ß".repeat(25)).is_err());
+    }
 
     #[test]
     fn case_and_spacing_make_no_new_name_and_lookalikes_are_refused() {

@@ -2,18 +2,22 @@
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
+use serde_json::Number;
 
-fn convert<T: TryFrom<i64>, E: Error>(number: f64) -> Result<T, E> {
-    let whole = Some(number as i64).filter(|_| number.fract() == 0.0);
-    whole.and_then(|whole| whole.try_into().ok()).ok_or_else(|| E::custom(format!("{number} is not a count")))
+fn convert<T: TryFrom<u64>, E: Error>(number: Number) -> Result<T, E> {
+    let float = number.as_f64().filter(|float| float.fract() == 0.0 && *float >= 0.0);
+    let whole = number.as_u64().or(float.map(|float| float as u64)).and_then(|whole| whole.try_into().ok());
+    whole.ok_or_else(|| {
+        E::custom(format!("{number} is not a count: give a whole number within this field's limits"))
+    })
 }
 
 /// For `#[serde(deserialize_with)]`.
-pub fn whole<'de, T: TryFrom<i64>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
-    convert(f64::deserialize(from)?)
+pub fn whole<'de, T: TryFrom<u64>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    convert(Number::deserialize(from)?)
 }
 
-/// The same, for a field that may be null.
-pub fn whole_or_none<'de, T: TryFrom<i64>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
+/// For `#[serde(deserialize_with)]`, on a whole number that may be null.
+pub fn whole_or_none<'de, T: TryFrom<u64>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
     Option::deserialize(from)?.map(convert).transpose()
 }

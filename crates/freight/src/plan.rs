@@ -12,11 +12,15 @@ use utoipa::ToSchema;
 use crate::error::{quoted, require};
 use crate::name::Name;
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
+use crate::week::Week;
+use crate::zone::{self, ZoneRules};
 use crate::{Error, keys};
 
-const DOORS_MAX: usize = 256;
+pub const DOORS_MAX: usize = 256;
 const CLOSURES_MAX: usize = 100;
 const TITLE_BYTES_MAX: usize = 200;
+/// No zone puts its clocks back by more.
+const SETBACK_MINUTES_MAX: u32 = 120;
 
 /// A facility as its owner describes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -25,14 +29,15 @@ pub struct Plan {
     /// What people call the facility.
     #[schema(example = "O'Hare cross-dock")]
     pub name: String,
-    /// An IANA name.
+    /// The IANA name of a place. An abbreviation such as `EST` is refused.
     #[schema(example = "America/Chicago")]
     pub time_zone: String,
     /// Appointments start this far apart, counted from opening time, and last a multiple of it. A multiple of 5.
     #[schema(minimum = 5, maximum = 1440, example = 30)]
     #[serde(deserialize_with = "crate::number::whole")]
     pub slot_minutes: u32,
-    /// In the order that the first free door is looked for.
+    /// In the order that the first free door is looked for. `1-40` and `D1-D12` are ranges, unless the facility already has
+    /// a door of that name. In double quotes, any name is one door.
     pub doors: Vec<String>,
     pub hours: Hours,
     #[serde(default)]
@@ -40,7 +45,8 @@ pub struct Plan {
 }
 
 /// Each day's opening and closing times in turn, by the facility's clocks: `["06:00", "12:00", "13:00", "24:00"]`.
-/// A day that is left out is closed.
+/// A day that is left out is closed. A request may also say `["6:00", "2:30 PM"]`, `["Closed"]`, or `["22:00", "06:00"]`
+/// for a night shift, which is stored as two stretches.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Hours {
@@ -64,9 +70,9 @@ pub struct Hours {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Closure {
-    /// An RFC 3339 time, or the first day that is closed.
+    /// A time, or the first day that is closed. A time with no offset is read by the facility's clocks.
     pub start: String,
-    /// An RFC 3339 time, or the last day that is closed.
+    /// A time, or the last day that is closed.
     pub end: String,
     /// Without it, every door is closed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -80,8 +86,9 @@ pub struct Schedule {
     pub plan: Plan,
     pub zone: TimeZone,
     pub doors: Vec<Name>,
-    /// From Monday on: when each stretch opens and closes, in minutes after midnight.
-    hours: Vec<Vec<(u32, u32)>>,
+    /// The time zone rules of the program that saved the plan. A plan that the first release saved has none.
+    pub zone_rules: Option<ZoneRules>,
+    hours: Week,
     closures: Vec<(Span, Option<Name>)>,
     /// When the length of a cell has changed, from 5 minutes to 15 or back. The cells before each were left as they were.
     pub recuts: Vec<Minute>,
@@ -92,44 +99,23 @@ fn cell_minutes(slot_minutes: u32) -> u32 {
     if slot_minutes.is_multiple_of(15) { 15 } else { 5 }
 }
 
-fn parse_hours(times: &[String], cell_minutes: u32) -> Result<Vec<(u32, u32)>, Error> {
-    let parse = |text: &String| {
-        let (hour, minute) = text.split_once(':')?;
-        let (hour, minute): (u8, u8) = (hour.parse().ok()?, minute.parse().ok()?);
-        let minutes = u32::from(hour) * 60 + u32::from(minute);
-        (minutes <= DAY_MINUTES && *text == clock(minutes)).then_some(minutes)
-    };
-    let malformed =
-        |text: &str| Error::Invalid(format!("{} is not a time from 00:00 to 24:00", quoted(text)));
-    let minutes = times.iter().map(|text| parse(text).ok_or_else(|| malformed(text)));
-    let minutes = minutes.collect::<Result<Vec<_>, _>>()?;
-    require!(
-        minutes.len().is_multiple_of(2) && minutes.is_sorted_by(|a, b| a < b),
-        "a day's hours are opening and closing times in turn, each later than the last. For a night shift, close \
-         one day at 24:00 and open the next at 00:00"
-    );
-    let stretches: Vec<_> = minutes.chunks(2).map(|pair| (pair[0], pair[1])).collect();
-    require!(
-        stretches.iter().all(|(opens, _)| opens.is_multiple_of(cell_minutes)),
-        "with these slots, an opening time must be a multiple of {cell_minutes} minutes past the hour"
-    );
-    Ok(stretches)
-}
-
 /// Whether `text` is fit to show as a facility's name.
 pub fn is_title(text: &str) -> bool {
     !text.trim().is_empty() && text.len() <= TITLE_BYTES_MAX && !text.chars().any(char::is_control)
 }
 
-fn clock(minutes: u32) -> String {
-    format!("{:02}:{:02}", minutes / 60, minutes % 60)
+impl Hours {
+    /// From Monday on.
+    pub fn days(&self) -> [&[String]; 7] {
+        [&self.mon, &self.tue, &self.wed, &self.thu, &self.fri, &self.sat, &self.sun]
+    }
 }
 
 impl Closure {
     fn parse(&self, zone: &TimeZone, doors: &[Name]) -> Result<(Span, Option<Name>), Error> {
         let span = |text: &str| match parse_day(text) {
             Ok(day) => Ok(Span::of_day(day, zone)),
-            Err(_) => Minute::parse(text).map(|minute| Span::new(minute, 0)),
+            Err(no_day) => Minute::stored(text).map(|minute| Span::new(minute, 0)).ok_or(no_day),
         };
         let span = Span { start: span(&self.start)?.start, end: span(&self.end)?.end };
         require!(span.start < span.end, "the closure from {} ends before it starts", quoted(&self.start));
@@ -142,15 +128,13 @@ impl Closure {
 }
 
 impl Schedule {
+    /// Reads a plan in its stored form. One that a caller typed is [tidied](Plan::tidied) first.
     pub fn new(id: Name, mut plan: Plan) -> Result<Self, Error> {
         require!(
             is_title(&plan.name),
             "a facility's name has 1 to {TITLE_BYTES_MAX} bytes, and no control characters"
         );
-        let zone = TimeZone::get(&plan.time_zone).ok().filter(|zone| zone.iana_name().is_some());
-        let zone = zone.ok_or_else(|| {
-            Error::Invalid(format!("{} is not a time zone, as in America/Chicago", quoted(&plan.time_zone)))
-        })?;
+        let zone = zone::named(&plan.time_zone)?;
         require!(
             (5..=DAY_MINUTES).contains(&plan.slot_minutes) && plan.slot_minutes.is_multiple_of(5),
             "slot_minutes is a multiple of 5, up to {DAY_MINUTES}"
@@ -161,20 +145,17 @@ impl Schedule {
             let door = Name::new("door", door)?;
             require!(
                 !doors.contains(&door),
-                "door {door} is listed twice, since case and spacing do not count"
+                "door {door} is listed twice, since case, spacing and accents do not count"
             );
             doors.push(door);
         }
-        let Hours { mon, tue, wed, thu, fri, sat, sun } = &plan.hours;
-        let hours =
-            [mon, tue, wed, thu, fri, sat, sun].map(|day| parse_hours(day, cell_minutes(plan.slot_minutes)));
-        let hours = hours.into_iter().collect::<Result<_, _>>()?;
+        let hours = Week::new(&plan.hours, cell_minutes(plan.slot_minutes))?;
         require!(plan.closures.len() <= CLOSURES_MAX, "there can be {CLOSURES_MAX} closures: drop past ones");
         let closures =
             plan.closures.iter().map(|each| each.parse(&zone, &doors)).collect::<Result<_, _>>()?;
         plan.doors = doors.iter().map(Name::to_string).collect();
         plan.time_zone = zone.iana_name().unwrap_or_default().to_owned();
-        Ok(Self { id, plan, zone, doors, hours, closures, recuts: Vec::new() })
+        Ok(Self { id, plan, zone, doors, zone_rules: None, hours, closures, recuts: Vec::new() })
     }
 
     /// How long a cell is that starts at `start`.
@@ -200,19 +181,49 @@ impl Schedule {
         })
     }
 
-    /// How long after opening time `cell` starts, if the facility is open for all of that cell.
-    fn since_opening(&self, cell: Minute) -> Option<u32> {
-        let (stretches, minute) = self.day_of(cell);
-        let holds =
-            |(opens, closes): &&(u32, u32)| *opens <= minute && minute + self.cell_minutes() <= *closes;
-        stretches.iter().find(holds).map(|(opens, _)| minute - opens)
+    /// How many minutes the facility's clocks are ahead at `at` by its owner's rules, compared with this program's.
+    fn owner_ahead(&self, at: Minute) -> i64 {
+        self.zone_rules.as_ref().map_or(0, |rules| rules.minutes_ahead(&self.zone, at))
     }
 
-    /// The hours of the day that `at` lies in, and the minutes since midnight by the facility's clocks.
-    fn day_of(&self, at: Minute) -> (&[(u32, u32)], u32) {
-        let wall = at.wall_clock(&self.zone);
-        let stretches = &self.hours[wall.weekday().to_monday_zero_offset() as usize];
-        (stretches, wall.hour() as u32 * 60 + wall.minute() as u32)
+    /// Refuses a `span`, of a day or so, in which this program and the owner's would show different times.
+    pub fn check_rules(&self, span: Span) -> Result<(), Error> {
+        self.rules_conflict(span).map_or(Ok(()), |why| Err(Error::Conflict(why)))
+    }
+
+    fn rules_conflict(&self, span: Span) -> Option<String> {
+        let owners = &self.zone_rules.as_ref()?.release;
+        let at = span.cells(self.cell_minutes()).find(|cell| self.owner_ahead(*cell) != 0)?;
+        Some(format!(
+            "this program's time zone rules ({}) and those that {}'s plan was saved with ({}) differ by {} minutes in {} \
+             on {}. The firm with the older rules must upgrade Harborline, and if that is the owner, save the plan again",
+            zone::zone_rules_release(),
+            self.id,
+            quoted(owners),
+            self.owner_ahead(at).abs(),
+            self.plan.time_zone,
+            at.wall_clock(&self.zone).date()
+        ))
+    }
+
+    /// The local minute of `at` by the owner's rules, so that every firm finds the same instants open.
+    fn local(&self, at: Minute) -> i64 {
+        at.since_epoch() + i64::from(zone::offset_minutes(&self.zone, at)) + self.owner_ahead(at)
+    }
+
+    /// How long after opening time `cell` starts on the wall clock, if the facility is open for all of that cell.
+    fn since_opening(&self, cell: Minute) -> Option<i64> {
+        let origin = |cell| self.hours.slots_origin(self.local(cell), self.cell_minutes());
+        // When the clocks go back, they can leave a stretch and enter it again. The facility stays open in between.
+        let bridged = || {
+            let (before, after) = (cell.minus(SETBACK_MINUTES_MAX), cell.plus(SETBACK_MINUTES_MAX));
+            if self.local(after) - self.local(before) >= i64::from(2 * SETBACK_MINUTES_MAX) {
+                return None;
+            }
+            let origins = |start, end| Span { start, end }.cells(self.cell_minutes()).filter_map(origin);
+            origins(before, cell).find(|earlier| origins(cell, after).any(|later| later == *earlier))
+        };
+        origin(cell).or_else(bridged).map(|origin| self.local(cell) - origin)
     }
 
     fn check_open(&self, span: Span) -> Result<(), Error> {
@@ -220,12 +231,7 @@ impl Schedule {
         else {
             return Ok(());
         };
-        let stretch = |(opens, closes): &(u32, u32)| format!("from {} to {}", clock(*opens), clock(*closes));
-        let hours = match self.day_of(shut).0 {
-            [] => "closed".into(),
-            stretches => format!("open {}", stretches.iter().map(stretch).collect::<Vec<_>>().join(" and ")),
-        };
-        let at = shut.in_zone(&self.zone);
+        let (at, hours) = (shut.in_zone(&self.zone), self.hours.day_in_words(self.local(shut)));
         Err(Error::Invalid(format!("{at} is out of hours: on that day {} is {hours}", self.id)))
     }
 
@@ -245,9 +251,10 @@ impl Schedule {
         let (span, slot) = (Span::new(start, minutes), self.plan.slot_minutes);
         require!(start > now, "{} is in the past", start.in_zone(&self.zone));
         require!(span.end <= Minute::HORIZON, "an appointment must end before the year 9000");
+        self.check_rules(span)?;
         require!(
             start.floor(self.cell_minutes()) == start
-                && self.since_opening(start).is_none_or(|since| since.is_multiple_of(slot)),
+                && self.since_opening(start).is_none_or(|since| since % i64::from(slot) == 0),
             "{} is off the grid: appointments at {} start every {slot} minutes from opening time",
             start.in_zone(&self.zone),
             self.id
@@ -277,10 +284,11 @@ impl Schedule {
         }
     }
 
-    /// The same for what is left of it `now`, which is all that an edit is held to.
+    /// The same for what is left of it `now`, which is all that an edit is held to. It also tells if the owner's program
+    /// shows the appointment at another time of day than this one does.
     pub fn strands_rest(&self, door: &Name, span: Span, now: Minute) -> Option<String> {
         let rest = Span { start: span.start.max(now.floor(self.cell_minutes())), ..span };
-        self.strands(door, rest).filter(|_| span.end > now)
+        self.rules_conflict(rest).or_else(|| self.strands(door, rest)).filter(|_| span.end > now)
     }
 
     /// Whether going from `old` to this plan could strand anything.
@@ -288,6 +296,7 @@ impl Schedule {
         old.doors.iter().any(|door| !self.doors.contains(door))
             || self.closures.iter().any(|closure| !old.closures.contains(closure))
             || (&self.hours, &self.plan.time_zone) != (&old.hours, &old.plan.time_zone)
+            || old.zone_rules.as_ref().is_some_and(|rules| rules.release != zone::zone_rules_release())
     }
 }
 
@@ -363,6 +372,63 @@ mod tests {
                 "{zone} {day}"
             );
         }
+    }
+
+    /// The time of day of each slot that starts on `day`.
+    fn slots(schedule: &Schedule, day: &str) -> String {
+        let starts = Span::of_day(parse_day(day).unwrap(), &schedule.zone).cells(5);
+        let starts = starts.map(|start| start.in_zone(&schedule.zone));
+        let open = starts.filter(|start| book(schedule, start, schedule.plan.slot_minutes).is_ok());
+        Vec::from_iter(open.map(|start| start[11..16].to_owned())).join(" ")
+    }
+
+    #[test]
+    fn a_night_shifts_slots_run_on_through_midnight() {
+        let night = open_all_week("America/Chicago", 60, &["00:00", "02:30", "22:30", "24:00"]).unwrap();
+        assert_eq!(slots(&night, "2027-02-02"), "00:30 01:30 22:30 23:30");
+        let always = open_all_week("America/Chicago", 500, &["00:00", "24:00"]).unwrap();
+        assert_eq!(slots(&always, "2027-02-02"), "00:00 08:20 16:40");
+    }
+
+    #[test]
+    fn hours_that_end_or_start_in_the_repeated_hour_are_one_stretch() {
+        let slots =
+            |hours: [&str; 2]| slots(&open_all_week("America/Chicago", 30, &hours).unwrap(), "2024-11-03");
+        assert_eq!(slots(["00:00", "01:30"]), "00:00 00:30 01:00 01:30 01:00");
+        assert_eq!(slots(["01:30", "02:30"]), "01:30 01:00 01:30 02:00");
+        assert_eq!(slots(["00:00", "01:00"]), "00:00 00:30");
+    }
+
+    #[test]
+    fn only_times_on_which_the_owners_time_zone_rules_differ_are_refused() {
+        // By the owner's rules Phoenix has summer time, as Denver does.
+        let mut phoenix = open_all_week("America/Phoenix", 60, &["08:00", "16:00"]).unwrap();
+        let saved = Minute::parse("2024-01-01T00:00:00Z").unwrap();
+        phoenix.zone_rules = Some(ZoneRules::of(&zone::named("America/Denver").unwrap(), saved));
+        for year in [2025, 2035] {
+            book(&phoenix, &format!("{year}-02-01T08:00:00-07:00"), 60).unwrap();
+            let why = book(&phoenix, &format!("{year}-07-01T08:00:00-07:00"), 60).unwrap_err();
+            assert!(why.contains("time zone rules") && why.contains("differ by 60 minutes"), "{why}");
+        }
+        let booked = Span::new(Minute::parse("2025-07-01T08:00:00-06:00").unwrap(), 60);
+        assert_eq!(phoenix.strands(&phoenix.doors[0], booked), None, "the owner is open then");
+        assert!(phoenix.strands_rest(&phoenix.doors[0], booked, saved).unwrap().contains("time zone rules"));
+
+        let mut denver = open_all_week("America/Denver", 60, &["08:00", "16:00"]).unwrap();
+        denver.zone_rules = phoenix.zone_rules;
+        denver.check_rules(Span::new(saved, 10 * 366 * DAY_MINUTES)).unwrap();
+    }
+
+    #[test]
+    fn a_stored_plan_means_what_it_meant_to_the_first_release() {
+        let stored = r#"{"name": "x", "time_zone": "EST", "slot_minutes": 60, "doors": ["1-40"],
+            "hours": {"mon": ["21:00", "23:59"]}, "closures": [{"start": "2027-02-02 12:00-13:00", "end": "2027-02-05"}]}"#;
+        let schedule =
+            Schedule::new(Name::new("facility", "F").unwrap(), serde_json::from_str(stored).unwrap())
+                .unwrap();
+        assert_eq!(schedule.plan.doors, ["1-40"]);
+        assert_eq!(slots(&schedule, "2027-07-05"), "21:00 22:00");
+        assert_eq!(schedule.closures[0].0.start.in_zone(&schedule.zone), "2027-02-02T20:00:00-05:00");
     }
 
     #[test]

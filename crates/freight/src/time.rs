@@ -4,12 +4,11 @@ use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 
-use crate::Error;
-use crate::error::{quoted, require};
+pub use crate::typed::parse_day;
 
 pub const DAY_MINUTES: u32 = 24 * 60;
 /// Keys sort by time only while years have four digits, and arithmetic near these ends stays within jiff's range.
-const YEARS: std::ops::RangeInclusive<i16> = 1970..=9000;
+pub const YEARS: std::ops::RangeInclusive<i16> = 1970..=9000;
 
 /// Minutes since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,16 +28,19 @@ impl Minute {
     /// The start of the last year in `YEARS`. What ends by then lies within them, by any facility's clocks.
     pub const HORIZON: Self = Self(3_697_423_200);
 
-    /// Reads an RFC 3339 time.
-    pub fn parse(text: &str) -> Result<Self, Error> {
-        let instant = text.parse::<Timestamp>().ok();
-        let Some(instant) = instant.filter(|at| YEARS.contains(&TimeZone::UTC.to_datetime(*at).year()))
-        else {
-            let example = "as in 2027-01-04T08:00:00-06:00";
-            return Err(Error::Invalid(format!("{} is not a time with an offset, {example}", quoted(text))));
-        };
-        require!(instant.as_nanosecond() % 60_000_000_000 == 0, "{} is not a whole minute", quoted(text));
-        Ok(Self::of(instant))
+    /// `instant`, if it is a whole minute within the allowed years.
+    pub fn new(instant: Timestamp) -> Option<Self> {
+        let is_allowed = YEARS.contains(&TimeZone::UTC.to_datetime(instant).year());
+        (is_allowed && instant.as_nanosecond() % 60_000_000_000 == 0).then(|| Self::of(instant))
+    }
+
+    /// Reads a time in a stored row, as every release must. What a caller typed goes to [`Self::parse`].
+    pub fn stored(text: &str) -> Option<Self> {
+        Self::new(text.parse().ok()?)
+    }
+
+    pub fn since_epoch(self) -> i64 {
+        self.0
     }
 
     /// The minute that a block's time lies in.
@@ -46,11 +48,11 @@ impl Minute {
         Self((time.0 / 60_000) as i64).min(Self::NEVER)
     }
 
-    fn of(instant: Timestamp) -> Self {
+    pub fn of(instant: Timestamp) -> Self {
         Self(instant.as_second().div_euclid(60))
     }
 
-    fn instant(self) -> Timestamp {
+    pub fn instant(self) -> Timestamp {
         Timestamp::from_second(self.0 * 60).expect("every minute is near the allowed years")
     }
 
@@ -107,10 +109,4 @@ impl Span {
     pub fn cells(self, cell_minutes: u32) -> impl Iterator<Item = Minute> {
         (self.start.0..self.end.0).step_by(cell_minutes as usize).map(Minute)
     }
-}
-
-/// Reads a day, which has only one spelling.
-pub fn parse_day(text: &str) -> Result<Date, Error> {
-    let day = text.parse::<Date>().ok().filter(|day| day.to_string() == text && YEARS.contains(&day.year()));
-    day.ok_or_else(|| Error::Invalid(format!("{} is not a day, as in 2027-01-04", quoted(text))))
 }

@@ -76,7 +76,7 @@ function openEditor(old) {
       slot_minutes: Number(fields.slot.value),
       // A door's name may itself have a comma, if a program gave it.
       doors: fields.doors.value === plan.doors.join(", ") ? plan.doors : fields.doors.value.split(",").filter((door) => door.trim()),
-      hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, fields[day].value.split(/[\s,–-]+/).filter(Boolean)])),
+      hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, [fields[day].value]])),
       closures: [...closures.children].map(closure),
     };
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
@@ -93,7 +93,7 @@ function openEditor(old) {
     heading(old ? `Edit ${old.id}` : "Add a facility"),
     !old && field("Id", input("code", "", { placeholder: "such as ORD-17", autofocus: "" })),
     field("Name", input("title", plan.name, { autofocus: old && "" })),
-    field("Doors, with commas between", input("doors", plan.doors.join(", "), { placeholder: "such as 1, 2, 3" })),
+    field("Doors, with commas between", input("doors", plan.doors.join(", "), { placeholder: "such as 1-12, R1, R2" })),
     h("div.pair", field("Time zone", input("zone", plan.time_zone, { list: "zones" })), field("Slot, in minutes", input("slot", plan.slot_minutes, { type: "number", min: 5, max: 1440, step: 5 }))),
     h("datalist", { id: "zones" }, Intl.supportedValuesOf("timeZone").map((value) => h("option", { value }))),
     h("h3", "Opening hours"),

@@ -20,8 +20,8 @@ pub struct Args {
     /// The facility whose doors to show [default: none, but the firm's own day]
     #[arg(long)]
     facility: Option<String>,
-    /// The day to show, as YYYY-MM-DD [default: today]
-    #[arg(long)]
+    /// The day to show, as in 2027-01-04 or tomorrow [default: today]
+    #[arg(long, value_parser = crate::desk::freight::day_here)]
     day: Option<String>,
     #[command(flatten)]
     whose: Whose,

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{decode, encode};
 use proofs::registry::{Applicant, Card};
-use serde_json::from_slice;
 
 use crate::bulk::listed;
 use crate::bulk::owners::{LostRoots, Owners};
+use crate::gateway::json::parse as from_slice;
 use crate::gateway::shapes::{self, Booking, Held, Move, Transaction};
 use crate::gateway::tokens::NewToken;
 use crate::gateway::webhooks::NewWebhook;
@@ -39,7 +39,7 @@ pub fn cursor(bytes: &[u8]) -> bool {
 }
 
 pub fn sheet(bytes: &[u8]) -> bool {
-    crate::desk::sheet::records(bytes).is_ok()
+    crate::desk::sheet::table::read(bytes, encoding_rs::UTF_8).is_ok()
 }
 
 /// An invitation or a card: as text, or as the bytes inside, which are given a right checksum.

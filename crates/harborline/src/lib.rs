@@ -44,9 +44,14 @@ use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
+/// What `--version` and `doctor` print.
+static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+    format!("{} (time zone rules {})", env!("CARGO_PKG_VERSION"), freight::zone_rules_release())
+});
+
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]
-#[command(name = "harborline", version, after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
+#[command(name = "harborline", version = VERSION.as_str(), after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
 enum Command {
     Demo(demo::Args),
     Dev(dev::Args),

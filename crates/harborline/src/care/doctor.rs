@@ -35,6 +35,7 @@ pub async fn run(home: &Home, json: bool) -> ExitCode {
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
     }
+    found.push(("build", Ok(format!("Harborline {}", *crate::VERSION))));
     let finding = |(check, found): (_, Result<String>)| Finding {
         check,
         ok: found.is_ok(),

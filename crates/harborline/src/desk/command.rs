@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use encoding_rs::Encoding;
 use proofs::{Folder, Key, Value};
 
 use super::{How, HowFresh, HowOnce};
@@ -66,6 +67,10 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline book-csv monday.csv --dry-run")]
     BookCsv {
         file: PathBuf,
+        /// The file's encoding, if it has no byte order mark. Excel's plain "CSV" is often windows-1252
+        #[arg(long, default_value = "utf-8")]
+        #[arg(value_parser = |label: &str| Encoding::for_label(label.as_bytes()).ok_or("there is no such encoding"))]
+        encoding: &'static Encoding,
         /// Say what would happen now, and change nothing
         #[arg(long)]
         dry_run: bool,

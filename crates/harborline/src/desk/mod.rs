@@ -44,9 +44,9 @@ pub struct HowFresh {
 
 #[derive(Debug, clap::Args)]
 pub struct HowOnce {
-    /// Any text. However often a command is run with the same one, it takes effect once, and gives its first
-    /// result or refusal
-    #[arg(long)]
+    /// Any text but an empty one. However often a command is run with the same one, it takes effect once, and gives
+    /// its first result or refusal
+    #[arg(long, value_parser = |text: &str| client::RequestKey::parse(text).map(|_| text.to_owned()))]
     request_key: Option<String>,
     #[command(flatten)]
     how: How,
@@ -88,8 +88,8 @@ pub fn run(command: Command) -> ExitCode {
             how.answer(&answer)
                 .map(|code| if answer.result == Ending::Failed { ExitCode::from(3) } else { code })
         }),
-        Command::BookCsv { file, dry_run, how } => {
-            how.run(|gateway| sheet::run(gateway, file, *dry_run, how))
+        Command::BookCsv { file, encoding, dry_run, how } => {
+            how.run(|gateway| sheet::run(gateway, file, encoding, *dry_run, how))
         }
         Command::Status { wait, how } => {
             let is_well = wait.map_or(Ok(true), |seconds| {

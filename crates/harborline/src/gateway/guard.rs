@@ -239,7 +239,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
             return Err(Refusal::too_many("long requests"));
         }
         let malformed = |why| Refusal::bad(format!("the body is not what {DOCUMENT} describes: {why}"));
-        serde_json::from_slice(&bytes).map(Self).map_err(malformed)
+        super::json::parse(&bytes).map(Self).map_err(malformed)
     }
 }
 

@@ -14,6 +14,7 @@ mod guard;
 mod health;
 pub mod history;
 pub mod https;
+pub mod json;
 mod metrics;
 mod once;
 mod parameters;
@@ -59,7 +60,8 @@ const DOCUMENT: &str = "/openapi.json";
     info(
         title = "Harborline",
         description = "Reads and bookings for one broker's programs, verified by that broker's own peer. A key goes \
-            in a path as it is, slashes and all. A read that names no height reflects every write that was \
+            in a path percent-encoded. Its slashes may stay, unless it has `//`, `/./` or `/../`, which clients and \
+            proxies rewrite: `%2F` for each slash is always right. A read that names no height reflects every write that was \
             confirmed before it began, or is refused. A write that is well formed is answered with 200 whatever became \
             of it, and its `result` says whether it was saved. A token of scope `metrics` may ask for `/metrics`, \
             `/v1/health`, `/v1/status` and `/v1/me`. `read` adds every other GET, `book` every write, and `admin` tokens \

@@ -19,7 +19,7 @@ pub struct Problem {
 
 /// A value of at most 16 KiB: a string if it is UTF-8, and otherwise its bytes in base64.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged, expecting = "a value is a string, or {\"base64\": string}")]
+#[serde(untagged, deny_unknown_fields, expecting = "a value is a string, or {\"base64\": string}")]
 pub enum Content {
     Text(String),
     Bytes { base64: String },
@@ -161,7 +161,7 @@ pub struct Displaced {
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
     /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
-    #[serde(default, deserialize_with = "whole")]
+    #[serde(default, deserialize_with = "freight::whole_or_none")]
     pub read_height: Option<u64>,
     /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
     /// in a federation that began with a recovery or a restore, unless the reads were made through this gateway since
@@ -308,16 +308,6 @@ impl fmt::Display for Row {
             None => Ok(()),
         }
     }
-}
-
-/// In JSON Schema 7.0 is a whole number too, and some languages write every number so.
-fn whole<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    let whole = |number: serde_json::Number| {
-        let float = number.as_f64().filter(|float| float.fract() == 0.0 && *float >= 0.0);
-        let whole = number.as_u64().or(float.map(|float| float as u64));
-        whole.ok_or_else(|| serde::de::Error::custom("a height is a whole number"))
-    };
-    Option::deserialize(from)?.map(whole).transpose()
 }
 
 /// Folders lie in different shards, and nothing lists those beneath one.

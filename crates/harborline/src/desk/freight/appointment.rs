@@ -11,7 +11,7 @@ use freight::{
 };
 use proofs::Time;
 
-use super::{Sealed, listing, load_in_words, target, when};
+use super::{Sealed, listing, listing_on, load_in_words, target, when};
 use crate::desk::{How, HowFresh, HowOnce, Remote};
 use crate::gateway::shapes::Problem;
 
@@ -24,7 +24,7 @@ pub enum Command {
     )]
     Book {
         facility: String,
-        /// A day and a time by the facility's clocks, or an RFC 3339 time
+        /// A day, and a time by the facility's clocks as in 8:00 or 2:00 PM, or an RFC 3339 time
         start: String,
         #[arg(long)]
         minutes: u32,
@@ -141,9 +141,9 @@ pub fn run(command: Command) -> ExitCode {
             how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
         Command::List { day, how } => how.run(|gateway| {
-            let all: Appointments =
-                gateway.get("/v1/appointments", &[("day", Some(when::day_here(&day)?))])?;
-            how.show(&all, listing(all.appointments.iter().map(in_words), all.height))
+            let day = when::day_here(&day)?;
+            let all: Appointments = gateway.get("/v1/appointments", &[("day", Some(day.clone()))])?;
+            how.show(&all, listing_on(&day, all.appointments.iter().map(in_words), all.height))
         }),
         Command::Show { id, how } => how.run(|gateway| {
             let appointment = get(gateway, &id)?;

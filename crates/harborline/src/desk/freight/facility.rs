@@ -2,13 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use freight::typed::{WEEK, with_date};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
 
-use super::{Over, listing, load_in_words, target, when};
+use super::{Over, listing, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
-
-const WEEK: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -28,10 +27,10 @@ pub enum Command {
         /// Appointments start this far apart, and last a multiple of it
         #[arg(long, default_value_t = 30)]
         slot_minutes: u32,
-        /// In the order that the first free door is looked for
+        /// In the order that the first free door is looked for. 1-40 and D1-D12 are ranges
         #[arg(long, value_delimiter = ',', required = true)]
         doors: Vec<String>,
-        /// When it is open. Give it again for other days, or for later the same day
+        /// When it is open, as in mon-fri=22:00-06:00. Give it again for other days, or for later the same day
         #[arg(long, value_name = "DAYS=OPEN-CLOSE", required = true, value_parser = stretch)]
         hours: Vec<Stretch>,
         /// A day, or FIRST..LAST as days or times, when it is closed. End it with @DOOR to close one door
@@ -81,34 +80,23 @@ pub enum Command {
 
 /// One `--hours`.
 #[derive(Clone, Debug)]
-pub struct Stretch {
-    days: std::ops::RangeInclusive<usize>,
-    times: [String; 2],
-}
+pub struct Stretch(String);
 
 fn stretch(text: &str) -> Result<Stretch> {
-    let parse = || {
-        let (days, times) = text.split_once('=')?;
-        let ((first, last), (opens, closes)) =
-            (days.split_once('-').unwrap_or((days, days)), times.split_once('-')?);
-        let place = |day: &str| WEEK.iter().position(|each| each.eq_ignore_ascii_case(day));
-        let days = Some(place(first)?..=place(last)?).filter(|days| !days.is_empty())?;
-        Some(Stretch { days, times: [opens.into(), closes.into()] })
-    };
-    parse().context("write it as mon-fri=06:00-18:00 or sat=08:00-12:00, in a week that starts on Monday")
+    Hours::default().add(text)?;
+    Ok(Stretch(text.into()))
 }
 
 fn closure(text: &str) -> Result<Closure> {
     let (span, door) = text.split_once('@').map_or((text, None), |(span, door)| (span, Some(door.into())));
     let (start, end) = span.split_once("..").unwrap_or((span, span));
-    Ok(Closure { start: start.into(), end: end.into(), door })
+    Ok(Closure { start: with_date(start, when::today()), end: with_date(end, when::today()), door })
 }
 
 fn week(stretches: &[Stretch]) -> Hours {
-    let [mon, tue, wed, thu, fri, sat, sun] = std::array::from_fn(|day| {
-        stretches.iter().filter(|each| each.days.contains(&day)).flat_map(|each| each.times.clone()).collect()
-    });
-    Hours { mon, tue, wed, thu, fri, sat, sun }
+    let mut hours = Hours::default();
+    stretches.iter().for_each(|Stretch(text)| hours.add(text).expect("`stretch` has read it"));
+    hours
 }
 
 pub fn run(command: Command) -> ExitCode {
@@ -134,19 +122,19 @@ pub fn run(command: Command) -> ExitCode {
             how.show(&facility, in_words(&facility))
         }),
         Command::Day { id, day, how } => how.run(|gateway| {
-            let query = [("day", Some(when::day(&day, || when::zone_of(gateway, &id))?))];
+            let query = [("day", Some(when::day_here(&day)?))];
             let day: FacilityDay = gateway.get(&format!("/v1/facilities/{id}/day"), &query)?;
-            how.show(&day, listing(day.holdings.iter().map(holding_in_words), day.height))
+            how.show(&day, listing_on(&day.day, day.holdings.iter().map(holding_in_words), day.height))
         }),
         Command::Free { id, day, minutes, how } => how.run(|gateway| {
-            let day = when::day(&day, || when::zone_of(gateway, &id))?;
-            let query = [("day", Some(day)), ("minutes", minutes.map(|minutes| minutes.to_string()))];
+            let day = when::day_here(&day)?;
+            let query = [("day", Some(day.clone())), ("minutes", minutes.map(|minutes| minutes.to_string()))];
             let found: FreeDoors = gateway.get(&format!("/v1/facilities/{id}/free"), &query)?;
             let lines = found.free.chunk_by(|a, b| a.start == b.start).map(|slots| {
                 let doors: Vec<_> = slots.iter().map(|slot| slot.door.as_str()).collect();
                 format!("{}  door {}", slots[0].start, doors.join(", "))
             });
-            how.show(&found, listing(lines, found.height))
+            how.show(&found, listing_on(&day, lines, found.height))
         }),
     }
 }
@@ -173,8 +161,7 @@ fn in_words(facility: &Facility) -> String {
             doors.join(", ")
         ),
     ];
-    let Hours { mon, tue, wed, thu, fri, sat, sun } = hours;
-    for (day, times) in WEEK.iter().zip([mon, tue, wed, thu, fri, sat, sun]) {
+    for (day, times) in WEEK.iter().zip(hours.days()) {
         let stretches: Vec<_> = times.chunks(2).map(|stretch| stretch.join("-")).collect();
         lines.push(format!(
             "  {day} {}",

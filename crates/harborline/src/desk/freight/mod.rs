@@ -8,13 +8,15 @@ mod when;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use freight::typed::is_relative;
 use freight::{Details, Replaces};
-use jiff::Timestamp;
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::when::day_here;
 use super::remote::{Refused, Unsettled};
 use super::{HowOnce, Remote};
 use crate::gateway::freight::FreightAnswer;
@@ -86,10 +88,15 @@ fn listing(lines: impl Iterator<Item = String>, height: u64) -> String {
     format!("{}{} in all (proved complete at height {height})", lines.concat(), lines.len())
 }
 
+/// A listing of one `day`, which it names, since the command may have said `tomorrow`.
+fn listing_on(day: &str, lines: impl Iterator<Item = String>, height: u64) -> String {
+    format!("{}, on {day}", listing(lines, height))
+}
+
 impl HowOnce {
     /// Has `send` make a request for the date that `typed` means here.
     fn on_day(&self, typed: &str, send: impl FnOnce(&str) -> Result<ExitCode>) -> Result<ExitCode> {
-        self.unless_reworded(when::is_relative(typed), send(&when::day_here(typed)?))
+        self.unless_reworded(is_relative(typed), send(&when::day_here(typed)?))
     }
 
     /// Has `send` make a request for the time that `typed` means by the clocks of `facility`.
@@ -100,9 +107,10 @@ impl HowOnce {
         facility: impl Fn() -> Result<String>,
         send: impl Fn(String) -> Result<ExitCode>,
     ) -> Result<ExitCode> {
-        let (now, mut needs_zone, mut has_no_zone) = (Timestamp::now(), false, false);
-        let start = self.start(now, typed, || {
+        let (today, mut needs_zone, mut has_no_zone) = (when::today(), false, false);
+        let start = self.start(today, typed, || {
             let zone = facility().and_then(|facility| when::zone_of(gateway, &facility));
+            zone.iter().for_each(|zone| when::warn_of_another_date(typed, zone));
             let refused = zone.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
             needs_zone = true;
             has_no_zone = self.request_key.is_some()
@@ -112,11 +120,11 @@ impl HowOnce {
         // Only the log can tell a request that has a key that there is no such facility or appointment. Should
         // there be one after all, a time in a zone that was guessed must not be booked.
         let start = if has_no_zone { when::LONG_AGO.into() } else { start };
-        let (mut ran, may_differ) = (send(start.clone()), has_no_zone || when::is_relative(typed));
+        let (mut ran, may_differ) = (send(start.clone()), has_no_zone || is_relative(typed));
         if needs_zone && !may_differ && self.is_reuse(&ran) {
             // A key that is in use books nothing more, so the command can be tried as earlier clocks would have read it.
             let zones = self.prepare(facility().and_then(|facility| when::zones_of(gateway, &facility)))?;
-            let earlier = zones.into_iter().filter_map(|zone| when::start(now, typed, || Ok(zone)).ok());
+            let earlier = zones.into_iter().filter_map(|zone| when::start(today, typed, || Ok(zone)).ok());
             let mut answers = earlier.filter(|earlier| *earlier != start).map(send);
             ran = answers.find(|answer| !self.is_reuse(answer)).unwrap_or(ran);
         }
@@ -124,8 +132,8 @@ impl HowOnce {
     }
 
     /// That a time is unclear today is no refusal of a request that has a key.
-    fn start(&self, now: Timestamp, typed: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
-        match when::start(now, typed, zone) {
+    fn start(&self, today: Date, typed: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
+        match when::start(today, typed, zone) {
             Err(unclear) if unclear.is::<when::Unclear>() && self.request_key.is_some() => Err(Unsettled(format!(
                 "Not confirmed: {unclear}. This run sent nothing, but an earlier run under this request key may have \
                  been saved."
@@ -199,15 +207,15 @@ mod tests {
 
     #[test]
     fn a_command_whose_tomorrow_has_moved_onto_a_change_of_the_clocks_is_not_refused_under_its_key() {
-        let start = |flags: &[&str], now: &str, typed| {
+        let start = |flags: &[&str], today: &str, typed| {
             let zone = || Ok(TimeZone::get("America/Chicago")?);
-            Flags::parse_from(flags).how.start(now.parse().unwrap(), typed, zone)
+            Flags::parse_from(flags).how.start(today.parse().unwrap(), typed, zone)
         };
         let keyed = ["book", "--request-key", "in"];
         for (before, after, typed) in [
-            ("2024-03-08T23:59-06:00", "2024-03-09T00:01-06:00", "tomorrow 02:30"),
-            ("2024-11-01T23:59-05:00", "2024-11-02T00:01-05:00", "tomorrow 01:30"),
-            ("2024-11-01T23:59-05:00", "2024-11-02T00:01-05:00", "tomorrow 04:00-05:00"),
+            ("2024-03-08", "2024-03-09", "tomorrow 02:30"),
+            ("2024-11-01", "2024-11-02", "tomorrow 01:30"),
+            ("2024-11-01", "2024-11-02", "tomorrow 04:00-05:00"),
         ] {
             start(&keyed, before, typed).unwrap();
             assert!(start(&keyed, after, typed).unwrap_err().is::<Unsettled>(), "{typed} is refused");

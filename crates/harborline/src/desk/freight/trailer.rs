@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
 
-use super::{Over, Sealed, listing, load_in_words, target, when};
+use super::{Over, Sealed, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
 
 #[derive(Debug, clap::Subcommand)]
@@ -87,10 +87,11 @@ pub fn run(command: Command) -> ExitCode {
             how.show(&run, in_words(&run))
         }),
         Command::List { day, how } => how.run(|gateway| {
-            let all: TrailerRuns = gateway.get("/v1/trailers", &[("day", Some(when::day_here(&day)?))])?;
+            let day = when::day_here(&day)?;
+            let all: TrailerRuns = gateway.get("/v1/trailers", &[("day", Some(day.clone()))])?;
             let lines = (all.trailers.iter())
                 .map(|run| format!("{}  {} pallets, owned by {}", run.trailer, run.pallets, run.owner));
-            how.show(&all, listing(lines, all.height))
+            how.show(&all, listing_on(&day, lines, all.height))
         }),
     }
 }

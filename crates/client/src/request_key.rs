@@ -1,0 +1,70 @@
+//! The one reading of a request key, whether it comes from an HTTP header, the command line, Python or Rust.
+
+use std::borrow::Cow;
+
+use crate::Error;
+
+/// A request key that is not empty. Spaces around it do not count, and neither do the double quotes that the
+/// `Idempotency-Key` header has in its standard form (an RFC 8941 string).
+#[derive(Clone, Debug)]
+pub struct RequestKey<'a> {
+    typed: &'a str,
+    canonical: Cow<'a, str>,
+}
+
+impl<'a> RequestKey<'a> {
+    pub fn parse(typed: &'a str) -> Result<Self, Error> {
+        let canonical = unquote(typed.trim()).map_or(Cow::Borrowed(typed.trim()), Cow::Owned);
+        if canonical.is_empty() {
+            return Err(Error::BadRequest(
+                "the request key is empty, as an unset variable would leave it. Give a key that is unique to this request",
+            ));
+        }
+        Ok(Self { typed, canonical })
+    }
+
+    /// The spelling under which a new result is stored.
+    pub fn as_str(&self) -> &str {
+        &self.canonical
+    }
+
+    /// The spellings under which a result may be stored already, in the order to look for one. The last is
+    /// [`Self::as_str`]. The first release stored each key as it was typed.
+    pub fn spellings(&self) -> impl Iterator<Item = &str> {
+        (self.typed != self.canonical).then_some(self.typed).into_iter().chain([self.as_str()])
+    }
+}
+
+/// The trimmed contents of an RFC 8941 string, if `text` is exactly one.
+fn unquote(text: &str) -> Option<String> {
+    let (mut inside, mut contents) = (text.strip_prefix('"')?.strip_suffix('"')?.chars(), String::new());
+    while let Some(next) = inside.next() {
+        contents.push(match next {
+            '"' => return None,
+            '\\' => inside.next().filter(|escaped| ['"', '\\'].contains(escaped))?,
+            _ => next,
+        });
+    }
+    Some(contents.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_and_outer_spaces_make_no_new_request_key_and_an_empty_one_is_refused() {
+        let spellings =
+            |typed| Vec::from_iter(RequestKey::parse(typed).unwrap().spellings().map(String::from));
+        assert_eq!(spellings("L1 in"), ["L1 in"]);
+        assert_eq!(spellings(r#""L1 in""#), [r#""L1 in""#, "L1 in"]);
+        assert_eq!(spellings(" L1 in\n"), [" L1 in\n", "L1 in"]);
+        assert_eq!(spellings(r#""53\" a\\b""#)[1], r#"53" a\b"#);
+        for not_one_string in [r#"""#, r#""a"#, r#""a" "b""#, r#""a\""#] {
+            assert_eq!(spellings(not_one_string), [not_one_string]);
+        }
+        for empty in ["", " \t", r#""""#, r#"" ""#] {
+            assert!(RequestKey::parse(empty).is_err(), "{empty:?}");
+        }
+    }
+}

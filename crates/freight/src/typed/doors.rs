@@ -1,0 +1,73 @@
+//! Ranges of doors, such as `1-40` and `D01-D12`.
+
+use super::{DASHES, number, refusal};
+use crate::Error;
+use crate::plan::DOORS_MAX;
+
+/// A name, split around its last number.
+#[derive(Clone, Copy)]
+struct Numbered<'a> {
+    prefix: &'a str,
+    digits: &'a str,
+    number: u32,
+    suffix: &'a str,
+}
+
+impl<'a> Numbered<'a> {
+    fn parse(text: &'a str) -> Option<Self> {
+        let (head, suffix) = text.split_at(text.rfind(|each: char| each.is_ascii_digit())? + 1);
+        let (prefix, digits) = head.split_at(head.trim_end_matches(|each: char| each.is_ascii_digit()).len());
+        Some(Self { prefix, digits, number: number(digits, 1..=9)?, suffix })
+    }
+}
+
+/// The doors that one entry of a plan's list stands for. In double quotes, any name is one door.
+pub fn expand(text: &str) -> Result<Vec<String>, Error> {
+    if let Some(name) = text.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        return Ok(vec![name.to_owned()]);
+    }
+    let unclear = || {
+        let advice =
+            "Write a range from low to high as in 1-12 or D1-D12, or put one door's name in double quotes";
+        Err(refusal(text, format_args!("may be one door or a range of doors. {advice}")))
+    };
+    let plain = text.replace(DASHES, "-");
+    for (at, separator) in
+        ["-", "..", " to "].into_iter().flat_map(|separator| plain.match_indices(separator))
+    {
+        let (first, last) = (plain[..at].trim(), plain[at + separator.len()..].trim());
+        if differ_by_a_later_letter(first, last) {
+            return unclear();
+        }
+        let Some((first, last)) = Numbered::parse(first).zip(Numbered::parse(last)) else { continue };
+        let is_alike = first.prefix.eq_ignore_ascii_case(last.prefix);
+        let (rises, is_short) = (first.number < last.number, last.prefix.is_empty());
+        if !first.suffix.eq_ignore_ascii_case(last.suffix) || !(is_alike || is_short && rises) {
+            continue;
+        }
+        // `Door 1-12` is a range, but `B2-14` may be door 14 of building 2.
+        if !rises || !(is_alike || first.prefix.ends_with(' ')) {
+            return unclear();
+        }
+        if (last.number - first.number) as usize >= DOORS_MAX {
+            return Err(refusal(
+                text,
+                format_args!("is too many, since a facility has 1 to {DOORS_MAX} doors"),
+            ));
+        }
+        let Numbered { prefix, digits, suffix, .. } = first;
+        let name = |number| format!("{prefix}{number:0width$}{suffix}", width = digits.len());
+        return Ok((first.number..=last.number).map(name).collect());
+    }
+    Ok(vec![text.to_owned()])
+}
+
+/// Whether the two are as `A` and `F`, or `1A` and `1D`.
+fn differ_by_a_later_letter(first: &str, last: &str) -> bool {
+    match (first.as_bytes(), last.as_bytes()) {
+        ([stem @ .., from], [same @ .., to]) => {
+            stem == same && from.is_ascii_alphabetic() && to.is_ascii_alphabetic() && from < to
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,94 @@
+//! From a plan as its owner typed it to the plan that is stored.
+
+use jiff::tz::TimeZone;
+
+use super::clock::Clock;
+use super::{TypedTime, doors, parse_day, plain, refusal};
+use crate::error::require;
+use crate::name::Name;
+use crate::plan::DOORS_MAX;
+use crate::{Closure, Error, Freight, Plan, zone};
+
+impl Freight {
+    /// The canonical form of a plan that was typed for `facility`. The result must not be tidied again, since a door
+    /// that was typed in quotes would then be read as a range.
+    pub(crate) async fn tidy_plan(
+        &self,
+        facility: &str,
+        plan: &Plan,
+        request_key: Option<&str>,
+    ) -> Result<Plan, Error> {
+        request_key.map(client::RequestKey::parse).transpose()?;
+        let is_one_door = |door: &String| doors::expand(door).is_ok_and(|doors| doors == [door.as_str()]);
+        if plan.doors.iter().all(is_one_door) {
+            return plan.tidied(&[]);
+        }
+        match Box::pin(self.facility(facility)).await {
+            Ok(stored) => plan.tidied(&stored.doors),
+            Err(trouble @ Error::Client(_)) => Err(trouble.under_key(request_key)),
+            Err(_) => plan.tidied(&[]),
+        }
+    }
+}
+
+impl Plan {
+    /// A name among `stored_doors` stays one door, however much it looks like a range.
+    pub(crate) fn tidied(&self, stored_doors: &[String]) -> Result<Self, Error> {
+        let name = |door: &String| Name::new("door", door).ok();
+        let (stored, mut doors) = (Vec::from_iter(stored_doors.iter().filter_map(name)), Vec::new());
+        for door in &self.doors {
+            match name(door).is_some_and(|door| stored.contains(&door)) {
+                true => doors.push(door.clone()),
+                false => doors.extend(doors::expand(door)?),
+            }
+            require!(doors.len() <= DOORS_MAX, "a facility has 1 to {DOORS_MAX} doors");
+        }
+        let zone = parse_zone(&self.time_zone)?;
+        Ok(Self {
+            time_zone: zone.iana_name().unwrap_or_default().to_owned(),
+            doors: doors.iter().map(|door| door_spelling(door)).collect::<Result<_, _>>()?,
+            hours: self.hours.tidied()?,
+            closures: self.closures.iter().map(|closure| closure.tidied(&zone)).collect::<Result<_, _>>()?,
+            ..self.clone()
+        })
+    }
+}
+
+fn door_spelling(door: &str) -> Result<String, Error> {
+    Ok(Name::new("door", door)?.to_string())
+}
+
+/// `EST`, `MST` and `GMT` are IANA names too, but of zones with no summer time, which few who type them mean.
+fn parse_zone(text: &str) -> Result<TimeZone, Error> {
+    let places = match &*plain(text) {
+        "est" | "edt" | "et" => "America/New_York",
+        "cst" | "cdt" | "ct" => "America/Chicago",
+        "mst" | "mdt" | "mt" => "America/Denver or America/Phoenix",
+        "pst" | "pdt" | "pt" => "America/Los_Angeles",
+        "gmt" | "bst" => "Europe/London or UTC",
+        _ => return zone::named(&text.trim().replace(' ', "_")),
+    };
+    Err(refusal(
+        text,
+        format_args!(
+            "is not a time zone that tells whether there is summer time. Name a place, as in {places}"
+        ),
+    ))
+}
+
+impl Closure {
+    /// Each end becomes a date, or an RFC 3339 time. An end that is only a time of day is on the day of the start.
+    fn tidied(&self, zone: &TimeZone) -> Result<Self, Error> {
+        let canonical = |text: &str| match (parse_day(text), TypedTime::parse(text)) {
+            (Ok(day), _) => Ok(day.to_string()),
+            (_, Ok(time)) => time.in_zone(zone),
+            (Err(no_day), Err(no_time)) => Err(if text.contains(':') { no_time } else { no_day }),
+        };
+        let start = canonical(&self.start)?;
+        let end = match (start.split_once('T'), Clock::parse(&plain(&self.end))) {
+            (Some((day, _)), Some(_)) => canonical(&format!("{day} {}", self.end))?,
+            _ => canonical(&self.end)?,
+        };
+        Ok(Self { start, end, door: self.door.as_deref().map(door_spelling).transpose()? })
+    }
+}
