@@ -1,115 +1,122 @@
-//! Making, editing and finding facilities. The broker that first wrote a facility's plan owns the facility.
+//! Making a facility, and editing its plan.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use client::{At, Tx};
-use futures::future::join;
-use jiff::tz::TimeZone;
+use client::{Evidence, Tx};
+use proofs::claims::{Claims, Kind, Publication};
+use proofs::codec::List;
 use proofs::row::Row;
-use proofs::{Height, Key};
+use proofs::{BrokerId, Position, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::appointment::Placed;
+use crate::error::require;
 use crate::freight::{from_row, to_value};
-use crate::holding::{SlowScan, Stretch, stretches};
 use crate::name::Name;
-use crate::plan::{Schedule, is_title};
-use crate::time::{DAY_MINUTES, Minute, Span};
-use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, State, keys};
+use crate::plan::Schedule;
+use crate::repeat::Dated;
+use crate::site::{Published, Site, StoredEntry, StoredPlan};
+use crate::stranding::{NOTES_AT_ONCE, Suspects, Terms};
+use crate::taking::list;
+use crate::write::{Ask, Decision};
+use crate::zone::ZoneRules;
+use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, clocks, frozen};
 
-/// A plan keeps every change of a cell's length, and must fit in a value.
-const RECUTS_MAX: usize = 32;
-
-/// A facility's plan, with its id and its owner.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Facility {
-    /// As it was spelled when the facility was made.
-    pub id: String,
-    pub owner: String,
-    pub name: String,
-    pub time_zone: String,
-    pub slot_minutes: u32,
-    pub doors: Vec<String>,
-    pub hours: Hours,
-    pub closures: Vec<Closure>,
-    /// What an edit of this plan `replaces`.
-    pub version: u64,
-    /// In the answer to an edit that was allowed to strand appointments, those that the plan does not allow.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub stranded: Vec<Holding>,
-}
-
-/// A facility's line in the list.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct FacilityEntry {
-    pub id: String,
-    pub owner: String,
-    pub name: String,
-    pub time_zone: String,
-}
-
-/// Every facility in the federation, in order of id.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Facilities {
-    pub height: u64,
-    pub facilities: Vec<FacilityEntry>,
-}
+const DEFAULT_SLOT_MINUTES: u32 = 30;
 
 /// What an edit does about appointments that its new plan does not allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Stranding {
     /// Fail with [`Error::Strands`].
     Refuse,
-    /// Save the plan. The appointments keep their cells, and are shown as stranded to the owner and their holders.
+    /// Save the plan. The appointments keep their doors and times, and their holders are told that they are stranded.
     Allow,
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoredPlan {
-    id: String,
-    plan: Plan,
-    /// The schedule's `recuts`, oldest first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    recuts: Vec<String>,
+/// Changes to a plan. What is left out stays as it is. A new facility needs `time_zone`, `doors` and `hours`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlanChanges {
+    /// For a new facility, the default is its id.
+    pub name: Option<String>,
+    #[schema(example = "America/Chicago")]
+    pub time_zone: Option<String>,
+    /// For a new facility, the default is 30.
+    #[schema(minimum = 5, maximum = 1440)]
+    #[serde(deserialize_with = "crate::number::whole_or_none")]
+    pub slot_minutes: Option<u32>,
+    /// All of the doors. A door that is left out takes its own closures with it.
+    pub doors: Option<Vec<String>>,
+    /// The whole week.
+    pub hours: Option<Hours>,
+    /// Closures to add to those that the plan has.
+    pub close: Vec<Closure>,
+    /// Whether to drop all of the plan's closures first.
+    pub reopen: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoredEntry {
-    id: String,
-    name: String,
-    time_zone: String,
+/// One request to save a plan.
+struct Edit<'a> {
+    id: &'a Name,
+    /// Gives the plan to save, from the one that is in force.
+    plan: &'a (dyn Fn(Option<&Plan>) -> Result<Plan, Error> + Sync),
+    replaces: Replaces,
+    stranding: Stranding,
+    /// Whether the caller may not know of a closure that its plan lacks.
+    is_blind: bool,
 }
 
-/// A stored plan that has passed every check that its owner's client should have made.
-#[derive(Clone)]
-pub struct Published {
-    pub schedule: Arc<Schedule>,
-    pub row: Row,
+/// What a request key's marker keeps of an edit.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Edited {
+    Saved(Box<StoredPlan>, Dated),
+    /// Version 1 kept only the facility's id.
+    Old(String),
 }
 
-impl Published {
-    pub fn parse(id: &Name, row: Row) -> Option<Self> {
-        let stored: StoredPlan = from_row(&row)?;
-        let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
-        let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
-        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::parse(recut).ok());
-        schedule.recuts = recuts.collect::<Option<_>>()?;
-        Some(Self { schedule: Arc::new(schedule), row })
+impl PlanChanges {
+    /// The plan that these changes make of `old`, with each change as it was typed.
+    fn applied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
+        let Self { name, time_zone, slot_minutes, doors, hours, close, .. } = self.clone();
+        require!(
+            old.is_some() || time_zone.is_some() && doors.is_some() && hours.is_some(),
+            "a new facility needs a time zone, doors and hours"
+        );
+        let new = Plan { name: id.into(), slot_minutes: DEFAULT_SLOT_MINUTES, ..Plan::default() };
+        let old = old.cloned().unwrap_or(new);
+        Ok(Plan {
+            name: name.unwrap_or(old.name),
+            time_zone: time_zone.unwrap_or(old.time_zone),
+            slot_minutes: slot_minutes.unwrap_or(old.slot_minutes),
+            doors: doors.unwrap_or(old.doors),
+            hours: hours.unwrap_or(old.hours),
+            closures: close,
+        })
     }
-}
 
-impl Facility {
-    pub(crate) fn new(schedule: &Schedule, owner: String, version: u64) -> Self {
-        let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
-        let (id, stranded) = (schedule.id.to_string(), Vec::new());
-        Self { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded }
+    fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
+        let mut new = self.applied(id, old)?.tidied(old.map_or(&[], |old| &old.doors))?;
+        let name = |door: &String| Name::new("door", door).ok();
+        let stays = |closure: &&Closure| {
+            let has_door = |door| new.doors.iter().any(|listed| name(listed) == name(door));
+            !self.reopen && closure.door.as_ref().is_none_or(has_door) && !new.closures.contains(closure)
+        };
+        new.closures = old.iter().flat_map(|old| &old.closures).filter(stays).chain(&new.closures).cloned().collect();
+        Ok(new)
+    }
+
+    /// The same for every spelling of the time zone and the hours.
+    fn canonical(&self) -> Self {
+        let time_zone = self.time_zone.as_ref().map(|zone| zone.trim().replace(' ', "_").to_lowercase());
+        let hours = self.hours.as_ref().map(|hours| hours.tidied().unwrap_or_else(|_| hours.clone()));
+        Self { time_zone, hours, ..self.clone() }
     }
 }
 
 impl Freight {
-    /// Makes a facility that this broker will own, or replaces the plan of one that it owns.
+    /// Makes a facility that this broker will own, or replaces the plan of one that it owns. Unless the edit names the
+    /// version that it replaces, it may not drop a closure that is still to come.
     pub async fn put_facility(
         &self,
         id: &str,
@@ -118,265 +125,148 @@ impl Freight {
         stranding: Stranding,
         request_key: Option<&str>,
     ) -> Result<Saved<Facility>, Error> {
-        let id = &Name::new("facility", id)?;
-        let checked = Schedule::new(id.clone(), plan.clone())?;
-        let places = &[keys::plan(id), keys::facility_entry(id)];
-        let slow = &SlowScan::default();
-        let body = |tx: Tx| async move {
-            let rows = tx.rows(places).await?;
-            if let Some(row) = rows.iter().flatten().find(|row| !self.wrote(row)) {
-                return Err(Error::NotOwner {
-                    what: format!("facility {id}"),
-                    owner: self.writer_of(row).await?,
-                });
-            }
-            if rows[0].is_none() {
-                Box::pin(self.claim(&tx, format!("facility {id}"), &places[0])).await?;
-            }
-            let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
-            let version =
-                |row: &Row| self.version_of(row.position.height, &old.as_ref().map(|old| &old.plan));
-            replaces.check(rows[0].as_ref().map(version), &format!("facility {id}"))?;
-            let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
-            let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
-            self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty(), slow).await?;
-            if let (Some(old), Some(row)) = (&old, &rows[0]) {
-                self.check_edit(&tx, old, row.position.height, &new, stranding, slow).await?;
-            }
-            let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
-            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
-            let line = to_value(&StoredEntry { id: id.clone(), name, time_zone })?;
-            if rows[1].as_ref().and_then(|row| row.value.as_ref()) != Some(&line) {
-                tx.put(places[1].clone(), line);
-            }
-            Ok(vec![id])
+        let (name, verb) = (&Name::new("facility", id)?, replaces.qualify("put facility"));
+        let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
+        let tidied = match self.tidy_plan(id, plan, request_key).await.and_then(check) {
+            // Version 1 took some plans that are now refused, and this may repeat one that it saved.
+            Err(refusal @ Error::Invalid(_)) if request_key.is_some() && check(plan.clone()).is_ok() => Err(refusal),
+            tidied => Ok(tidied?),
         };
-        let request = (replaces.qualify("put facility"), id.folded(), plan, stranding);
-        let is_saved = |_: &_, writes: &[Row]| {
-            let stored = writes.iter().rfind(|row| row.key == places[0]).and_then(from_row::<StoredPlan>);
-            stored.is_some_and(|stored| stored.plan == checked.plan)
+        let parsed = (&verb, name.folded(), tidied.as_ref().unwrap_or(plan), stranding);
+        let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?;
+        let edit = Edit { id: name, plan: &|_| tidied.clone(), replaces, stranding, is_blind: replaces == Replaces::Any };
+        Box::pin(self.edit(ask, &edit, Some(plan))).await
+    }
+
+    /// Changes only some of a facility's plan, or makes the facility. The changes are made to the plan that is in force
+    /// when they are saved, so they undo no one else's.
+    pub async fn change_facility(
+        &self,
+        id: &str,
+        changes: &PlanChanges,
+        replaces: Replaces,
+        stranding: Stranding,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Facility>, Error> {
+        let (name, whole) = (&Name::new("facility", id)?, changes.applied(id, None).ok());
+        let parsed = (replaces.qualify("change facility"), name.folded(), changes.canonical(), stranding);
+        // Version 1's command line sent the same flags as a whole plan.
+        let as_typed = (replaces.qualify("put facility"), name.folded(), &whole, stranding);
+        let edit = Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
+        Box::pin(self.edit(&Ask::new(request_key, &parsed, &as_typed)?, &edit, whole.as_ref())).await
+    }
+
+    /// `as_typed` is the plan that version 1 saved, if this repeats a request that it stored.
+    async fn edit(&self, ask: &Ask<'_>, edit: &Edit<'_>, as_typed: Option<&Plan>) -> Result<Saved<Facility>, Error> {
+        let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
+        let suspects = &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), frozen::plan_key(edit.id)];
+        let saved_by = |edited| match edited {
+            Edited::Saved(stored, dated) => Some((self.terms(edit.id, *stored)?, Some(dated))),
+            Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),
         };
-        let save = || self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body);
-        let saved = match save().await {
-            // The listing has used up the request's patience, and nothing was sent after it.
-            Err(_) if slow.take_outlasted() => save().await?,
-            saved => saved?,
+        let is_saved = |stored: &Vec<u8>, writes: &[Row]| {
+            let written = writes.iter().filter(|row| places.contains(&row.key)).filter_map(from_row::<StoredPlan>);
+            let saved = serde_json::from_slice(stored).ok().and_then(saved_by);
+            Some(saved.is_some_and(|(terms, _)| { written }.any(|written| written.plan == terms.schedule.plan)))
         };
-        let height = saved.height.unwrap_or_default();
-        let mut facility = Facility {
-            id: saved.value.clone(),
-            ..Facility::new(&checked, self.broker_name().into(), self.version_of(height, &checked.plan))
-        };
-        if stranding == Stranding::Allow {
-            let stranded = Box::pin(self.at_least(height).stranded_by(&checked, height)).await;
-            facility.stranded = stranded.map_err(|_| Error::unlisted("the appointments that it strands"))?;
+        let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
+        let body = |tx: Tx| Box::pin(async move { self.decide_edit(&tx, edit, suspects).await });
+        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let (terms, dated) = saved_by(saved.value.clone()).ok_or_else(|| ask.planted())?;
+
+        let (since, Position { height, .. }) = (self.at_least(position.height), position);
+        let version = self.version_of(height, &terms.schedule.plan);
+        let mut facility = Facility::new(&terms.schedule, self.broker_name().into(), version);
+        let survey = since.survey_since(edit.id, suspects, &terms, dated).await;
+        let survey = survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
+        let told = since.tell_holders(&survey).await;
+        told.map_err(|_| Error::unfinished("the holders of some appointments that it strands have not been told"))?;
+        if edit.stranding == Stranding::Allow {
+            let moment = dated.map(|dated| dated.moment(position, &survey.sheets)).unwrap_or_default();
+            let stranded = self.stranded(&survey.replay(moment), &terms, None, dated.map_or(self.now(), Dated::minute)).await;
+            facility.stranded = stranded.map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
         }
         Ok(saved.with(facility))
     }
 
-    /// What the plan that was `saved` at `saved_at` strands. It may have been replaced since, so the cells are read by the
-    /// plan of their own height, and whatever has been booked since and is allowed by that is left out.
-    async fn stranded_by(&self, saved: &Schedule, saved_at: Height) -> Result<Vec<Holding>, Error> {
-        let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
-        let (published, cells, height) = self.survey(&saved.id.to_string(), |_| Ok(ahead)).await?;
-        let (present, planned) = (&published.schedule, published.row.position.height);
-        let mut stretches = self.stretches_as_booked(present, planned, &cells, height).await?;
-        stretches.retain(|each| {
-            each.written <= saved_at || present.strands_rest(&each.door, each.span, self.now()).is_some()
-        });
-        self.stranded(saved, stretches, present, planned).await
-    }
-
-    /// Every booking reads the plan, and an edit that looks for appointments depends on all of the cells. So of an
-    /// edit and a booking that race, the later sees the earlier.
-    async fn check_edit(
-        &self,
-        tx: &Tx,
-        old: &Schedule,
-        planned: Height,
-        new: &Schedule,
-        stranding: Stranding,
-        slow: &SlowScan,
-    ) -> Result<(), Error> {
-        if stranding == Stranding::Allow || !new.may_narrow(old) {
-            return Ok(());
+    async fn decide_edit(&self, tx: &Tx, edit: &Edit<'_>, suspects: &Suspects) -> Result<Decision<Edited>, Error> {
+        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(edit.id, Kind::Facility));
+        let (site, what) = (self.site(snapshot, edit.id).await?, format!("facility {}", edit.id));
+        let (dated, old) = (self.date(tx), site.as_ref().and_then(|site| site.published.as_ref()));
+        if let Some(site) = &site {
+            self.check_owner(what.clone(), site.resource().owner).await?;
         }
-        tx.depend_on(&keys::facility(&old.id));
-        let (mut cells, height) = self.scan_ahead(tx, &old.id, self.present_cell(old), slow).await?;
-        cells.retain(|row| {
-            keys::parse_cell(&old.id, &row.key).is_some_and(|(door, _)| old.doors.contains(&door))
-        });
-        let mut stretches = Box::pin(self.stretches_as_booked(old, planned, &cells, height)).await?;
-        stretches.retain(|stretch| old.strands(&stretch.door, stretch.span).is_none());
-        let stranded = self.stranded(new, stretches, old, planned).await?;
-        if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
-    }
+        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
+        edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
+        let (stored, new) = self.next_plan(edit, old, Time(dated.time))?;
 
-    /// Cells of another length would not keep rivals from the doors of the appointments to come. Those outlast a plan
-    /// that is deleted or spoilt, and only their records say how long their cells are.
-    ///
-    /// A plan that `has_recuts` is checked whenever it gains a door, so doors that it lacks can wait until then.
-    async fn check_cells(
-        &self,
-        tx: &Tx,
-        old: Option<&Schedule>,
-        new: &Schedule,
-        has_recuts: bool,
-        slow: &SlowScan,
-    ) -> Result<(), Error> {
-        let is_recut = old.is_none_or(|old| old.cell_minutes() != new.cell_minutes());
-        let had = |door: &Name| old.is_some_and(|old| old.doors.contains(door));
-        if is_recut {
-            tx.depend_on(&keys::facility(&new.id));
-        } else if !has_recuts || new.doors.iter().all(had) {
-            return Ok(());
-        }
-        let counts = |door: &Name| match is_recut {
-            true => !has_recuts || had(door) || new.doors.contains(door),
-            false => !had(door) && new.doors.contains(door),
-        };
-        let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
-        let start = self.now().floor(old.map_or(15, Schedule::cell_minutes));
-        // At a door that comes back, the cell of an appointment that is still going on may be longer than `old` has them.
-        let ((cells, height), mut records) =
-            (self.scan_ahead(tx, &new.id, start.floor(15), slow).await?, BTreeSet::new());
-        for stretch in stretches(&finest, &cells).iter().filter(|stretch| counts(&stretch.door)) {
-            if let Some(id) = stretch.id {
-                records.insert(keys::appointment(&self.holding(&finest, stretch).await?.holder, id));
+        let mut claims = Claims::default();
+        if site.is_some() {
+            let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
+            let has_new_clocks = old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
+            let may_strand = has_new_clocks || old.is_none_or(|old| new.schedule.may_narrow(&old.schedule));
+            let must_not_strand = may_strand && edit.stranding == Stranding::Refuse;
+            if must_not_strand {
+                let stranded = self.stranded(&survey, &new, old.map(Published::terms).as_ref(), self.now()).await?;
+                if !stranded.is_empty() {
+                    return Err(Error::Strands(stranded));
+                }
             }
+            // Every booking depends on the plan. So of this edit and a booking that race, the later sees the earlier.
+            if must_not_strand || has_new_clocks {
+                tx.depend_on(&resource.folder());
+            }
+            claims.amendments = List::first_of(self.notes_due(&survey, &new).await?.into_iter().take(NOTES_AT_ONCE));
+        } else {
+            claims.deeds = List::first_of([resource.name.clone()]);
         }
-        for row in self.rows(&Vec::from_iter(records), height).await?.iter().flatten() {
-            let Some(Placed { record, facility, door, span, .. }) = Placed::parse(row) else { continue };
-            if facility == new.id
-                && record.state == State::Booked
-                && span.end > start
-                && record.cell_minutes != new.cell_minutes()
-            {
-                // The refusal may be stored under a request key, so it must not rest on an old read.
-                tx.rows(std::slice::from_ref(&row.key)).await?;
+
+        let mut lanes = site.as_ref().map(|site| site.lanes.clone()).unwrap_or_default();
+        let lanes = lanes.extend(new.schedule.doors.iter().map(Name::label)).ok_or_else(|| {
+            let most = proofs::claims::Lane::COUNT;
+            Error::Conflict(format!("{what} has had {most} names of doors, and can have no more. Use an earlier name"))
+        })?;
+        let Plan { name, time_zone, .. } = stored.plan.clone();
+        let (plan, listing) = (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
+        claims.plans = list([Publication { name: resource.name, page: None, plan, listing, lanes }])?;
+        tx.claim(claims);
+        let edited = Edited::Saved(stored.into(), dated);
+        Ok(Decision::storing(edited.clone(), &edited))
+    }
+
+    /// The plan that `edit` makes of `old`, if it reads a block of that `time`.
+    fn next_plan(&self, edit: &Edit, old: Option<&Published>, time: Time) -> Result<(StoredPlan, Terms), Error> {
+        let id = old.map_or(edit.id, |old| &old.schedule.id);
+        let mut new = Schedule::new(id.clone(), (edit.plan)(old.map(|old| &old.schedule.plan))?)?;
+        let now = crate::time::Minute::of_block(time);
+        new.zone_rules = Some(ZoneRules::of(&new.zone, now));
+        let mut earlier_clocks = old.map(|old| old.earlier_clocks.as_ref().clone()).unwrap_or_default();
+        if let Some(Published { schedule: old, .. }) = old {
+            if let Some(Closure { start, end, .. }) = new.drops_closure(old, now).filter(|_| edit.is_blind) {
                 return Err(Error::Conflict(format!(
-                    "slots of {} minutes cannot replace those of the appointments to come at {}: {} has door {door} at \
-                     {}. Either both lengths or neither must be a multiple of 15",
-                    new.plan.slot_minutes,
-                    new.id,
-                    self.writer_of(row).await?,
-                    span.start.in_zone(&new.zone)
+                    "{id} has a closure from {start} to {end}, which this plan would drop. Keep the closure, or give the \
+                     `version` that you have read as what your edit `replaces`"
                 )));
             }
-        }
-        Ok(())
-    }
-
-    /// What the plan that follows `old` stores as its `recuts`.
-    fn recuts(&self, old: &Schedule, new: &Schedule) -> Result<Vec<String>, Error> {
-        let (mut recuts, now) = (old.recuts.clone(), self.present_cell(old));
-        if old.cell_minutes() != new.cell_minutes() {
-            // Two changes at one time undo each other.
-            if let Some(place) = recuts.iter().position(|recut| *recut == now) {
-                recuts.remove(place);
-            } else {
-                recuts.push(now);
+            if clocks::differ(old, &new, now) {
+                earlier_clocks.push(old, time);
             }
         }
-        if recuts.len() > RECUTS_MAX {
-            return Err(Error::Conflict(format!(
-                "the slots of {} have changed {RECUTS_MAX} times between a multiple of 15 minutes and another length, \
-                 and cannot again",
-                old.id
-            )));
-        }
-        Ok(recuts.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect())
-    }
-
-    fn present_cell(&self, schedule: &Schedule) -> Minute {
-        self.now().floor(schedule.cell_minutes())
-    }
-
-    /// The appointments among `stretches` that have not ended, and that `new` does not allow. Those were read by the
-    /// `saved` plan of height `planned`, and lack the cells that are over.
-    async fn stranded(
-        &self,
-        new: &Schedule,
-        mut stretches: Vec<Stretch>,
-        saved: &Schedule,
-        planned: Height,
-    ) -> Result<Vec<Holding>, Error> {
-        let (mut stranded, now) = (Vec::new(), self.now());
-        stretches.retain(|each| each.id.is_some() && new.strands_rest(&each.door, each.span, now).is_some());
-        let begun = if stretches.iter().any(|each| each.span.start <= now) {
-            let last_day = Span { start: now.floor(15).minus(DAY_MINUTES), end: now.plus(1) };
-            Box::pin(self.scan(saved, planned, last_day, At::AtLeast(planned))).await?.0
-        } else {
-            Vec::new()
+        let stored = StoredPlan {
+            zone_rules: new.zone_rules.clone(),
+            earlier_clocks: earlier_clocks.clone(),
+            ..StoredPlan::new(id.to_string(), new.plan.clone())
         };
-        for mut rest in stretches {
-            let whole = begun.iter().find(|each| {
-                (each.holder, each.id, &each.door) == (rest.holder, rest.id, &rest.door)
-                    && each.span.overlaps(rest.span)
-            });
-            rest.span.start = whole.map_or(rest.span.start, |whole| whole.span.start.min(rest.span.start));
-            stranded.push(self.holding(new, &rest).await?);
-        }
-        Ok(stranded)
+        Ok((stored, Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner: self.broker_id() }))
     }
 
-    /// A facility, whoever owns it.
-    pub async fn facility(&self, id: &str) -> Result<Facility, Error> {
-        let (published, _) = self.look_up(id).await?;
-        Ok(Facility::new(
-            &published.schedule,
-            self.writer_of(&published.row).await?,
-            self.version_of(published.row.position.height, &published.schedule.plan),
-        ))
+    fn terms(&self, id: &Name, stored: StoredPlan) -> Option<Terms> {
+        let earlier_clocks = stored.earlier_clocks.clone().into();
+        Some(Terms { schedule: stored.schedule(id)?.into(), earlier_clocks, owner: self.broker_id() })
     }
 
-    /// Every facility, whoever owns it.
-    pub async fn facilities(&self) -> Result<Facilities, Error> {
-        let parse = |row: Row| {
-            let StoredEntry { id, name, time_zone } = from_row(&row)?;
-            let id = Name::new("facility", &id).ok()?;
-            let is_sound = keys::facility_entry(&id) == row.key && is_title(&name) && is_title(&time_zone);
-            is_sound.then_some((id, row.writer.broker, name, time_zone))
-        };
-        let (entries, height) =
-            self.client().sift(&keys::facilities(), None, At::AtLeast(self.floor()), parse).await?;
-        let mut facilities = Vec::new();
-        for (id, owner, name, time_zone) in entries {
-            let owner = self.client().broker_name(owner).await?.to_string();
-            facilities.push(FacilityEntry { id: id.to_string(), owner, name, time_zone });
-        }
-        Ok(Facilities { height: height.0, facilities })
-    }
-
-    /// Reads `keys`, and meanwhile makes sure that `published` is by its facility's owner.
-    pub(crate) async fn prefetch_at(
-        &self,
-        tx: &Tx,
-        published: &Published,
-        keys: &[Key],
-    ) -> Result<(), Error> {
-        let what = format!("facility {}", published.schedule.id);
-        let (read, owned) = join(tx.prefetch(keys), Box::pin(self.check_owner(&what, &published.row))).await;
-        owned.and(Ok(read?))
-    }
-
-    /// A facility's plan, and the height that it was read at.
-    pub(crate) async fn look_up(&self, id: &str) -> Result<(Published, Height), Error> {
-        let id = Name::new("facility", id)?;
-        let (row, height) = self.row(&keys::plan(&id)).await?;
-        Ok((self.published(&id, row).await?, height))
-    }
-
-    /// The plan in `row`, which is what the key of facility `id` holds.
-    pub(crate) async fn published(&self, id: &Name, row: Option<Row>) -> Result<Published, Error> {
-        let row = row.ok_or_else(|| Error::NotFound(format!("there is no facility {id}")))?;
-        let Some(published) = Published::parse(id, row.clone()) else {
-            let owner = self.writer_of(&row).await?;
-            return Err(Error::Conflict(format!(
-                "{owner} holds facility {id}, and has not given it a usable plan"
-            )));
-        };
-        self.remember(&published);
-        Ok(published)
+    pub(crate) async fn check_owner(&self, what: String, owner: BrokerId) -> Result<(), Error> {
+        if owner == self.broker_id() { Ok(()) } else { Err(Error::NotOwner { what, owner: self.name_of(owner).await? }) }
     }
 }

@@ -1,74 +1,32 @@
-//! Space on a trailer's run. Each pallet position is a held key, so there is no counter for anyone to falsify.
+//! Offering a trailer's run, and booking and giving back its pallets. A booking of pallets is one claim on as many lanes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use client::{At, Choice, Tx};
-use futures::future::join;
-use jiff::civil::Date;
+use client::{Evidence, Snapshot, Tx};
+use futures::future::try_join;
 use jiff::tz::TimeZone;
+use proofs::claims::{Against, Claim, Claims, Edit, Guard, Kind, Lane, Page, Publication, View, Wish};
+use proofs::codec::List;
 use proofs::row::Row;
-use proofs::{Height, Key, Value};
+use proofs::{Height, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::booking::KEYS_OFFERED_MAX;
+use crate::booked::Booked;
 use crate::error::{quoted, require};
-use crate::freight::{from_row, json, to_value};
+use crate::freight::to_value;
+use crate::frozen::Era;
 use crate::load::Load;
-use crate::name::{Id, Name};
-use crate::time::parse_day;
-use crate::{Details, Error, Freight, Replaces, Saved, Taken, keys};
+use crate::name::Id;
+use crate::repeat::{BY_CLAIMS, Dated};
+use crate::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
+use crate::taking::{amend, list};
+use crate::write::{Ask, Decision, Written};
+use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen, keys};
 
-const PALLETS_MAX: u16 = 1000;
-/// How many disjoint sets of positions one transaction offers, so that racing brokers can win in one block.
-const SETS_OFFERED_MAX: usize = 8;
-
-/// A trailer's run on one day, and who has space on it.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TrailerRun {
-    /// The certified height that was read.
-    pub height: u64,
-    /// The trailer, as it was spelled when the run was made.
-    pub trailer: String,
-    pub day: String,
-    pub owner: String,
-    pub pallets: u16,
-    /// How many of the pallets are unsold.
-    pub free: u16,
-    pub bookings: Vec<Space>,
-    /// What a change of the run's size `replaces`. Bookings leave it as it is. The answer to a change shows the run as
-    /// that change left it.
-    pub version: u64,
-}
-
-/// A run's line in the list of a day's runs.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TrailerEntry {
-    pub trailer: String,
-    pub owner: String,
-    pub pallets: u16,
-}
-
-/// Every run on one day, in order of trailer.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TrailerRuns {
-    pub height: u64,
-    pub trailers: Vec<TrailerEntry>,
-}
-
-/// Pallets that one broker has booked on a run.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Space {
-    /// Null if a modified client holds the pallets without an id.
-    pub id: Option<String>,
-    pub holder: String,
-    pub pallets: u16,
-    /// Null, as are the details, unless this broker is the holder or owns the run.
-    pub load: Option<String>,
-    #[schema(value_type = Option<Object>)]
-    pub details: Option<Details>,
-}
+/// Version 1 gave a trailer no owner, but only each run. A new deed heeds its runs within this many days.
+const OLD_RUNS_DAYS: u32 = 31;
 
 /// What an owner offers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -94,82 +52,32 @@ pub struct SpaceRequest {
     pub details: Option<Details>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoredRun {
-    trailer: String,
-    /// A run that shrinks gives up whichever positions are unsold, so these need not be consecutive.
-    positions: BTreeSet<u16>,
-}
-
-/// A stored run that has passed every check that its owner's client should have made.
-pub struct Run {
-    trailer: Name,
-    positions: BTreeSet<u16>,
-    row: Row,
-}
-
-/// A run as a change of its size left it. A request key's row stores this, so it has no loads.
+/// What a request key's marker keeps of a change to a run's size.
 #[derive(Clone, Serialize, Deserialize)]
 struct Resized {
     trailer: String,
-    /// Each booking's id, holder and pallets, unless they are too many for a row.
+    /// Version 1 kept each booking's id, holder and pallets, unless they were too many for a row.
     #[serde(deserialize_with = "if_listed")]
     bookings: Option<Vec<(Option<String>, String, u16)>>,
+    #[serde(default)]
+    dated: Option<Dated>,
 }
 
-/// An earlier version stored only a number where the bookings are.
+/// Some of version 1's markers have only a number where the bookings are.
 fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Result<Option<T>, D::Error> {
     Ok(serde_json::from_value(Deserialize::deserialize(stored)?).ok())
 }
 
-/// Which run a request is about.
-struct Which {
-    trailer: Name,
-    day: Date,
-    key: Key,
-}
-
 impl Which {
-    fn new(trailer: &str, day: &str) -> Result<Self, Error> {
-        let (trailer, day) = (Name::new("trailer", trailer)?, parse_day(day)?);
-        Ok(Self { key: keys::trailer_run(&trailer, day), trailer, day })
-    }
-
-    /// Every position that a run of any size may have.
-    fn all_pallets(&self) -> Vec<Key> {
-        (1..=PALLETS_MAX).map(|position| keys::pallet(&self.key, position)).collect()
-    }
-
-    fn pallets<'a>(&self, positions: impl IntoIterator<Item = &'a u16>) -> Vec<Key> {
-        positions.into_iter().map(|position| keys::pallet(&self.key, *position)).collect()
-    }
-
-    fn pallets_in<'a>(&self, rows: &'a [Row]) -> impl Iterator<Item = &'a Row> {
-        rows.iter().filter(|row| row.key.split().0.strip_suffix('/') == Some(self.key.as_str()))
-    }
-
-    fn title(&self) -> String {
-        format!("the run of trailer {} on {}", self.trailer, self.day)
-    }
-}
-
-impl Run {
-    pub fn parse(day: Date, row: &Row) -> Option<Self> {
-        let StoredRun { trailer, positions } = from_row(row)?;
-        let trailer = Name::new("trailer", &trailer).ok()?;
-        let is_sound = keys::trailer_run(&trailer, day) == row.key
-            && positions.last().is_none_or(|last| *last <= PALLETS_MAX);
-        is_sound.then(|| Self { trailer, positions, row: row.clone() })
-    }
-
-    pub fn pallets(&self) -> Vec<Key> {
-        self.positions.iter().map(|position| keys::pallet(&self.row.key, *position)).collect()
+    /// What a request key knows the run by.
+    fn canonical(&self) -> String {
+        frozen::run_key(&self.trailer, self.page).to_string()
     }
 }
 
 impl Freight {
-    /// Offers a run that this broker will own, or changes the size of one that it owns. A run cannot shrink below
-    /// what is sold.
+    /// Offers a run of a trailer, or changes the run's size. The broker that first offers a trailer owns its name on all
+    /// days. A run cannot shrink below what is sold.
     pub async fn put_trailer(
         &self,
         trailer: &str,
@@ -180,74 +88,98 @@ impl Freight {
     ) -> Result<Saved<TrailerRun>, Error> {
         let which = &Which::new(trailer, day)?;
         require!(pallets <= PALLETS_MAX, "a trailer takes at most {PALLETS_MAX} pallets");
-        let body = |tx: Tx| async move {
-            let row = tx.rows(std::slice::from_ref(&which.key)).await?.remove(0);
-            if let Some(row) = row.as_ref().filter(|row| !self.wrote(row)) {
-                return Err(Error::NotOwner { what: which.title(), owner: self.writer_of(row).await? });
+        let request = (replaces.qualify("put trailer"), which.canonical(), pallets);
+        let ask = &Ask::new(request_key, &request, &request)?;
+        let places = [
+            self.own_resource(&which.trailer, Kind::Trailer).plan_key(Some(which.page)),
+            frozen::run_key(&which.trailer, which.page),
+        ];
+        let is_saved = |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
+        let evidence =
+            Evidence { places: &|_| places.to_vec(), is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)) };
+        let body = |tx: Tx| Box::pin(async move { self.decide_size(&tx, which, pallets, replaces).await });
+        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let run = Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position)).await;
+        Ok(saved.with(run.map_err(|_| Error::unfinished("the run's bookings could not be listed"))?))
+    }
+
+    async fn decide_size(
+        &self,
+        tx: &Tx,
+        which: &Which,
+        pallets: u16,
+        replaces: Replaces,
+    ) -> Result<Decision<Resized>, Error> {
+        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(&which.trailer, Kind::Trailer));
+        let (survey, mut claims) = (self.run_survey(snapshot, which).await?, Claims::default());
+        match &survey {
+            Some(survey) => self.check_owner(which.title(), survey.title.resource.owner).await?,
+            None => {
+                self.check_old_runs(snapshot, which).await?;
+                claims.deeds = List::first_of([resource.name.clone()]);
             }
-            self.check_to_come(which)?;
-            let was_made = row.is_some() || Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
-            let old = row.as_ref().and_then(|row| Run::parse(which.day, row));
-            let size = old.as_ref().map(|old| old.positions.len());
-            replaces.check(row.map(|row| self.version_of(row.position.height, &size)), &which.title())?;
-            let offered = match &old {
-                Some(old) => Vec::from_iter(old.positions.iter().copied()),
-                // Bookings outlast a run that is deleted or spoilt, which may have had any position.
-                None if was_made => Vec::from_iter(1..=PALLETS_MAX),
-                None => Vec::new(),
-            };
-            let mut positions = BTreeSet::new();
-            for (position, row) in offered.iter().zip(tx.rows(&which.pallets(&offered)).await?) {
-                positions.extend(row.is_some().then_some(*position));
+        }
+        self.check_to_come(which)?;
+        let old = survey.as_ref().and_then(|survey| survey.run.as_ref());
+        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
+        replaces.check(survey.as_ref().and_then(|survey| survey.plan.as_ref()).map(version), &which.title())?;
+
+        if let Some(survey) = survey.as_ref().filter(|_| old.is_none_or(|old| pallets < old.pallets)) {
+            let (count, title) = (sold(&self.without_expelled(survey, survey.view.clone()).await?), which.title());
+            if count > pallets.into() {
+                return Err(Error::Conflict(format!("{count} pallets are sold on {title}. Have some given back first")));
             }
-            if positions.len() > pallets.into() {
-                let (count, title) = (positions.len(), which.title());
-                return Err(Error::Conflict(format!(
-                    "{count} pallets are sold on {title}. Have some given back first"
-                )));
-            }
-            // The positions that were read as unsold come first, and only then any that are new to the run.
-            let mut spare = offered.into_iter().chain(1..=PALLETS_MAX);
-            while positions.len() < pallets.into() {
-                positions.insert(spare.next().expect("there are enough positions"));
-            }
-            let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
-            // A modified client may hold a position that is new to the run.
-            let spaces = self.spaces(&tx.rows(&which.pallets(&positions)).await?).await?.into_iter();
-            let bookings = Some(spaces.map(|space| (space.id, space.holder, space.pallets)).collect())
-                .filter(|bookings| request_key.is_none() || json(bookings).len() < Value::BYTES_MAX * 3 / 4);
-            tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), positions })?);
-            Ok(vec![Resized { trailer, bookings }])
+            claims.guards = list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
+        }
+        let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
+        let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
+        let (page, listing) = (Some(which.page), Some(plan.clone()));
+        claims.plans = list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
+        tx.claim(claims);
+        let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx).await?) };
+        Ok(Decision::storing(resized.clone(), &resized))
+    }
+
+    /// Refuses a trailer's name if version 1 has runs under it near this one or near today, and all are rivals'.
+    async fn check_old_runs(&self, snapshot: &Snapshot, which: &Which) -> Result<(), Error> {
+        if self.era(snapshot) == Era::OnlyClaims {
+            return Ok(());
+        }
+        let near = |page: Page| page.day().saturating_sub(OLD_RUNS_DAYS)..=page.day() + OLD_RUNS_DAYS;
+        let pages = near(which.page).chain(near(self.now().page())).filter_map(Page::new);
+        let deeds = Vec::from_iter(pages.map(|page| frozen::deed_key(&frozen::run_key(&which.trailer, page))));
+        let owners = Vec::from_iter(snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker));
+        match owners.first().filter(|_| !owners.contains(&self.broker_id())) {
+            Some(owner) => self.check_owner(format!("trailer {}", which.trailer), *owner).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The run as the change at `position` left it.
+    async fn run_as_left(
+        &self,
+        which: &Which,
+        pallets: u16,
+        resized: &Resized,
+        position: Position,
+    ) -> Result<TrailerRun, Error> {
+        let survey = self.offered(&self.snapshot().await?, which).await?;
+        let present = self.run(which, &survey).await?;
+        let is_unchanged = present.written == position.height;
+        let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
+        let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
+        let run = Run { pallets, written: position.height, ..present };
+        let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
+        let Some(listed) = &resized.bookings else {
+            return if resized.dated.is_some() || is_unchanged { Ok(shown) } else { Err(which.not_offered()) };
         };
-        let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
-        let is_saved = |_: &_, writes: &[Row]| {
-            let run =
-                writes.iter().rfind(|row| row.key == which.key).and_then(|row| Run::parse(which.day, row));
-            run.is_some_and(|run| run.positions.len() == usize::from(pallets))
+        let space = |(id, holder, pallets): (Option<String>, String, u16)| {
+            let opened = shown.bookings.iter().find(|each| (&each.id, &each.holder) == (&id, &holder));
+            let (load, details) = opened.map(|each| (each.load.clone(), each.details.clone())).unwrap_or_default();
+            Space { id, holder, pallets, load, details }
         };
-        let places = std::slice::from_ref(&which.key);
-        let saved = self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body).await?;
-        let (Resized { trailer, bookings }, height) = (saved.value.clone(), saved.height.unwrap_or_default());
-        let run = async {
-            let Some(bookings) = bookings else {
-                let present = self.at_least(height).trailer(&trailer, day).await.ok();
-                return present.filter(|run| run.version == self.version_of(height, &pallets));
-            };
-            let space = |(id, holder, pallets)| Space { id, holder, pallets, load: None, details: None };
-            let bookings =
-                self.open_spaces(bookings.into_iter().map(space).collect(), true, height).await.ok()?;
-            Some(TrailerRun {
-                height: height.0,
-                trailer,
-                day: day.to_owned(),
-                owner: self.broker_name().into(),
-                pallets,
-                free: unsold(pallets, &bookings),
-                bookings,
-                version: self.version_of(height, &pallets),
-            })
-        };
-        Ok(saved.with(run.await.ok_or_else(|| Error::unlisted("the run's bookings"))?))
+        let free = listed.iter().fold(pallets, |left, (.., sold)| left.saturating_sub(*sold));
+        Ok(TrailerRun { free, bookings: listed.iter().cloned().map(space).collect(), ..shown })
     }
 
     /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
@@ -258,61 +190,77 @@ impl Freight {
         request: &SpaceRequest,
         request_key: Option<&str>,
     ) -> Result<Saved<Space>, Error> {
-        let (which, id) = (&Which::new(trailer, day)?, Id::random());
+        let (which, pallets) = (&Which::new(trailer, day)?, request.pallets);
         let load = &Load::new(&request.load, request.details.as_ref())?;
-        require!(request.pallets > 0, "book at least one pallet");
-        let offer = async |tx: &Tx| {
-            // As for a door, an old announcement may name a stolen key.
-            tx.send_only_if_fresh();
-            let run = self.read_run(tx, which).await?;
-            self.check_to_come(which)?;
-            let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);
-            let wanted = usize::from(request.pallets);
-            let owner = self.writer_of(&run.row).await?;
-            let (title, places) = (which.title(), [&pallets[..], &self.announcements(&owner)].concat());
-            let (read, owned) =
-                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row))).await;
-            owned.and(Ok(read?))?;
-            tx.may_drop_fallbacks();
-            for pallet in &pallets {
-                takes.push(pallet.clone());
-                if takes.len() == wanted && sets < SETS_OFFERED_MAX && sets * wanted < KEYS_OFFERED_MAX {
-                    let choice = Choice { takes: takes.clone(), value: id.to_value(), also: Vec::new() };
-                    match tx.choose(choice, &[]).await? {
-                        Some(sold) => takes.retain(|pallet| *pallet != sold),
-                        None => (takes, sets) = (Vec::new(), sets + 1),
-                    }
+        require!(pallets > 0, "book at least one pallet");
+        let parsed = ("book space", which.canonical(), pallets, load);
+        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?.sealing();
+
+        let of_version_1 = |stored: &[u8]| serde_json::from_slice::<Result<String, Taken>>(stored).ok();
+        let old_id = |stored: &[u8]| of_version_1(stored)?.ok();
+        let evidence = Evidence::<Vec<u8>> {
+            places: &|stored| old_id(stored).map_or(Vec::new(), |_| frozen::pallet_keys(&which.trailer, which.page)),
+            is_borne_out: &|stored, writes| {
+                let held = writes.iter().filter(|row| row.key.as_str().starts_with(&which.canonical()));
+                let held = held.filter_map(|row| Id::held_in(row.value.as_ref()?));
+                let count = |id: String| held.filter(|held| held.to_string() == id).count();
+                Some(old_id(stored).is_none_or(|id| count(id) == usize::from(pallets)))
+            },
+        };
+        let space = |id: Id, pallets| {
+            let (load, details) = Load::split(Some(load.clone()));
+            Space { id: Some(id.to_string()), holder: self.broker_name().into(), pallets, load, details }
+        };
+        let body = |tx: Tx| Box::pin(async move { self.decide_space(&tx, ask, which, pallets, load).await });
+        match self.write(ask, &evidence, body).await? {
+            Written::Now(id, receipt) => Ok(Saved::now(space(id, pallets), receipt.as_deref())),
+            Written::Earlier(stored, marker) => {
+                let old = of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
+                let id = old.or(Booked::from_result(&stored).and(keys::id_of_record(&marker.key)));
+                let id = id.ok_or_else(|| ask.planted())?;
+                let survey = async { self.offered(&self.snapshot_for_repeat(ask).await?, which).await };
+                let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+                let view = survey.view.without(|claim| !self.is_own(claim, id));
+                if old.is_none() && view.claims().is_empty() && survey.sheet.evicted(self.broker_id()).is_none() {
+                    return Err(ask.planted());
                 }
+                let current = Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
+                Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.position.height) })
             }
-            if sets == 0 {
-                let sold = tx.rows(&pallets).await?;
-                let left = sold.iter().filter(|row| row.is_none()).count();
-                let why = format!("{} has {left} of its {} pallets left", which.title(), pallets.len());
-                let holders = self.spaces(&sold).await?.into_iter().map(|space| space.holder).collect();
-                return Err(Error::Taken(Taken::new(why, holders)));
-            }
-            self.put_load(tx, id, load, self.recipients(tx, run.row.writer.broker).await?).await?;
-            Ok(vec![id.to_string(); sets])
-        };
-        let offer = &offer;
-        let body = |tx: Tx| async move { Self::settle(offer(&tx).await, request_key) };
-        let named = ("book space", which.key.as_str(), request);
-        let prefetch = [which.key.clone(), keys::load(self.broker_name(), id)];
-        let is_booked = |result: &Result<String, Taken>, writes: &[Row]| {
-            let Ok(id) = result else { return true };
-            let taken =
-                which.pallets_in(writes).filter(|row| Id::parse(id).is_some_and(|id| self.holds(row, id)));
-            taken.count() == usize::from(request.pallets)
-        };
-        let saved =
-            self.write(&named, request_key, &prefetch, |_| which.all_pallets(), is_booked, body).await?;
-        let (id, (load, details)) =
-            (saved.value.clone().map_err(Error::Taken)?, Load::split(Some(load.clone())));
-        let holder = self.broker_name().into();
-        Ok(saved.with(Space { id: Some(id), holder, pallets: request.pallets, load, details }))
+        }
     }
 
-    /// Gives back all the pallets of this broker's booking `id`.
+    async fn decide_space(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        which: &Which,
+        pallets: u16,
+        load: &Load,
+    ) -> Result<Decision<Id>, Error> {
+        let (secret, survey) = try_join(self.present_key(tx), self.offered(&tx.snapshot(), which)).await?;
+        let id = ask.key.as_ref().map_or_else(Id::random, |request_key| secret.id_for(request_key));
+        let (run, resource, span) = (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
+        self.check_to_come(which)?;
+        tx.depend_on_key(&resource.plan_key(Some(which.page)));
+
+        // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
+        // race cannot together take more than is left.
+        let space = self.free_space(&survey.header, resource, std::slice::from_ref(&survey.view), span, &[]).await?;
+        let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
+        let lanes = Lane::all().filter(|lane| space.is_free(span, *lane)).take(left);
+        let wanted = Wish::new(span, lanes.collect(), pallets.into());
+        let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
+            let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);
+            let holders = Vec::from_iter(space.views()[0].live().map(|claim| claim.holder));
+            return Err(Error::Taken(self.taken(why, holders).await?));
+        };
+        let claims = Arc::new(claims);
+        tx.claim(claims.clone());
+        Ok(Decision { value: id, stored: self.record(tx, ask, id, load, &claims).await? })
+    }
+
+    /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.
     pub async fn release_space(
         &self,
         trailer: &str,
@@ -328,81 +276,43 @@ impl Freight {
             ))
         };
         let id = Id::parse(id).ok_or_else(none)?;
+        let request = ("release space", which.canonical(), id.to_string());
+        let ask = &Ask::new(request_key, &request, &request)?;
         let body = |tx: Tx| async move {
-            let pallets = self.read_run(&tx, which).await?.pallets();
-            // Other brokers' pallets are not depended on, so their bookings cannot hold up a release.
-            let at = tx.height().expect("the run has been read");
-            let read =
-                if pallets.is_empty() { Vec::new() } else { self.client().get_at(&pallets, at).await?.rows };
-            let own = read.iter().filter_map(|proven| proven.row()).filter(|row| self.holds(row, id));
-            let own: Vec<_> = own.map(|row| row.key.clone()).collect();
-            if tx.rows(&own).await?.is_empty() {
-                // The booking may be newer than the read, so the refusal does depend on them.
-                tx.rows(&pallets).await?;
+            let survey = Box::pin(self.offered(&tx.snapshot(), which)).await?;
+            let own = survey.view.live().filter(|claim| self.is_own(claim, id));
+            let amendments = list(own.map(|claim| amend(&survey.title.resource, claim, Edit::Release(None))))?;
+            if amendments.is_empty() {
                 return Err(none());
             }
-            own.into_iter().for_each(|pallet| tx.delete(pallet));
-            Ok(vec![()])
+            self.check_to_come(which)?;
+            tx.claim(Claims { amendments, ..Claims::default() });
+            Ok(Decision::storing((), &()))
         };
-        let request = ("release space", which.key.as_str(), id.to_string());
-        let is_released = |(): &_, writes: &[Row]| {
-            which.pallets_in(writes).any(|row| row.value.is_none())
-                && !which.pallets_in(writes).any(|row| self.holds(row, id))
-        };
-        self.write(
-            &request,
-            request_key,
-            std::slice::from_ref(&which.key),
-            |()| which.all_pallets(),
-            is_released,
-            body,
-        )
-        .await
-    }
-
-    /// A run and its bookings, with the loads that this broker may open.
-    pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
-        let which = Which::new(trailer, day)?;
-        let (row, height) = self.row(&which.key).await?;
-        let run = self.run(&which, row).await?;
-        let mut places = run.pallets();
-        places.push(which.key);
-        let read = self.client().get_at(&places, height).await?;
-        let rows =
-            read.rows[..run.positions.len()].iter().map(|proven| proven.value().and(proven.row().cloned()));
-        let bookings = self.spaces(&Vec::from_iter(rows)).await?;
-        let bookings = self.open_spaces(bookings, self.wrote(&run.row), height).await?;
-        let pallets = run.positions.len() as u16;
-        Ok(TrailerRun {
-            height: height.0,
-            trailer: run.trailer.to_string(),
-            day: day.to_owned(),
-            owner: self.writer_of(&run.row).await?,
-            pallets,
-            free: unsold(pallets, &bookings),
-            bookings,
-            version: self.version_of(run.row.position.height, &pallets),
-        })
-    }
-
-    /// Every run on `day`, whoever owns it.
-    pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
-        let day = parse_day(day)?;
-        let parse = |row: Row| {
-            Run::parse(day, &row)
-                .map(|run| (run.trailer.to_string(), row.writer.broker, run.positions.len() as u16))
-        };
-        let (runs, height) =
-            self.client().sift(&keys::trailer_runs(day), None, At::AtLeast(self.floor()), parse).await?;
-        let mut trailers = Vec::new();
-        for (trailer, owner, pallets) in runs {
-            trailers.push(TrailerEntry {
-                trailer,
-                owner: self.client().broker_name(owner).await?.to_string(),
-                pallets,
-            });
+        let (saved, Position { height, .. }) = self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?;
+        if saved.is_repeat && Box::pin(self.holds_space(which, id, height)).await.map_err(|it| it.under_key(ask.key()))? {
+            return Err(ask.planted());
         }
-        Ok(TrailerRuns { height: height.0, trailers })
+        Ok(saved)
+    }
+
+    async fn holds_space(&self, which: &Which, id: Id, since: Height) -> Result<bool, Error> {
+        let survey = self.offered(&self.at_least(since).snapshot().await?, which).await?;
+        Ok(survey.view.live().any(|claim| self.is_own(claim, id)))
+    }
+
+    fn is_own(&self, claim: &Claim, id: Id) -> bool {
+        (claim.holder, claim.tag) == (self.broker_id(), id.tag())
+    }
+
+    async fn offered(&self, snapshot: &Snapshot, which: &Which) -> Result<RunSurvey, Error> {
+        self.run_survey(snapshot, which).await?.ok_or_else(|| which.not_offered())
+    }
+
+    /// A view of the surveyed run, less the claims of brokers that have been expelled.
+    pub(crate) async fn without_expelled(&self, survey: &RunSurvey, view: View) -> Result<View, Error> {
+        let expelled = self.expelled(&survey.header, view.live().map(|claim| claim.holder).collect()).await?;
+        Ok(view.without(|claim| expelled.contains(&claim.holder)))
     }
 
     /// A run has no time zone, so its day is past only once that day has ended everywhere.
@@ -411,62 +321,4 @@ impl Freight {
         require!(which.day >= earliest_today, "{} is in the past", which.day);
         Ok(())
     }
-
-    async fn read_run(&self, tx: &Tx, which: &Which) -> Result<Run, Error> {
-        self.run(which, tx.rows(std::slice::from_ref(&which.key)).await?.remove(0)).await
-    }
-
-    async fn run(&self, which: &Which, row: Option<Row>) -> Result<Run, Error> {
-        let row = row.ok_or_else(|| Error::NotFound(format!("no one offers {}", which.title())))?;
-        match Run::parse(which.day, &row) {
-            Some(run) => Ok(run),
-            None => {
-                let (owner, title) = (self.writer_of(&row).await?, which.title());
-                Err(Error::Conflict(format!("{owner} holds {title}, and has not made it usable")))
-            }
-        }
-    }
-
-    /// Groups the positions that are held by holder and id.
-    async fn spaces(&self, pallets: &[Option<Row>]) -> Result<Vec<Space>, Error> {
-        let mut counts = BTreeMap::<_, u16>::new();
-        for row in pallets.iter().flatten() {
-            *counts.entry((row.writer.broker, row.value.as_ref().and_then(Id::held_in))).or_default() += 1;
-        }
-        let mut spaces = Vec::new();
-        for ((holder, id), pallets) in counts {
-            let holder = self.client().broker_name(holder).await?.to_string();
-            spaces.push(Space {
-                id: id.map(|id| id.to_string()),
-                holder,
-                pallets,
-                load: None,
-                details: None,
-            });
-        }
-        Ok(spaces)
-    }
-
-    /// `spaces` with the loads that this broker may open, which is all of them if it owns their run.
-    async fn open_spaces(
-        &self,
-        mut spaces: Vec<Space>,
-        is_owner: bool,
-        since: Height,
-    ) -> Result<Vec<Space>, Error> {
-        let place = |space: &Space| {
-            let id = space.id.as_deref().filter(|_| is_owner || space.holder == self.broker_name())?;
-            let holder = space.holder.parse::<proofs::registry::Name>().ok()?;
-            Some(keys::load(&holder, Id::parse(id)?))
-        };
-        let places = Vec::from_iter(spaces.iter().map(place));
-        for (space, load) in spaces.iter_mut().zip(self.loads(&places, since).await?) {
-            (space.load, space.details) = Load::split(load);
-        }
-        Ok(spaces)
-    }
-}
-
-fn unsold(pallets: u16, bookings: &[Space]) -> u16 {
-    bookings.iter().fold(pallets, |left, space| left.saturating_sub(space.pallets))
 }
