@@ -31,8 +31,7 @@ class Holding:
     stranded: str | None
     """Why the facility's present plan no longer allows it."""
     disputed: bool = False
-    """Whether another holding claims some of this time, and it cannot be told which is true.
-    Also if its length is unknown, since it changed during a slow listing."""
+    """Whether protocol version 1 let another appointment be booked over some of this time."""
 
 
 @dataclass(frozen=True)
@@ -69,14 +68,16 @@ class Appointment:
     minutes: int
     load: str | None
     details: Details | None
-    state: Literal["booked", "cancelled"]
+    state: Literal["booked", "held", "requested", "queued", "lapsed", "cancelled", "evicted"]
     sequence: int
-    """0 when it is booked, and one more with each move and with its cancellation.
+    """0 when it is booked, and one more with each change by its holder or by its facility's owner.
     Its first change after a recovery or a restore leaps further."""
     version: int
     """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
-    """In a listing or a look-up, why the facility's present plan no longer allows it."""
+    """Why it must be moved: the facility's plan no longer allows it, or it has lost some of its time."""
+    change: Literal["booked", "moved", "cancelled", "stranded", "restored", "evicted"] = "booked"
+    """The change that left it as it is."""
 
 
 @dataclass(frozen=True)

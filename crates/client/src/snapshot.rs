@@ -72,9 +72,14 @@ impl Snapshot {
 
     /// The row of each of `keys` that holds a value.
     pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        Ok(self.get(keys).await?.iter().map(with_value).collect())
+    }
+
+    /// The newest write to each of `keys`.
+    pub async fn get(&self, keys: &[Key]) -> Result<Vec<ProvenRow>, Error> {
         if let Reader::Within(tx) = &self.0 {
             tx.fetch(keys.iter()).await?;
-            return Ok(keys.iter().map(|key| with_value(&tx.peek(key))).collect());
+            return Ok(keys.iter().map(|key| tx.peek(key)).collect());
         }
         // A rival may decide how many keys there are and how large their values, so no one deadline covers them all.
         let parts = Vec::from_iter(keys.chunks(ReadProof::KEYS_MAX / 2).map(|keys| Box::pin(self.read(keys))));
@@ -114,7 +119,7 @@ impl Snapshot {
         Err(Error::NotHeld)
     }
 
-    async fn read(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+    async fn read(&self, keys: &[Key]) -> Result<Vec<ProvenRow>, Error> {
         let read = |at, deadline| async move {
             self.core().read(keys, at, deadline).await.map(|read| (read.header, read.rows))
         };
@@ -127,7 +132,7 @@ impl Snapshot {
         for later in read {
             rows.push(match earlier.filter(|height| later.unchanged_since(*height).is_none()) {
                 Some(height) => self.rewind(later.key().clone(), height).await?,
-                None => with_value(&later),
+                None => later,
             });
         }
         Ok(rows)
@@ -144,14 +149,14 @@ impl Snapshot {
         for (range, rows) in ranges.iter().zip(&later) {
             all.push(match as_of(range, rows, height) {
                 Some(rows) => rows,
-                None => self.rewind(range.only_key().ok_or(Error::NotHeld)?, height).await?.into_iter().collect(),
+                None => with_value(&self.rewind(range.only_key().ok_or(Error::NotHeld)?, height).await?).into_iter().collect(),
             });
         }
         Ok(all)
     }
 
-    async fn rewind(&self, key: Key, height: Height) -> Result<Option<Row>, Error> {
-        Ok(with_value(&Box::pin(self.core().rewind(key, height, self.core().deadline())).await?))
+    async fn rewind(&self, key: Key, height: Height) -> Result<ProvenRow, Error> {
+        Box::pin(self.core().rewind(key, height, self.core().deadline())).await
     }
 
     /// What `ask` gives. If that is of a greater height than the snapshot's, the snapshot's is returned with it.

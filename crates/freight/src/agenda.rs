@@ -49,9 +49,9 @@ impl Freight {
         };
         let ids = Vec::from_iter(self.candidates(snapshot, title.as_ref(), &days).await?);
         let stories = self.stories(snapshot, &ids).await?.into_iter();
-        let mut found = Vec::from_iter(stories.map(|(story, record)| (story.newest(), record)));
-        found.retain(|(placed, _)| placed.state.is_listed() && days.contains(&placed.day()));
-        found.sort_by_cached_key(|(it, _)| (it.span.start, it.site.id().label(), it.door.label()));
+        let mut found = Vec::from_iter(stories.map(|story| story.newest()));
+        found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()));
+        found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
         let height = header_of(snapshot).height;
         let opened = self.open_all(found, height).await?.into_iter();
         let now = self.now();

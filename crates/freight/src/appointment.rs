@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::claims::Moment;
-use proofs::row::Row;
 use proofs::{Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +16,7 @@ use crate::name::{Id, Name};
 use crate::story::Placed;
 use crate::survey::header_of;
 use crate::time::{Minute, Span};
-use crate::{ChangeKind, Details, Error, Freight, version};
+use crate::{ChangeKind, Details, Error, Freight, keys, version};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -93,6 +92,12 @@ pub struct Revision {
     /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
     pub transaction: String,
     pub appointment: Appointment,
+}
+
+impl std::fmt::Display for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }
 
 impl State {
@@ -181,9 +186,9 @@ impl Freight {
 
     /// One of this broker's appointments, in any state.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
-        let (ids, snapshot) = ([self.parse_id(id)?], &self.snapshot().await?);
-        let (story, record) = self.stories(snapshot, &ids).await?.pop().ok_or_else(|| self.no_appointment(id))?;
-        let (placed, load) = self.open_all(vec![(story.newest(), record)], header_of(snapshot).height).await?.remove(0);
+        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
+        let found = vec![self.find(snapshot, id).await?];
+        let (placed, load) = self.open_all(found, header_of(snapshot).height).await?.remove(0);
         Ok(placed.check(load, self.now()))
     }
 
@@ -222,15 +227,17 @@ impl Freight {
         Ok((key, proven.heights().iter().copied().filter(|each| *each > Height(0)).collect()))
     }
 
-    /// Each revision with its load. It comes with its record, unless version 1 booked it.
-    pub(crate) async fn open_all(
-        &self,
-        found: Vec<(Placed, Option<Row>)>,
-        since: Height,
-    ) -> Result<Vec<(Placed, Option<Load>)>, Error> {
-        let records = BTreeMap::from_iter(found.iter().map(|(placed, record)| (placed.id, record)));
-        let places = Vec::from_iter(records.keys().map(|id| Some((self.broker_id(), *id))));
-        let loads = BTreeMap::from_iter(records.into_keys().zip(self.loads(&places, since).await?));
-        Ok(found.into_iter().map(|(placed, _)| (loads[&placed.id].clone(), placed)).map(|(load, it)| (it, load)).collect())
+    /// Each revision with its load. Version 1 gave a load a row of its own, which is read at `since` or later.
+    pub(crate) async fn open_all(&self, found: Vec<Placed>, since: Height) -> Result<Vec<(Placed, Option<Load>)>, Error> {
+        let each = BTreeMap::from_iter(found.iter().map(|placed| (placed.id, placed.sealed.clone())));
+        let (mut new, mut old) = (Vec::new(), Vec::new());
+        for (id, sealed) in &each {
+            new.push(sealed.clone().map(|sealed| (keys::record(self.broker_name(), *id), sealed)));
+            old.push(sealed.is_none().then_some((self.broker_id(), *id)));
+        }
+        let (new, old) = (self.open_loads(new).await?, self.loads(&old, since).await?);
+        let loads = BTreeMap::from_iter(each.into_keys().zip(new.into_iter().zip(old).map(|(new, old)| new.or(old))));
+        let loads = Vec::from_iter(found.iter().map(|placed| loads[&placed.id].clone()));
+        Ok(found.into_iter().zip(loads).collect())
     }
 }

@@ -124,11 +124,11 @@ impl Freight {
         }
 
         let mut revisions = Vec::new();
-        for (story, record) in self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await? {
+        for story in self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await? {
             let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
-            revisions.extend(made.map(|(index, _)| (story.revision(index), record.clone())));
+            revisions.extend(made.map(|(index, _)| story.revision(index)));
         }
-        revisions.sort_by_key(|(placed, _)| (placed.moment.position, placed.id));
+        revisions.sort_by_key(|placed| (placed.moment.position, placed.id));
         let opened = self.open_all(revisions, to).await?.into_iter();
         Ok(opened.map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height)).collect())
     }

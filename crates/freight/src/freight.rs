@@ -14,7 +14,7 @@ use proofs::{BrokerId, Height, Key, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::facility::Published;
+use crate::site::Published;
 use crate::name::Id;
 use crate::time::Minute;
 use crate::{Error, Keyring, NAMESPACES, SealingKey, Secret, Taken, keys};
@@ -39,6 +39,7 @@ struct Shared {
     name: String,
     secret: Secret,
     keyring: Mutex<Arc<Keyring>>,
+    known: crate::known::Known,
     /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
     plans: Mutex<HashMap<Key, Published>>,
     /// The plans' and runs' keys whose owners have been found.
@@ -102,7 +103,7 @@ impl Freight {
         let name = client.broker_name(id).await?.to_string();
         let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
         let (plans, owners) = Default::default();
-        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans, owners });
+        let shared = Arc::new(Shared { broker, id, name, secret, keyring, known: Default::default(), plans, owners });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -172,6 +173,10 @@ impl Freight {
                     .into())
             }
         }
+    }
+
+    pub(crate) fn known(&self) -> &crate::known::Known {
+        &self.shared.known
     }
 
     pub(crate) fn floor(&self) -> Height {

@@ -20,27 +20,38 @@
 //! # }
 //! ```
 
+mod agenda;
 mod appointment;
 mod board;
 mod booked;
 mod booking;
 mod changes;
+mod convert;
 #[doc(hidden)]
 pub mod decoders;
 mod error;
 mod facility;
+mod follow;
 mod freight;
+mod frozen;
 mod holding;
 mod keyring;
 mod keys;
+mod known;
 mod load;
+mod lookup;
 mod name;
+mod notice;
 mod number;
-mod overlaps;
+mod old_receipt;
 mod owner;
 mod plan;
 mod receipt;
+mod run;
 mod sealing;
+mod site;
+mod story;
+mod survey;
 mod time;
 mod trailer;
 pub mod typed;
@@ -49,21 +60,24 @@ mod week;
 mod zone;
 
 pub use appointment::{Appointment, AppointmentHistory, Appointments, Revision, State};
-pub use board::{DoorSlot, FacilityDay, FreeDoors};
+pub use board::{DoorSlot, FacilityDay, FacilityWatch, FreeDoors};
 pub use booking::{AppointmentRequest, MoveRequest};
 pub use changes::{AppointmentChange, AppointmentChanges, ChangeFeed, ChangeKind};
 pub use error::{Error, Taken};
-pub use facility::{Facilities, Facility, FacilityEntry, Stranding};
+pub use facility::Stranding;
 pub use freight::{Freight, Saved};
 pub use holding::Holding;
 pub use keyring::{Keyring, Secret};
 pub use keys::{NAMESPACES, confers_ownership, plan_key};
 pub use load::Details;
 pub use number::whole_or_none;
+pub use old_receipt::{appointments_in, receipt};
 pub use owner::deed_for;
 pub use plan::{Closure, Hours, Plan};
-pub use receipt::{Shown, appointments_in, receipt};
+pub use receipt::{ClaimReceipt, DoorHeld, Receipt};
+pub use run::{Space, TrailerEntry, TrailerRun, TrailerRuns};
 pub use sealing::SealingKey;
-pub use trailer::{Capacity, Space, SpaceRequest, TrailerEntry, TrailerRun, TrailerRuns};
+pub use site::{Facilities, Facility, FacilityEntry};
+pub use trailer::{Capacity, SpaceRequest};
 pub use version::Replaces;
 pub use zone::zone_rules_release;

@@ -1,5 +1,6 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::read::ProvenRow;
@@ -10,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::booked::Booked;
 use crate::error::require;
 use crate::name::Id;
-use crate::{Error, Freight, keys, sealing};
+use crate::{Error, Freight, Keyring, keys, sealing};
 
 /// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
 pub type Details = serde_json::Map<String, serde_json::Value>;
@@ -94,6 +95,26 @@ impl Load {
     }
 }
 
+/// Each load takes a key exchange. So many are opened on a few other threads, where they hold up no booking.
+async fn open_each(keyring: Arc<Keyring>, sealed: &[Option<(Key, Value)>]) -> Vec<Option<Load>> {
+    const INLINE_MAX: usize = 64;
+    const THREADS: usize = 4;
+    let open = move |each: &Option<(Key, Value)>| {
+        let (place, sealed) = each.as_ref()?;
+        Load::parse(&keyring.open(place, sealed)?)
+    };
+    if sealed.iter().flatten().count() <= INLINE_MAX {
+        return sealed.iter().map(open).collect();
+    }
+    let spawn = |some: &[_]| {
+        let (some, open) = (some.to_vec(), open.clone());
+        tokio::task::spawn_blocking(move || Vec::from_iter(some.iter().map(open)))
+    };
+    let parts = Vec::from_iter(sealed.chunks(sealed.len().div_ceil(THREADS)).map(spawn));
+    let parts = futures::future::join_all(parts).await;
+    parts.into_iter().flat_map(|part| part.expect("the runtime outlasts its tasks")).collect()
+}
+
 impl Freight {
     /// The record that a key first held. A stolen key may have deleted it since, or written over it.
     pub(crate) async fn booked(&self, record: &ProvenRow) -> Result<Option<Booked>, Error> {
@@ -117,18 +138,17 @@ impl Freight {
         for some in Vec::from_iter(bookings.iter().flatten().copied()).chunks(READ_AT_ONCE) {
             sealed.extend(self.sealed_loads(some, since.max(self.floor()), &mut search_ends).await?);
         }
-        let open_all = || {
-            let keyring = self.keyring();
-            let open = |(place, sealed): &(Key, Value)| Load::parse(&keyring.open(place, sealed)?);
-            Vec::from_iter(sealed.iter().map(|each| each.as_ref().and_then(open)))
-        };
-        let mut loads = open_all();
-        if loads.iter().flatten().count() < sealed.iter().flatten().count() {
-            self.refresh_keyring().await?;
-            loads = open_all();
-        }
-        let mut loads = loads.into_iter();
+        let mut loads = self.open_loads(sealed).await?.into_iter();
         Ok(bookings.iter().map(|booking| booking.and_then(|_| loads.next()?)).collect())
+    }
+
+    /// Opens each sealed load, which comes with the key that it is bound to.
+    pub(crate) async fn open_loads(&self, sealed: Vec<Option<(Key, Value)>>) -> Result<Vec<Option<Load>>, Error> {
+        let loads = open_each(self.keyring(), &sealed).await;
+        if loads.iter().flatten().count() == sealed.iter().flatten().count() {
+            return Ok(loads);
+        }
+        Ok(open_each(self.refresh_keyring().await?, &sealed).await)
     }
 
     /// Each sealed load, with the key that it is bound to. Version 1 gave a load a row of its own.

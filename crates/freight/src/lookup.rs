@@ -20,26 +20,23 @@ use crate::{Error, Freight, State, keys};
 /// What a broker's own rows say of one of its appointments.
 struct Filed {
     facility: Name,
-    /// Version 1's record names none.
-    owner: Option<BrokerId>,
     pages: BTreeSet<Page>,
+    /// It has one of these two records.
+    booked: Option<Booked>,
     old: Option<Recorded>,
 }
 
 impl Filed {
-    /// `rows` are its record, the pages that moves have added, and its record of version 1.
-    fn parse(rows: &[Option<Row>]) -> Option<Self> {
-        let row = |place: usize| rows.get(place)?.as_ref();
-        let mut filed = match row(2).and_then(Recorded::parse) {
-            Some(old) => Self { facility: old.facility.clone(), owner: None, pages: old.span.pages().into(), old: Some(old) },
+    fn new(booked: Option<Booked>, moved: Option<&Row>, old: Option<&Row>) -> Option<Self> {
+        let (facility, pages, booked, old) = match old.and_then(Recorded::parse) {
+            Some(old) => (old.facility.clone(), old.span.pages().to_vec(), None, Some(old)),
             None => {
-                let Booked { owner, name, pages, .. } = Booked::parse(row(0)?).filter(|it| it.kind == Kind::Facility)?;
-                let facility = Name::new("facility", name.as_str()).ok()?;
-                Self { facility, owner: Some(owner), pages: pages.into_iter().collect(), old: None }
+                let booked = booked.filter(|booked| booked.name.kind == Kind::Facility)?;
+                (Name::of_label(&booked.name.label)?, booked.pages.to_vec(), Some(booked), None)
             }
         };
-        filed.pages.extend(row(1).and_then(MovedTo::parse).into_iter().flat_map(|moved| moved.0));
-        Some(filed)
+        let added = moved.and_then(MovedTo::parse).unwrap_or_default().0;
+        Some(Self { facility, pages: pages.into_iter().chain(added).collect(), booked, old })
     }
 
     /// The claim that version 1's record stands for, whether or not its cells bear that out.
@@ -63,19 +60,20 @@ impl Freight {
 
     pub(crate) async fn story(&self, snapshot: &Snapshot, id: Id) -> Result<Story, Error> {
         let story = self.stories(snapshot, &[id]).await?.pop();
-        story.map(|(story, _)| story).ok_or_else(|| self.no_appointment(&id.to_string()))
+        story.ok_or_else(|| self.no_appointment(&id.to_string()))
     }
 
-    /// Those of `ids` that are this broker's appointments, each with its record unless version 1 booked it.
-    pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<(Story, Option<Row>)>, Error> {
+    /// Those of `ids` that are this broker's appointments.
+    pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<Story>, Error> {
         let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
         let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
         let keys = ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
-        let rows = snapshot.rows(&Vec::from_iter(keys)).await?;
-        let file = |(id, rows): (&Id, &[Option<Row>])| Some((*id, Filed::parse(rows)?, rows[0].clone()));
-        let mut facilities = BTreeMap::<_, Vec<_>>::new();
-        for found in ids.iter().zip(rows.chunks(each)).filter_map(file) {
-            facilities.entry(found.1.facility.label()).or_default().push(found);
+        let (rows, mut facilities) = (snapshot.get(&Vec::from_iter(keys)).await?, BTreeMap::<_, Vec<_>>::new());
+        for (id, rows) in ids.iter().zip(rows.chunks(each)) {
+            let (booked, old) = (self.booked(&rows[0]).await?, rows.get(2).and_then(|old| old.row()));
+            if let Some(filed) = Filed::new(booked, rows[1].row(), old) {
+                facilities.entry(filed.facility.label()).or_default().push((*id, filed));
+            }
         }
 
         let names = Vec::from_iter(facilities.values().map(|all| all[0].1.facility.clone()));
@@ -84,22 +82,19 @@ impl Freight {
             // Version 1 let an owner delete a facility whole, and its appointments' records outlast that.
             let resource = Resource { name: id.of_kind(Kind::Facility), owner: self.broker_id() };
             let is_owned = title.is_some();
-            let filed = all.iter().map(|(_, filed, _)| filed).filter(|filed| is_owned || filed.old.is_some());
+            let filed = all.iter().map(|(_, filed)| filed).filter(|filed| is_owned || filed.old.is_some());
             let pages = BTreeSet::from_iter(filed.flat_map(|filed| &filed.pages).map(|page| [*page; 2]));
             wanted.push((title.unwrap_or(Title { id, resource, is_old: false, old_plan: None }), Vec::from_iter(pages)));
         }
 
         let (mut stories, generation) = (Vec::new(), self.client().genesis().federation().generation.0);
         for (survey, all) in self.surveys(snapshot, &wanted).await?.into_iter().zip(facilities.into_values()) {
-            let old = Vec::from_iter(all.iter().filter_map(|(_, filed, _)| filed.old_claim(self.broker_id(), &survey)));
+            let old = Vec::from_iter(all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)));
             let (mut claims, survey) = (self.own_claims(snapshot, &survey, &old).await?, Arc::new(survey));
-            for (id, filed, record) in all {
-                // Claims in the folder of a broker that does not own the name hold no door.
-                if filed.owner.is_none_or(|owner| owner == survey.site.resource().owner) {
-                    let mut claims = claims.remove(&id.tag()).unwrap_or_default();
-                    claims.retain(|claim| filed.pages.contains(&crate::holding::page_of(claim)));
-                    stories.extend(Story::new(id, survey.clone(), filed.old, claims, generation).map(|it| (it, record)));
-                }
+            for (id, Filed { pages, booked, old, .. }) in all {
+                let mut claims = claims.remove(&id.tag()).unwrap_or_default();
+                claims.retain(|claim| pages.contains(&crate::holding::page_of(claim)));
+                stories.extend(Story::new(id, survey.clone(), (booked, old), claims, generation));
             }
         }
         Ok(stories)

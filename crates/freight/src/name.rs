@@ -3,6 +3,7 @@
 use std::fmt;
 
 use proofs::Value;
+use proofs::claims::Tag;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::Error;
@@ -104,6 +105,15 @@ impl Id {
     /// The id that a door's cell or a pallet position holds, unless a modified client wrote something else there.
     pub fn held_in(value: &Value) -> Option<Self> {
         Self::parse(str::from_utf8(value.as_bytes()).ok()?)
+    }
+
+    /// What each of the booking's claims carries.
+    pub fn tag(self) -> Tag {
+        Tag(*self.0.to_be_bytes().last_chunk().expect("a tag is shorter"))
+    }
+
+    pub fn of_tag(tag: Tag) -> Self {
+        Self(tag.0.iter().fold(0, |id, byte| id << 8 | u128::from(*byte)))
     }
 
     pub fn to_value(self) -> Value {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
 use jiff::tz::TimeZone;
-use proofs::claims::{Fact, Label, Limits, Moment, Page, Position, Sheet, Shown, Tag, Tenure};
+use proofs::claims::{Entry, Fact, Label, Limits, Moment, Page, Position, Shown, Tag, Tenure, View};
 use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
 use proofs::read::{Scan, ScanProof, Sieve};
@@ -140,8 +140,9 @@ impl Evidence {
     fn replay(&self, genesis: &Genesis, header: &CertifiedHeader, subject: &Subject) -> Result<DoorHeld, Unproved> {
         let survey = self.survey(genesis, header, subject)?;
         let (holder, tag) = (subject.holder, subject.tag);
-        let own = || survey.sheets.iter().flat_map(Sheet::counted).filter(|entry| entry.holder == holder);
-        let end = |position| own().map(|entry| entry.moment()).find(|moment| moment.position == Some(position));
+        let own = survey.views.iter().flat_map(View::claims).filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+        let mut changes = own.flat_map(|claim| &claim.amendments).map(Entry::moment);
+        let end = |position| changes.find(|moment| moment.position == Some(position));
         let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
 
@@ -194,8 +195,7 @@ impl Receipt {
 }
 
 impl ClaimReceipt {
-    /// The last byte is the format's version.
-    pub const MAGIC: &[u8; 24] = b"harborline appointment\0\x01";
+    pub const MAGIC: &[u8; 24] = proofs::version::APPOINTMENT_RECEIPT;
 
     pub fn to_file(&self) -> Vec<u8> {
         codec::encode(&(Self::MAGIC, self))

@@ -17,6 +17,7 @@ use crate::name::Name;
 use crate::owner::Title;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
+use crate::zone::ZoneRules;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, frozen};
 
 /// Version 1 let the length of a facility's cells change this often.
@@ -64,6 +65,8 @@ pub struct StoredPlan {
     /// The schedule's `recuts`, oldest first. Only version 1's plans have any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recuts: Vec<String>,
+    #[serde(default)]
+    pub zone_rules: Option<ZoneRules>,
 }
 
 /// What is stored for the list of all facilities.
@@ -99,6 +102,7 @@ impl Published {
         let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
         let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::stored(recut));
         schedule.recuts = recuts.collect::<Option<_>>()?;
+        schedule.zone_rules = stored.zone_rules;
         Some(Self { schedule: Arc::new(schedule), row })
     }
 

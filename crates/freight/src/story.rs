@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Party, Position, Target};
-use proofs::{Height, Time};
+use proofs::{Height, Time, Value};
 
+use crate::booked::Booked;
 use crate::frozen::Recorded;
 use crate::holding::{is_holders, left_after, page_of};
 use crate::name::{Id, Name};
@@ -29,6 +30,7 @@ const RELEASES_REPLAYED_MAX: usize = 288;
 pub struct Story {
     id: Id,
     pub survey: Arc<Survey>,
+    sealed: Option<Value>,
     /// Its record, if version 1 booked it. That is then its first revision.
     old: Option<Recorded>,
     /// Every claim that it has had.
@@ -81,6 +83,8 @@ pub struct Placed {
     pub notice: Option<String>,
     /// Its live claims, in the newest revision only. Version 1's may be live and have no time left.
     pub claims: Vec<Claim>,
+    /// Its sealed load, or else its record of version 1.
+    pub sealed: Option<Value>,
     pub old: Option<Recorded>,
 }
 
@@ -105,7 +109,7 @@ pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
 
 impl Story {
     /// There is none if the appointment has never had a claim, or a record of version 1.
-    pub fn new(id: Id, survey: Arc<Survey>, old: Option<Recorded>, claims: Vec<Claim>, generation: u32) -> Option<Self> {
+    pub fn new(id: Id, survey: Arc<Survey>, (booked, old): (Option<Booked>, Option<Recorded>), claims: Vec<Claim>, generation: u32) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
         for moment in claims.iter().map(made).chain(old.as_ref().map(|_| Moment::default())) {
             steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
@@ -127,7 +131,7 @@ impl Story {
             claim.amendments.iter().filter(|entry| is_release(entry)).take(RELEASES_REPLAYED_MAX).cloned().collect()
         };
         let releases = claims.iter().map(releases).collect();
-        let mut story = Self { id, survey, old, claims, releases, steps: Vec::new(), generation };
+        let mut story = Self { id, survey, sealed: booked.map(|booked| booked.sealed), old, claims, releases, steps: Vec::new(), generation };
         for (moment, mut step) in steps {
             (step.moment, step.sequence) = (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
             match story.steps.last().filter(|_| !step.by_holder) {
@@ -265,6 +269,7 @@ impl Story {
             changed: step.changed,
             notice,
             claims,
+            sealed: self.sealed.clone(),
             old: self.old.clone(),
         }
     }

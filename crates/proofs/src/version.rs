@@ -53,6 +53,7 @@ pub const SEALING: u8 = 1;
 
 // Files that users keep or pass on start with these. The last byte is the version.
 pub const RECEIPT: &[u8; 20] = b"harborline receipt\0\x02";
+pub const APPOINTMENT_RECEIPT: &[u8; 24] = b"harborline appointment\0\x01";
 pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
 

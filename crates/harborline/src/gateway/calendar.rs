@@ -30,7 +30,8 @@ pub struct Subscriber {
     facility: Option<String>,
 }
 
-/// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed.
+/// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed, and one that
+/// is evicted stays, with a warning.
 #[utoipa::path(get, path = "/v1/calendar.ics", params(Subscriber, Since), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
 pub async fn calendar(
     State(gateway): Shared,
@@ -44,24 +45,15 @@ pub async fn calendar(
     let mut feed = ICalendar::new("2.0", "-//Harborline//Appointments//EN");
     feed.push(Property::new("X-WR-CALNAME", text(&format!("{} appointments", freight.broker_name()))));
     feed.push(Property::new("X-PUBLISHED-TTL", "PT15M"));
-    let facility = match &wanted.facility {
-        Some(id) => match freight.facility(id).await {
-            Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
-            found => Some(found?.id),
-        },
-        None => None,
+    let listed = match freight.appointments_at(wanted.facility.as_deref(), &days).await {
+        Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
+        listed => listed?,
     };
-    for appointment in freight.appointments_on(&days).await?.appointments {
-        if facility.as_ref().is_none_or(|id| id.eq_ignore_ascii_case(&appointment.facility))
-            && let Some(event) = event(&appointment, now)
-        {
-            feed.add_event(event);
-        }
-    }
+    listed.appointments.iter().filter_map(|appointment| event(appointment, now)).for_each(|event| feed.add_event(event));
     Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed.to_string()))
 }
 
-/// A move keeps the event's id and raises its sequence, so a calendar moves the event instead of adding one.
+/// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.
 fn event(appointment: &Appointment, now: Timestamp) -> Option<Event<'static>> {
     let Appointment { id, facility, door, load, details, stranded, sequence, .. } = appointment;
     let utc = |time: Timestamp| time.strftime("%Y%m%dT%H%M%SZ").to_string();
@@ -70,7 +62,12 @@ fn event(appointment: &Appointment, now: Timestamp) -> Option<Event<'static>> {
     event.push(Sequence::new(sequence.to_string()));
     event.push(DtStart::new(utc(start)));
     event.push(DtEnd::new(utc(start + SignedDuration::from_mins(appointment.minutes.into()))));
-    let warning = if stranded.is_some() { "MUST BE MOVED: " } else { "" };
+    let warning = match appointment.state {
+        freight::State::Evicted => "EVICTED, BOOK AGAIN: ",
+        state if !state.holds_door() => "HAS NO DOOR: ",
+        _ if stranded.is_some() => "MUST BE MOVED: ",
+        _ => "",
+    };
     event.push(Summary::new(text(&format!("{warning}{} at {facility}", load.as_deref().unwrap_or(id)))));
     event.push(Location::new(text(&format!("{facility}, door {door}"))));
     let detail = |(name, value): (&String, &serde_json::Value)| {

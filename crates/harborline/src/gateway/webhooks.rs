@@ -14,7 +14,7 @@ use axum::extract::{Extension, Path, State};
 use axum::http::{StatusCode, Uri};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use freight::{AppointmentChange, ChangeKind};
+use freight::AppointmentChange;
 use hmac::{Hmac, KeyInit, Mac};
 use proofs::Height;
 use proofs::certificate::BlockId;
@@ -265,11 +265,7 @@ impl Sender {
         &self,
         AppointmentChange { kind, height, appointment }: &AppointmentChange,
     ) -> Result<(), String> {
-        let kind = match kind {
-            ChangeKind::Booked => "appointment.booked",
-            ChangeKind::Moved => "appointment.moved",
-            ChangeKind::Cancelled => "appointment.cancelled",
-        };
+        let kind = format!("appointment.{kind}");
         let body = serde_json::json!({"type": kind, "data": {"height": height, "appointment": appointment}})
             .to_string();
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery

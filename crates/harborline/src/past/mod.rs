@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freight::{Appointment, Shown};
+use freight::{Appointment, ClaimReceipt, DoorHeld};
+use proofs::claims::Moment;
 use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
-use proofs::{CertifiedHeader, Genesis, Height, Time};
+use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Time};
 
 use crate::bulk::snapshot;
 use crate::gateway::shapes::Content;
@@ -110,14 +111,45 @@ async fn header_in_the_log(dir: &Path, genesis: &Genesis, height: Height) -> Res
     Ok(client.header(height).await?)
 }
 
+fn broker_in_words(genesis: &Genesis, broker: BrokerId) -> String {
+    genesis.registry().broker(broker).map_or(format!("number {broker}"), |broker| broker.name.to_string())
+}
+
+fn read_appointment(file: &[u8], genesis: &Genesis) -> Result<(Vouched, String)> {
+    let (under, held) = ClaimReceipt::verify(file, genesis, Witnesses::Believed)?;
+    let DoorHeld { holder, id, facility, door, start, minutes, from, until } = held;
+    let when = |Moment { time, position }| match position {
+        Some(at) => format!("height {} of generation {}, on {}", at.height, at.generation, date(time)),
+        None => "the switch to protocol version 2".into(),
+    };
+    let end = match until {
+        Some(until) => format!("until {}, when it was moved or ended", when(until)),
+        None => format!(
+            "and still stood at height {}, on {}. It may have been changed since, which `harborline appointment \
+             history` would show",
+            under.header.height,
+            date(under.header.time)
+        ),
+    };
+    let words = format!(
+        "The claim of appointment {id} stood from {}, {end}.\nSo {} held door {door:?} at {facility:?} from {start} for \
+         {minutes} minutes{}.",
+        when(from),
+        broker_in_words(genesis, holder),
+        until.map_or("", |_| ", but only until that change")
+    );
+    Ok((under, words))
+}
+
 fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
-    let committed = ReceiptFile::verify(&home::read(file)?, genesis, Witnesses::Believed)?;
+    let file = home::read(file)?;
+    if file.starts_with(ClaimReceipt::MAGIC) {
+        return read_appointment(&file, genesis);
+    }
+    let committed = ReceiptFile::verify(&file, genesis, Witnesses::Believed)?;
     let (header, broker) = (&committed.block, committed.writes[0].writer.broker);
     let appointments = freight::appointments_in(&committed.writes, header.time, committed.premise.as_ref())?;
-    let broker = genesis
-        .registry()
-        .broker(broker)
-        .map_or(format!("number {broker}"), |broker| broker.name.to_string());
+    let broker = broker_in_words(genesis, broker);
     let mut words = format!(
         "At height {}, on {}, broker {broker} saved transaction {}:",
         header.height,
@@ -135,15 +167,8 @@ fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     let door = |Appointment { facility, door, start, minutes, .. }| {
         format!("{broker} held door {door:?} at {facility:?} from {start} for {minutes} minutes")
     };
-    for shown in appointments {
-        words += &match shown {
-            Shown::Held(appointment) => format!("\nSo {}.", door(appointment)),
-            Shown::Unknown(appointment) => format!(
-                "\nIt is unknown whether {}. The facility's plan of that time has been replaced, and is in no block \
-                 that can be shown.",
-                door(appointment)
-            ),
-        };
+    for appointment in appointments {
+        words += &format!("\nSo {}.", door(appointment));
     }
     Ok((committed.under, words + "\nIt may have been changed since, which `harborline history` would show."))
 }

@@ -6,8 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use freight::{
-    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
-    MoveRequest,
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, MoveRequest, State,
 };
 use proofs::Time;
 
@@ -76,7 +75,7 @@ pub enum Command {
         #[command(flatten)]
         how: HowFresh,
     },
-    /// Show when an appointment was booked, moved and cancelled, with proof that nothing is left out
+    /// Show every change to an appointment, with proof that nothing is left out
     History {
         id: String,
         #[command(flatten)]
@@ -201,10 +200,9 @@ fn watch(gateway: &Remote, from: Option<String>, how: &How) -> Result<ExitCode> 
 
 fn in_words(appointment: &Appointment) -> String {
     let Appointment { id, facility, door, start, minutes, load, details, stranded, .. } = appointment;
-    let state = match appointment.last_change() {
-        ChangeKind::Booked => "booked",
-        ChangeKind::Moved => "moved",
-        ChangeKind::Cancelled => "cancelled",
+    let state = match (appointment.state, appointment.change) {
+        (State::Booked | State::Cancelled | State::Evicted, change) => change.to_string(),
+        (state, _) => state.to_string(),
     };
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
     let load = load_in_words(load.as_deref(), details.as_ref());

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::typed::{WEEK, with_date};
-use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
+use freight::{State, Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
 
 use super::{Over, listing, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
@@ -142,10 +142,11 @@ pub fn run(command: Command) -> ExitCode {
 fn holding_in_words(holding: &Holding) -> String {
     let Holding { door, start, minutes, holder, load, details, stranded, disputed, .. } = holding;
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
-    let disputed = if *disputed {
-        "  DISPUTED: another claims this time, or it changed while it was listed"
-    } else {
-        ""
+    let disputed = match holding.state {
+        State::Queued => "  QUEUED: it has no door",
+        State::Cancelled => "  CANCELLED LATE",
+        _ if *disputed => "  DISPUTED: another was booked for some of this time",
+        _ => "",
     };
     let load = load_in_words(load.as_deref(), details.as_ref());
     format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}")

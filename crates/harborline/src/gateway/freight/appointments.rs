@@ -105,7 +105,7 @@ pub async fn get_appointment(
     Ok(Json(gateway.freight_since(since).await?.appointment(&id).await?))
 }
 
-/// When an appointment was booked, moved and cancelled, with nothing left out.
+/// Every change to an appointment, with nothing left out.
 #[utoipa::path(get, path = "/v1/appointments/{id}/history", params(Since), responses((status = 200, description = "Oldest first", body = AppointmentHistory)))]
 pub async fn appointment_history(
     State(gateway): Shared,
