@@ -433,7 +433,7 @@ impl<'a> Marker<'a> {
                 return Ok(Some(self.stored_in(&newest)));
             }
         }
-        let Some((row, body)) = broker.first_value(&self.key, &history).await? else { return Ok(None) };
+        let Some((row, body)) = broker.client.first_value(&self.key, &history).await? else { return Ok(None) };
         let signer = body.transactions[row.position.index as usize].transaction.signer();
         let enrolled =
             if row.writer == newest.writer { enrolled } else { broker.enrolled(row.writer).await? };

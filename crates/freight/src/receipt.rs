@@ -142,7 +142,7 @@ impl Evidence {
         let (holder, tag) = (subject.holder, subject.tag);
         let own = survey.views.iter().flat_map(View::claims).filter(|claim| (claim.holder, claim.tag) == (holder, tag));
         let mut changes = own.flat_map(|claim| &claim.amendments).map(Entry::moment);
-        let end = |position| changes.find(|moment| moment.position == Some(position));
+        let mut end = |position| changes.find(|moment| moment.position == Some(position));
         let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
 

@@ -19,6 +19,7 @@ use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::owner::Title;
 use crate::survey::{counted, header_of, sheets};
+use crate::time::parse_day;
 use crate::{Details, Error, Freight, frozen};
 
 pub const PALLETS_MAX: u16 = 1000;

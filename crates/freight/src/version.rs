@@ -15,7 +15,7 @@ use std::str::FromStr;
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 
-use crate::appointment::Record;
+use crate::frozen::Record;
 use crate::error::quoted;
 use crate::freight::json;
 use crate::{Error, Freight};

@@ -124,7 +124,9 @@ pub fn run(command: Command) -> ExitCode {
         Command::Day { id, day, how } => how.run(|gateway| {
             let query = [("day", Some(when::day_here(&day)?))];
             let day: FacilityDay = gateway.get(&format!("/v1/facilities/{id}/day"), &query)?;
-            how.show(&day, listing_on(&day.day, day.holdings.iter().map(holding_in_words), day.height))
+            let all = day.holdings.iter().chain(&day.queued).chain(&day.late_cancellations);
+            let floods = day.flooders.iter().map(|broker| format!("{broker} has flooded this day with claims."));
+            how.show(&day, listing_on(&day.day, all.map(holding_in_words).chain(floods), day.height))
         }),
         Command::Free { id, day, minutes, how } => how.run(|gateway| {
             let day = when::day_here(&day)?;
