@@ -43,6 +43,11 @@ pub enum Action {
     Archive(Shard, Report),
     /// Its operator has said that it may run this protocol version.
     Ready(Protocol),
+    /// Bars a broker from the resources of the signer's broker, or lifts the bar. Signed by any key that may write.
+    Bar {
+        broker: BrokerId,
+        is_barred: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -267,6 +272,7 @@ impl Action {
             }
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
+            Self::Bar { .. } => Protocol::V2,
             // The only addition to version 1, which had no way to leave it.
             Self::Ready(_) => Protocol::V1,
         }
@@ -325,7 +331,7 @@ impl Action {
                 BLS_CHECKS + approvals.len() + resolution.applicants().count()
             }
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
-            Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
+            Self::Order { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
             Self::Archive(..) => 8,
             Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,

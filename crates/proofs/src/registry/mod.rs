@@ -6,6 +6,7 @@
 
 mod action;
 mod archivists;
+mod bars;
 mod column;
 mod enact;
 mod excerpt;

@@ -77,7 +77,7 @@ pub enum Right {
 }
 
 /// A broker's card is seldom changed, since newcomers must be told of each change. The rest is here.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Account {
     /// The number that its next order must bear.
     pub sequence: u64,
@@ -96,7 +96,23 @@ pub struct Account {
     pub(super) spent: List<(PeerKey, Time), BROKER_PEERS_MAX>,
     /// Shards that the archive could not rebuild, each with a key that held it when that was revoked or replaced.
     pub(super) stranded: List<(Shard, PeerKey), { Shards::COUNT_MAX }>,
+    /// The brokers that it has barred from its resources, in order.
+    pub barred: List<BrokerId, 4096>,
 }
+
+extended!(
+    Account {
+        sequence,
+        is_removed,
+        peers,
+        amended,
+        vacated,
+        rekeys_earned,
+        witnesses_earned,
+        spent,
+        stranded
+    } + { barred }
+);
 
 /// A peer, and what the log has made of it.
 #[derive(Clone, Debug)]
@@ -129,12 +145,6 @@ pub(super) struct Keepers {
     /// Those of them that were drawn by stake, each with the height at which its tenure ends.
     pub tenures: List<(PeerId, Height), 255>,
     pub changed: Height,
-}
-
-impl Account {
-    pub fn bars(&self, _: BrokerId) -> bool {
-        false
-    }
 }
 
 impl Peer {

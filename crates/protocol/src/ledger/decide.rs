@@ -126,8 +126,15 @@ impl State {
         let (candidates, answers, reserved) = self.candidates(payload);
         let included = lottery(&opening.lot, &candidates);
         let enacted = self.enact(pool.federation(), opening, &included);
-        let stamp = Stamp { generation: 0, time: opening.time };
-        let docket = Docket { transactions: included, answers, enacted, reserved, stamp, floor: Height(0) };
+        let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
+        let docket = Docket {
+            transactions: included,
+            answers,
+            enacted,
+            reserved,
+            stamp,
+            floor: pool.protocol_since(),
+        };
         let included = &docket.transactions;
         let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
         // Of a shard's folds, the one that reaches furthest is kept, wherever the leader has put it.

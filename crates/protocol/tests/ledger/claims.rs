@@ -4,8 +4,8 @@ use fixtures::claims::{amending, amendment, area, dock, eviction, page, publishi
 use fixtures::{Log, found, found_on, settings};
 use harborline_protocol::ledger::{BLOCK_WEIGHT_MAX, Payload, weight};
 use proofs::claims::{
-    Against, Amendment, Cause, Claims, Copies, Deed, Edit, Guard, Hold, Kind, Label, Lane, LaneNames, Limits, Listing,
-    Name, Party, Refusal, Resource, State, Take, Target,
+    Against, Amendment, Cause, Claims, Copies, Deed, Edit, Guard, Hold, Kind, Label, Lane, LaneNames, Limits,
+    Listing, Name, Party, Refusal, Resource, State, Take, Target,
 };
 use proofs::codec::List;
 use proofs::committee::Seats;
@@ -73,7 +73,10 @@ fn a_verdict_states_the_lanes_in_the_order_that_they_were_wished_for() {
     let granted = Vec::from_iter(claims.granted(grants).map(|granted| granted.area));
     assert_eq!(granted, [area(1410..1470, [7]), area(1440..1500, [3, 5])]);
     let areas = |nth| Vec::from_iter(log.board(nth).standing().map(|claim| claim.area.clone()));
-    assert_eq!((areas(0), areas(1)), (vec![area(1410..1440, [7])], vec![area(1440..1470, [7]), granted[1].clone()]));
+    assert_eq!(
+        (areas(0), areas(1)),
+        (vec![area(1410..1440, [7])], vec![area(1440..1470, [7]), granted[1].clone()])
+    );
     assert_eq!(log.own_board(1, 1).claims(), log.board(1).claims());
 }
 
@@ -111,13 +114,17 @@ fn only_seats_write_a_resource_and_only_the_parties_amend() {
     for key in rows.into_iter().chain([dock().plan_key(None), dock().name.deed_key()]) {
         for broker in [0, 1] {
             let mut draft = log.draft(broker, "dock/a=");
-            draft.offer.common.writes =
-                List::first_of([proofs::transaction::Write { key: key.clone(), ..draft.offer.common.writes[0].clone() }]);
+            draft.offer.common.writes = List::first_of([proofs::transaction::Write {
+                key: key.clone(),
+                ..draft.offer.common.writes[0].clone()
+            }]);
             assert_eq!(log.submit(draft.sign()), Some(Verdict::Denied(Denial::Key { name: 0 })));
         }
     }
     let release = amendment(1, claim, Edit::Release(None));
-    for (broker, amendment) in [(2, release.clone()), (2, eviction(1)), (1, eviction(1)), (0, eviction(65_537))] {
+    for (broker, amendment) in
+        [(2, release.clone()), (2, eviction(1)), (1, eviction(1)), (0, eviction(65_537))]
+    {
         assert_eq!(send(&mut log, broker, amending([amendment])), denied(Refusal::NotParty));
     }
     commit(&mut log, 0, amending([release]));
@@ -128,12 +135,19 @@ fn only_seats_write_a_resource_and_only_the_parties_amend() {
 fn a_hold_lapses_unless_the_party_that_it_names_confirms_it_in_time() {
     let mut log = Log::default();
     let lapse = Time(log.tip.header().time.0 + 5 * 200);
-    let held = |lane| taking([Take { hold: Some(Hold { lapse, confirmer: Party::Owner }), ..door(lane).takes[0].clone() }]);
-    let [one, other] = [0, 1].map(|lane| amending([amendment(1, book(&mut log, 1, held(lane)), Edit::Confirm)]));
+    let held = |lane| {
+        taking([Take { hold: Some(Hold { lapse, confirmer: Party::Owner }), ..door(lane).takes[0].clone() }])
+    };
+    let [one, other] =
+        [0, 1].map(|lane| amending([amendment(1, book(&mut log, 1, held(lane)), Edit::Confirm)]));
     commit(&mut log, 0, one);
     commit(&mut log, 1, other.clone());
     assert_eq!(states(&log), [State::Standing; 2]);
-    let late = [log.claim(0, Claims { deadline: Some(lapse), ..other.clone() }), log.claim(1, held(2)), log.claim(0, other)];
+    let late = [
+        log.claim(0, Claims { deadline: Some(lapse), ..other.clone() }),
+        log.claim(1, held(2)),
+        log.claim(0, other),
+    ];
     assert_eq!(log.add(&late.map(|draft| draft.sign()))[..2], [denied(Refusal::Lapsed); 2]);
     assert_eq!(states(&log), [State::Standing, State::Lapsed]);
 }
@@ -141,7 +155,13 @@ fn a_hold_lapses_unless_the_party_that_it_names_confirms_it_in_time() {
 #[test]
 fn each_guard_conflicts_with_just_what_it_names() {
     let rows_of = |broker| Against::RowsOf(BrokerId(broker));
-    let guards = [Against::AnyRow, rows_of(1), rows_of(2), Against::Freeing { until: None }, Against::FreeingIfPassedOver { until: None }];
+    let guards = [
+        Against::AnyRow,
+        rows_of(1),
+        rows_of(2),
+        Against::Freeing { until: None },
+        Against::FreeingIfPassedOver { until: None },
+    ];
     let elsewhere = amending([Amendment { page: page(1), ..eviction(1) }]);
     for (signer, since, expected) in [
         (1, door(0), [false, false, true, true, true]),
@@ -210,14 +230,19 @@ fn a_name_gets_one_deed_for_good() {
     for broker in [0, 1] {
         assert_eq!(log.submit(log.deed(broker, name).sign()), denied(Refusal::NameTaken));
     }
-    assert_eq!(Deed::parse(&log.list(&name.deed_key().folder())[0]).unwrap().0.owner, BrokerId(winner as u32));
+    assert_eq!(
+        Deed::parse(&log.list(&name.deed_key().folder())[0]).unwrap().0.owner,
+        BrokerId(winner as u32)
+    );
 }
 
 #[test]
 fn a_bar_denies_takes_and_amendments_at_its_owners_resources_until_it_is_lifted() {
     let mut log = Log::default();
     let claim = book(&mut log, 1, door(0));
-    let bar = |log: &mut Log, is_barred| log.submit(log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred }));
+    let bar = |log: &mut Log, is_barred| {
+        log.submit(log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred }))
+    };
     assert_eq!(bar(&mut log, true), COMMITTED);
     for claims in [door(1), amending([amendment(1, claim, Edit::Confirm)])] {
         assert_eq!(send(&mut log, 1, claims), denied(Refusal::Barred));
@@ -247,7 +272,8 @@ fn anyone_frees_an_expelled_holders_doors_and_no_one_books_at_an_expelled_owners
 fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
     let mut log = Log::default();
     let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);
-    (0..Limits::PROTOCOL.window_rows / 512).for_each(|_| commit(&mut log, 1, amending(vec![note.clone(); 512])));
+    (0..Limits::PROTOCOL.window_rows / 512)
+        .for_each(|_| commit(&mut log, 1, amending(vec![note.clone(); 512])));
     assert_eq!(send(&mut log, 1, door(0)), Some(Verdict::Full));
     commit(&mut log, 2, door(0));
     commit(&mut log, 0, amending([note, eviction(1)]));
@@ -259,7 +285,9 @@ fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
 #[test]
 fn the_rows_of_claims_take_their_share_of_a_shards_room() {
     let mut log = Log::new(found(&[(1, 1); 4], Settings { shards: Shards::new(1).unwrap(), ..settings() }));
-    let night = |day: u32| take([wish(1440 * day..1440 * day + 9, [0], 1), wish(1440 * day + 1430..1440 * day + 1450, [1], 1)]);
+    let night = |day: u32| {
+        take([wish(1440 * day..1440 * day + 9, [0], 1), wish(1440 * day + 1430..1440 * day + 1450, [1], 1)])
+    };
     let hog = (0..600).map(|nth| log.claim(1, taking((0..10).map(|each| night(5 * nth + each / 2)))).sign());
     let all = Vec::from_iter(hog.chain([log.claim(2, door(5)).sign()]));
     let (room, verdicts) = (log.tip.table.room(proofs::Shard(0)), log.add(&all));
@@ -277,13 +305,18 @@ fn the_worst_claims_keep_the_window_under_its_cap() {
         taking((0..10).map(|each| Take { resource: at(10 * nth + each), hold, ..one.clone() }))
     };
     let release = amendment(1, Target::Old(Default::default()), Edit::Release(None));
-    let worst: [&dyn Fn(u32) -> Claims; 4] = [&|nth| takes(nth, None, 1), &|nth| takes(nth, hold, 1), &|nth| takes(nth, None, 100), &|nth| {
-        amending((0..100).map(|each| Amendment { resource: at(100 * nth + each), ..release.clone() }))
-    }];
+    let worst: [&dyn Fn(u32) -> Claims; 4] =
+        [&|nth| takes(nth, None, 1), &|nth| takes(nth, hold, 1), &|nth| takes(nth, None, 100), &|nth| {
+            amending((0..100).map(|each| Amendment {
+                resource: at(100 * nth + each),
+                holder: BrokerId(nth % 32),
+                ..release.clone()
+            }))
+        }];
     for claims in worst {
-        let mut log = Log::new(found(&[(1, 1); 4], Settings::default()));
+        let mut log = Log::new(found(&[(1, 1); 32], Settings::default()));
         let fit = BLOCK_WEIGHT_MAX / weight(&log.claim(1, claims(9999)).sign());
-        let block = Vec::from_iter((0..fit as u32).map(|nth| log.claim(1, claims(nth)).sign()));
+        let block = Vec::from_iter((0..fit as u32).map(|nth| log.claim(nth % 32, claims(nth)).sign()));
         assert!(log.add(&block).iter().all(is_claimed));
         assert!(64 * log.tip.window.bytes() < 256_000_000, "{} bytes", log.tip.window.bytes());
     }
@@ -292,7 +325,8 @@ fn the_worst_claims_keep_the_window_under_its_cap() {
 #[test]
 fn an_appointment_weighs_under_900_for_any_number_of_doors() {
     let (log, plan) = (Log::default(), dock().plan_key(None));
-    let steps = format!("{plan} @b0/.keys/seal-to @b1/.keys/seal-to @b1/.freight/records/{:020}:={:0200}", 0, 0);
+    let steps =
+        format!("{plan} @b0/.keys/seal-to @b1/.keys/seal-to @b1/.freight/records/{:020}:={:0200}", 0, 0);
     for doors in [1, 60, 256] {
         let booking = log.draft(1, &steps).claiming(taking([take([wish(480..570, 0..doors, 1)])])).sign();
         assert!(weight(&booking) < 900 && booking.encoded_len() <= 550, "{}", booking.encoded_len());
@@ -302,7 +336,9 @@ fn an_appointment_weighs_under_900_for_any_number_of_doors() {
 /// Broker 0 has version 1's plan for the dock, and broker 1 has the deed to another facility.
 fn on_version_1() -> Log {
     let mut log = Log::new(found_on(Protocol::V1, &[(1, 1); 4], settings()));
-    let held = |name: &str| Decree::Declare(Namespace { name: name.parse().unwrap(), sharing: Sharing::Held { steward: None } });
+    let held = |name: &str| {
+        Decree::Declare(Namespace { name: name.parse().unwrap(), sharing: Sharing::Held { steward: None } })
+    };
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &["facility", "space"].map(held))), COMMITTED);
     for (broker, key) in [(0, "facility/ord/plan"), (1, "facility/dfw/plan/deed")] {
         assert_eq!(put(&mut log, broker, key), COMMITTED);
@@ -318,9 +354,13 @@ fn put(log: &mut Log, broker: u32, key: &str) -> Option<Verdict> {
 fn version_1_has_no_claims_and_those_that_read_before_the_switch_are_too_old() {
     let mut log = on_version_1();
     let (pool, opening) = log.opening();
-    for transaction in [log.claim(1, door(0)).sign(), log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred: true })] {
+    for transaction in
+        [log.claim(1, door(0)).sign(), log.act("b0.0", Action::Bar { broker: BrokerId(1), is_barred: true })]
+    {
         let payload = log.payload(&[log.batch(&[transaction])]);
-        assert!(Payload::check(payload.into(), &pool.committee(opening.round), Seats::from_iter([0])).is_none());
+        assert!(
+            Payload::check(payload.into(), &pool.committee(opening.round), Seats::from_iter([0])).is_none()
+        );
     }
     log.switch();
     log.idle(1);

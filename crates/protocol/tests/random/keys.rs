@@ -298,13 +298,18 @@ impl World {
             }
             let all_names = Vec::from_iter(offer.names());
             stops.push(found.iter().filter(|(_, at)| at.is_some()).all(|(n, _)| {
-                Key::new(all_names[usize::from(*n)]).is_ok_and(|key| self.rows[&key].last().unwrap().value.is_none())
+                Key::new(all_names[usize::from(*n)])
+                    .is_ok_and(|key| self.rows[&key].last().unwrap().value.is_none())
             }));
             conflicts.push(
                 found.into_iter().find_map(|(name, at)| Some(Verdict::Conflict { name, changed_at: at? })),
             );
         }
-        let free = stops[1..].iter().position(|s| *s).filter(|c| conflicts[c + 1].is_none()).or((conflicts.len() == 1).then_some(0));
+        let free = stops[1..]
+            .iter()
+            .position(|s| *s)
+            .filter(|c| conflicts[c + 1].is_none())
+            .or((conflicts.len() == 1).then_some(0));
         match (conflicts[0], free) {
             (Some(conflict), _) => conflict,
             (None, Some(choice)) => Verdict::Committed { choice: choice as u8 },
@@ -495,6 +500,11 @@ fn run(seed: u64) -> Counts {
 
 #[test]
 fn the_ledger_agrees_with_a_plain_model() {
-    let sights = ["Committed { choice:  }", "Conflict { name: , changed_at: Height() }", "Denied(Held { name:  })", "TooOld"];
+    let sights = [
+        "Committed { choice:  }",
+        "Conflict { name: , changed_at: Height() }",
+        "Denied(Held { name:  })",
+        "TooOld",
+    ];
     search(3, run, &sights);
 }

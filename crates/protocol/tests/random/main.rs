@@ -39,7 +39,14 @@ impl Follower {
         gathered.add(ran.coded.share(Seats::from_iter(120..170))).unwrap();
         let body: Body = decode(&gathered.rebuild().unwrap()).unwrap();
         let runs = body.runs(state.id.height, state.table.shards());
-        assert!(runs.values().map(|run| run.summary()).eq(ran.block.runs.iter().flat_map(|all| all.values()).map(|run| run.summary())));
+        assert!(
+            runs.values().map(|run| run.summary()).eq(ran
+                .block
+                .runs
+                .iter()
+                .flat_map(|all| all.values())
+                .map(|run| run.summary()))
+        );
         let header = CertifiedHeader::vouched(state.leaf.clone(), state.id).unwrap();
         self.state.replay(&pool, &header, &body).unwrap();
         self.apply(log, ran, &step, dice);
@@ -51,7 +58,8 @@ impl Follower {
         self.state = old.apply(&log.opening().0, step).unwrap().state;
         self.sources.push(state);
         if dice.one_in(6) {
-            let mut snapshot: Snapshot = again(&self.sources.first_part(state, dice.pick(&[old.id.height, Height(0)])));
+            let mut snapshot: Snapshot =
+                again(&self.sources.first_part(state, dice.pick(&[old.id.height, Height(0)])));
             if dice.one_in(2) {
                 snapshot.fill_from(&old);
             }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixtures::claims::{dock, page};
 use harborline_protocol::ledger::State as Ledger;
 use proofs::claims::{
-    Area, Deed, Edit, Entry, Fact, Grants, Moment, PAGE_MINUTES, Party, Position, Shown, State, Tag, Target, View,
-    Wish,
+    Area, Deed, Edit, Entry, Fact, Grants, Moment, PAGE_MINUTES, Party, Position, Shown, State, Tag, Target,
+    View, Wish,
 };
 use proofs::row::Row;
 use proofs::{BrokerId, Height};
@@ -15,7 +15,9 @@ use super::{Cell, Sent, World, cells, covered, live};
 
 fn best(wishes: &[Wish], busy: &BTreeSet<Cell>) -> Option<usize> {
     wishes.iter().position(|wish| {
-        let is_free = |lane: &_| cells([&Area { span: wish.span(), lanes: [*lane].into_iter().collect() }]).is_disjoint(busy);
+        let is_free = |lane: &_| {
+            cells([&Area { span: wish.span(), lanes: [*lane].into_iter().collect() }]).is_disjoint(busy)
+        };
         wish.lanes().iter().filter(is_free).count() >= wish.count()
     })
 }
@@ -28,7 +30,8 @@ impl World {
     fn ignored(&self) -> Vec<Entry> {
         let mut entries = self.now.entries();
         let sheets = self.sheets(&entries);
-        let counted = BTreeSet::from_iter(sheets.iter().flat_map(|sheet| sheet.counted()).map(|it| it.position));
+        let counted =
+            BTreeSet::from_iter(sheets.iter().flat_map(|sheet| sheet.counted()).map(|it| it.position));
         entries.retain(|entry| !counted.contains(&entry.position));
         entries
     }
@@ -54,10 +57,14 @@ impl World {
     pub fn commit(&mut self, parent: &Ledger, sent: Sent, grants: Grants, rows: Vec<Row>) {
         for row in &rows {
             assert!(self.now.rows.iter().all(|it| it.key != row.key), "{} was written twice", row.key);
-            assert!(Deed::parse(row).is_none_or(|Deed(it)| it.owner.0 == sent.signer), "a deed names another");
+            assert!(
+                Deed::parse(row).is_none_or(|Deed(it)| it.owner.0 == sent.signer),
+                "a deed names another"
+            );
         }
         let entries = Vec::from_iter(rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry));
-        let is_barred = parent.registry.account(dock().owner).unwrap().barred.contains(&BrokerId(sent.signer));
+        let is_barred =
+            parent.registry.account(dock().owner).unwrap().barred.contains(&BrokerId(sent.signer));
         assert!(entries.is_empty() || !is_barred, "a barred broker wrote in a page");
         self.now.rows.extend(rows);
         let ignored = self.ignored();
@@ -104,14 +111,18 @@ impl World {
         assert_eq!(count, covered(standing.clone()).len(), "two standing claims overlap");
         live(&views).filter(|claim| claim.state == State::Queued).for_each(|_| self.count("a queued claim"));
 
-        let copies = Vec::from_iter(self.now.rows.iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry));
+        let copies =
+            Vec::from_iter(self.now.rows.iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry));
         let (copied, mut sold) = (self.sheets(&copies).map(|sheet| sheet.at(now)), BTreeSet::new());
         for (tag, told) in &self.now.told {
             let held = covered(standing.clone().filter(|claim| claim.tag == *tag));
             if let Some(lapsed) = told.hold.filter(|hold| hold.lapse <= now) {
                 assert!(lapsed.confirmer == Party::Owner || held.is_empty(), "a hold was confirmed unasked");
             } else {
-                assert!(told.cells.keys().all(|cell| sold.insert(*cell)), "two clients were told of one door");
+                assert!(
+                    told.cells.keys().all(|cell| sold.insert(*cell)),
+                    "two clients were told of one door"
+                );
                 assert!(held.iter().eq(told.cells.keys()), "a booking is not as its client was told");
             }
             assert_eq!(held, covered(live(&copied).filter(|claim| claim.tag == *tag)), "a loss was silent");
@@ -130,15 +141,23 @@ impl World {
 
     fn check_receipts(&mut self, entries: Vec<Entry>, shown: Shown, views: &[View]) {
         let (now, end) = (self.now.time(), Some(Position { generation: u32::MAX, ..Position::default() }));
-        let moments = self.past.iter().map(|it| it.time()).chain([now]).map(|time| Moment { time, position: end });
+        let moments =
+            self.past.iter().map(|it| it.time()).chain([now]).map(|time| Moment { time, position: end });
         for (sheet, whole) in self.sheets(&entries).iter().zip(views) {
             let view = sheet.at(now);
             assert!(view.live().eq(whole.live()), "the rows that were skipped matter");
             for claim in view.claims() {
-                let (tenure, whose) = (sheet.tenure(claim.holder, claim.target, now, shown), (claim.holder, claim.target));
-                assert_eq!(claim.state == State::Standing, tenure.as_ref().is_some_and(|it| it.until.is_none()));
+                let (tenure, whose) =
+                    (sheet.tenure(claim.holder, claim.target, now, shown), (claim.holder, claim.target));
+                assert_eq!(
+                    claim.state == State::Standing,
+                    tenure.as_ref().is_some_and(|it| it.until.is_none())
+                );
                 let Some(tenure) = tenure else { continue };
-                for moment in moments.clone().filter(|it| tenure.from <= *it && tenure.until.is_none_or(|end| *it < end)) {
+                for moment in moments
+                    .clone()
+                    .filter(|it| tenure.from <= *it && tenure.until.is_none_or(|end| *it < end))
+                {
                     for cell in cells(&tenure.areas) {
                         let proved = self.now.proved.entry((moment.time, cell)).or_insert(whose);
                         assert_eq!(*proved, whose, "receipts prove two holdings at one time");

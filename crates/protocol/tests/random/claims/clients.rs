@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fixtures::claims::{amending, amendment, area, dock, eviction, page, take, taking, wish};
+use fixtures::claims::{amending, amendment, area, dock, page, take, taking, wish};
 use proofs::claims::{
-    Amendment, Area, Asked, Attempt, Change, Claim, Claims, Edit, Hold, Kind, Name, Old, Party, Position, Tag, Take,
-    Target, Wish,
+    Amendment, Area, Asked, Attempt, Change, Claim, Claims, Edit, Hold, Kind, Name, Old, Party, Position,
+    Tag, Take, Target, Wish,
 };
 use proofs::codec::List;
 use proofs::registry::Action;
@@ -38,7 +38,17 @@ impl World {
 
     fn wish(&mut self) -> Wish {
         let (start, minutes) = (self.minute(), 1 + self.dice.below(4) as u32);
-        let lanes = self.dice.pick(&[&[0][..], &[1], &[2], &[0, 1], &[2, 0], &[1, 2], &[0, 1, 2], &[1, 0, 2], &[2, 1, 0]]);
+        let lanes = self.dice.pick(&[
+            &[0][..],
+            &[1],
+            &[2],
+            &[0, 1],
+            &[2, 0],
+            &[1, 2],
+            &[0, 1, 2],
+            &[1, 0, 2],
+            &[2, 1, 0],
+        ]);
         let count = self.dice.pick(&[1, 1, 2]).min(lanes.len());
         wish(start..MINUTES.end.min(start + minutes), lanes.iter().copied(), count)
     }
@@ -46,7 +56,8 @@ impl World {
     fn hold(&mut self) -> Option<Hold> {
         let turn_ms = if self.is_flood() { 3200 } else { 200 };
         let lapse = Time(self.now.time().0 + turn_ms * (2 + self.dice.below(7)));
-        Some(Hold { lapse, confirmer: self.dice.pick(&[Party::Holder, Party::Owner]) }).filter(|_| self.dice.below(5) < 2)
+        Some(Hold { lapse, confirmer: self.dice.pick(&[Party::Holder, Party::Owner]) })
+            .filter(|_| self.dice.below(5) < 2)
     }
 
     /// A turn that a client may have read at.
@@ -73,48 +84,63 @@ impl World {
         for lane in 0..3 {
             let (holder, tag, minute) = (self.dice.pick(&HONEST), self.tag(), self.minute());
             self.old.push(Old { holder: BrokerId(holder), tag, area: area(minute..minute + 1, [lane]) });
-            self.now.told.insert(tag, Told { holder, hold: None, cells: [((minute, lane), Target::Old(tag))].into() });
+            self.now
+                .told
+                .insert(tag, Told { holder, hold: None, cells: [((minute, lane), Target::Old(tag))].into() });
         }
     }
 
     fn attempt(&mut self, tag: Tag, Request { holder, hold, wishes, fresh, .. }: Request) -> Option<Sent> {
-        let (read, record) = (self.stale().max(fresh.unwrap_or(0)), format!("@b{holder}/{:x?}", tag.0).replace(' ', ""));
+        let (read, record) =
+            (self.stale().max(fresh.unwrap_or(0)), format!("@b{holder}/{:x?}", tag.0).replace(' ', ""));
         if self.past[read].rows.iter().any(|row| row.key.as_str() == record) {
             return None;
         }
         let attempt = fresh.map_or(Attempt::First, |_| Attempt::Fresh);
-        let Asked { wishes, ranks, guards } = Asked::new(&dock(), &wishes, &self.views(&self.past[read]), attempt);
+        let Asked { wishes, ranks, guards } =
+            Asked::new(&dock(), &wishes, &self.views(&self.past[read]), attempt);
         let takes = (!wishes.is_empty()).then(|| Take { tag, hold, ..take(wishes) });
         let claims = Claims { guards: List::first_of(guards), ..taking(takes) };
         let (told, ranks) = (Some((tag, Told { holder, hold, cells: BTreeMap::new() })), Some(ranks));
-        (self.has_room(holder, read, &claims))
-            .then(|| Sent { told, ranks, ..self.send(holder, read, &format!("{record}:=done"), claims) })
+        (self.has_room(holder, read, &claims)).then(|| Sent {
+            told,
+            ranks,
+            ..self.send(holder, read, &format!("{record}:=done"), claims)
+        })
     }
 
     /// An honest change to an appointment, or an honest owner's to any claim. Any of a broker's gateways may make one.
     fn change(&mut self, verb: Verb) -> Option<Sent> {
         let (read, is_owners) = (self.stale(), matches!(verb, Verb::Release | Verb::Evict));
         let views = self.views(&self.past[read]);
-        let tags = Vec::from_iter(live(&views).map(|it| it.tag).filter(|tag| is_owners || *tag != Tag::default()));
+        let tags =
+            Vec::from_iter(live(&views).map(|it| it.tag).filter(|tag| is_owners || *tag != Tag::default()));
         let tag = tags.first().map(|_| self.dice.pick(&tags))?;
         let parts = live(&views).filter(|claim| claim.tag == tag);
         let one = parts.clone().min_by_key(|part| part.hold.map_or(Time(u64::MAX), |hold| hold.lapse))?;
         if is_owners {
             let release = Amendment { is_guarded: false, ..amend(one, Edit::Release(None)) };
-            let claims = amending([if verb == Verb::Evict { Amendment { change: Change::Evict, ..release } } else { release }]);
+            let claims = amending([if verb == Verb::Evict {
+                Amendment { change: Change::Evict, ..release }
+            } else {
+                release
+            }]);
             return self.has_room(OWNER, read, &claims).then(|| self.send(OWNER, read, "", claims));
         }
 
         let has = covered(parts.clone());
         let goal = match verb {
-            Verb::Move => Some(self.goal(&has)).filter(|goal| (goal - &has).is_disjoint(&covered(live(&views)))),
+            Verb::Move => {
+                Some(self.goal(&has)).filter(|goal| (goal - &has).is_disjoint(&covered(live(&views))))
+            }
             Verb::Cancel => Some(BTreeSet::new()),
             _ => None,
         };
         let (goal, holder, hold) = (goal.unwrap_or(has.clone()), one.holder.0, one.hold);
         let (mut amendments, mut kept) = (Vec::new(), BTreeMap::new());
         for part in parts {
-            let (stays, goes): (Vec<_>, Vec<_>) = cells(&part.live).into_iter().partition(|cell| goal.contains(cell));
+            let (stays, goes): (Vec<_>, Vec<_>) =
+                cells(&part.live).into_iter().partition(|cell| goal.contains(cell));
             let edits = match verb {
                 Verb::Confirm => vec![Edit::Confirm],
                 _ if stays.is_empty() => vec![Edit::Release(None)],
@@ -124,12 +150,21 @@ impl World {
             amendments.extend(edits.into_iter().map(|edit| amend(part, edit)));
             kept.extend(stays.into_iter().map(|cell| (cell, part.target)));
         }
-        let takes = goal.difference(&has).map(|&(at, lane)| Take { tag, hold, ..take([wish(at..at + 1, [lane], 1)]) });
-        let claims = Claims { takes: List::first_of(takes), deadline: hold.map(|it| it.lapse), ..amending(amendments) };
+        let takes = goal.difference(&has).map(|&(at, lane)| Take {
+            tag,
+            hold,
+            ..take([wish(at..at + 1, [lane], 1)])
+        });
+        let claims = Claims {
+            takes: List::first_of(takes),
+            deadline: hold.map(|it| it.lapse),
+            ..amending(amendments)
+        };
         let is_approval = verb == Verb::Confirm && hold.is_some_and(|hold| hold.confirmer == Party::Owner);
         let signer = if is_approval { OWNER } else { holder };
         let told = Some((tag, Told { holder, hold: hold.filter(|_| verb != Verb::Confirm), cells: kept }));
-        (verb == Verb::Cancel || self.has_room(signer, read, &claims)).then(|| Sent { told, ..self.send(signer, read, "", claims) })
+        (verb == Verb::Cancel || self.has_room(signer, read, &claims))
+            .then(|| Sent { told, ..self.send(signer, read, "", claims) })
     }
 
     /// Where an appointment that `has` some cells is moved to: nearby, or anywhere.
@@ -139,7 +174,10 @@ impl World {
         if self.dice.one_in(2) && !near.is_empty() {
             return cells([&area(near, [lane])]);
         }
-        cells([&Area { span: anywhere.span(), lanes: anywhere.lanes().iter().take(anywhere.count()).collect() }])
+        cells([&Area {
+            span: anywhere.span(),
+            lanes: anywhere.lanes().iter().take(anywhere.count()).collect(),
+        }])
     }
 
     /// A blind take, or any amendment to any claim, even one that is not yet made.
@@ -148,9 +186,14 @@ impl World {
             let hold = self.hold();
             taking((0..=self.dice.below(2)).map(|_| Take { hold, ..take([self.wish(), self.wish()]) }))
         } else {
-            let (generation, height) = (self.log.genesis.federation().generation.0, self.log.tip.id.height.next());
-            let guess = Target::Claim(Position { generation, height, index: self.dice.below(3) as u32, row: 0 });
-            let guess = Amendment { page: page(self.dice.below(2) as u32), ..amendment(self.dice.pick(&HONEST), guess, Edit::Confirm) };
+            let (generation, height) =
+                (self.log.genesis.federation().generation.0, self.log.tip.id.height.next());
+            let guess =
+                Target::Claim(Position { generation, height, index: self.dice.below(3) as u32, row: 0 });
+            let guess = Amendment {
+                page: page(self.dice.below(2) as u32),
+                ..amendment(self.dice.pick(&HONEST), guess, Edit::Confirm)
+            };
             let views = self.views(&self.now);
             // A flooder amends only its own.
             let made = views.iter().flat_map(|view| view.claims().iter().rev().take(6));
@@ -158,9 +201,17 @@ impl World {
             let all = Vec::from_iter(made.map(|claim| amend(claim, Edit::Confirm)).chain(vec![guess; 3]));
             let (one, some) = (self.dice.pick(&all), self.wish());
             let part = Edit::Release(Some(Area { span: some.span(), lanes: some.lanes().clone() }));
-            let edit = self.dice.pick(&[Edit::Release(None), part, Edit::Confirm, Edit::Confirm, Edit::Note(List::default())]);
+            let edit = self.dice.pick(&[
+                Edit::Release(None),
+                part,
+                Edit::Confirm,
+                Edit::Confirm,
+                Edit::Note(List::default()),
+            ]);
             let change = match one.change {
-                Change::Of(target, _) if !self.dice.one_in(if self.is_flood() { 30 } else { 6 }) => Change::Of(target, edit),
+                Change::Of(target, _) if !self.dice.one_in(if self.is_flood() { 30 } else { 6 }) => {
+                    Change::Of(target, edit)
+                }
                 _ => Change::Evict,
             };
             amending([Amendment { change, is_guarded: false, ..one }])
@@ -192,17 +243,22 @@ impl World {
         let wishes = (0..=self.dice.below(4)).map(|_| self.wish()).collect();
         let (true_answers, fresh, is_answered) = Default::default();
         let (time, dice) = (self.now.time(), &mut self.dice);
-        self.now.requests.retain(|_, it| it.hold.is_none_or(|hold| time < hold.lapse) && !(it.is_answered && dice.one_in(3)));
+        self.now.requests.retain(|_, it| {
+            it.hold.is_none_or(|hold| time < hold.lapse) && !(it.is_answered && dice.one_in(3))
+        });
         self.now.requests.insert(tag, Request { holder, hold, wishes, true_answers, fresh, is_answered });
 
         let mut sent = Vec::new();
         for (tag, request) in self.now.requests.clone() {
-            (0..self.dice.pick(&[0, 0, 1, 1, 2])).for_each(|_| sent.extend(self.attempt(tag, request.clone())));
+            (0..self.dice.pick(&[0, 0, 1, 1, 2]))
+                .for_each(|_| sent.extend(self.attempt(tag, request.clone())));
         }
         for liar in self.liars.repeat(if self.is_flood() { 6 } else { 1 }) {
             sent.extend(self.dice.one_in(2).then(|| self.lie(liar)));
         }
-        for (verb, odds) in [(Verb::Move, 2), (Verb::Confirm, 2), (Verb::Cancel, 3), (Verb::Release, 10), (Verb::Evict, 10)] {
+        for (verb, odds) in
+            [(Verb::Move, 2), (Verb::Confirm, 2), (Verb::Cancel, 3), (Verb::Release, 10), (Verb::Evict, 10)]
+        {
             sent.extend(self.dice.one_in(odds).then(|| self.change(verb)).flatten());
         }
         (0..self.dice.pick(&[0, 0, 0, 1, 2])).for_each(|_| sent.push(self.deed()));

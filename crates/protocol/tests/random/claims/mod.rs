@@ -89,7 +89,8 @@ struct World {
 
 fn cells<'a>(areas: impl IntoIterator<Item = &'a Area>) -> BTreeSet<Cell> {
     let of = |area: &'a Area| {
-        let minutes = (area.span.start().0..area.span.end().0).map(|minute| minute - page(0).span().start().0);
+        let minutes =
+            (area.span.start().0..area.span.end().0).map(|minute| minute - page(0).span().start().0);
         minutes.flat_map(|minute| area.lanes.iter().map(move |lane| (minute, lane.number())))
     };
     areas.into_iter().flat_map(of).collect()
@@ -115,7 +116,8 @@ impl History {
 
 impl World {
     fn new(seed: u64) -> Self {
-        let log = Log::new(found(&[(1, 1); 6], Settings { epoch_blocks: 1000, fold_period: 64, ..settings() }));
+        let log =
+            Log::new(found(&[(1, 1); 6], Settings { epoch_blocks: 1000, fold_period: 64, ..settings() }));
         let (rows, told, requests, proved, old, past, deeds, keys, counts) = Default::default();
         let mut world = Self {
             dice: Dice::new(seed),
@@ -144,7 +146,9 @@ impl World {
     }
 
     fn sheets(&self, entries: &[Entry]) -> [Sheet; 2] {
-        [0, 1].map(|nth| Sheet::within(self.limits, dock().owner, page(nth), entries.to_vec(), self.old.clone()))
+        [0, 1].map(|nth| {
+            Sheet::within(self.limits, dock().owner, page(nth), entries.to_vec(), self.old.clone())
+        })
     }
 
     fn views(&self, history: &History) -> [View; 2] {
@@ -170,7 +174,8 @@ impl World {
     fn block(&mut self, sent: Vec<Sent>) {
         let signed = Vec::from_iter(sent.iter().map(|each| each.draft.clone().sign()));
         let ((pool, opening), payload) = (self.log.opening(), self.log.checked(&[self.log.batch(&signed)]));
-        let (parent, decide) = (self.log.tip.clone(), |it: &State| it.decide_within(self.limits, &pool, &opening, &payload));
+        let (parent, decide) =
+            (self.log.tip.clone(), |it: &State| it.decide_within(self.limits, &pool, &opening, &payload));
         let ran = decide(&parent);
         if self.is_flood() {
             assert_eq!(decide(&self.follower.state).block.state.id, ran.block.state.id);
@@ -179,14 +184,21 @@ impl World {
             self.follower.follow(&self.log, &ran, &mut self.dice);
         }
         let outcomes = signed.iter().map(|each| *ran.block.step.changes.outcomes.get(&each.id()).unwrap());
-        let decided = BTreeMap::from_iter(outcomes.zip(sent).map(|(it, sent)| (it.index, (it.verdict, sent))));
-        let rows = Vec::from_iter(ran.block.runs.iter().flat_map(|all| all.values()).flat_map(|run| run.rows()));
+        let decided =
+            BTreeMap::from_iter(outcomes.zip(sent).map(|(it, sent)| (it.index, (it.verdict, sent))));
+        let rows =
+            Vec::from_iter(ran.block.runs.iter().flat_map(|all| all.values()).flat_map(|run| run.rows()));
         self.log.push(ran.block);
         self.now.tip = self.log.tip.clone();
         for (index, (verdict, sent)) in decided {
             let kind = format!("{verdict:?}").replace(|it: char| !it.is_alphabetic(), " ");
             self.count(Vec::from_iter(kind.split_whitespace()).join(" "));
-            self.observe(sent.ranks.as_ref().and(sent.told.as_ref()).map(|(tag, _)| (*tag, sent.draft.offer.read_height)));
+            self.observe(
+                sent.ranks
+                    .as_ref()
+                    .and(sent.told.as_ref())
+                    .map(|(tag, _)| (*tag, sent.draft.offer.read_height)),
+            );
             if let Verdict::Claimed(grants) = verdict {
                 let written = Vec::from_iter(rows.iter().filter(|row| row.position.index == index).cloned());
                 self.commit(&parent, sent, grants, written);
