@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::typed::{WEEK, with_date};
-use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
+use freight::{State, Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
 
 use super::{Over, listing, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
@@ -124,7 +124,9 @@ pub fn run(command: Command) -> ExitCode {
         Command::Day { id, day, how } => how.run(|gateway| {
             let query = [("day", Some(when::day_here(&day)?))];
             let day: FacilityDay = gateway.get(&format!("/v1/facilities/{id}/day"), &query)?;
-            how.show(&day, listing_on(&day.day, day.holdings.iter().map(holding_in_words), day.height))
+            let all = day.holdings.iter().chain(&day.queued).chain(&day.late_cancellations);
+            let floods = day.flooders.iter().map(|broker| format!("{broker} has flooded this day with claims."));
+            how.show(&day, listing_on(&day.day, all.map(holding_in_words).chain(floods), day.height))
         }),
         Command::Free { id, day, minutes, how } => how.run(|gateway| {
             let day = when::day_here(&day)?;
@@ -142,10 +144,11 @@ pub fn run(command: Command) -> ExitCode {
 fn holding_in_words(holding: &Holding) -> String {
     let Holding { door, start, minutes, holder, load, details, stranded, disputed, .. } = holding;
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
-    let disputed = if *disputed {
-        "  DISPUTED: another claims this time, or it changed while it was listed"
-    } else {
-        ""
+    let disputed = match holding.state {
+        State::Queued => "  QUEUED: it has no door",
+        State::Cancelled => "  CANCELLED LATE",
+        _ if *disputed => "  DISPUTED: another was booked for some of this time",
+        _ => "",
     };
     let load = load_in_words(load.as_deref(), details.as_ref());
     format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}")
