@@ -264,6 +264,11 @@ impl Registry {
         }
     }
 
+    /// Whether no one may write `key` any more, whatever its [`Right`], since version 1 kept freight there.
+    pub fn has_frozen(&self, key: &[u8]) -> bool {
+        crate::claims::is_frozen(key) && self.protocol() >= crate::Protocol::V2
+    }
+
     /// How `key` is shared, unless it is a broker's own or in no namespace.
     pub fn sharing(&self, key: &[u8]) -> Option<Sharing> {
         let mut namespaces = self.namespaces().iter().filter(|_| !key.starts_with(b"@"));

@@ -478,6 +478,7 @@ impl Judge<'_> {
         let mut writes =
             self.parts().flat_map(|(first, part)| (first + part.read_count()..).zip(part.writes()));
         writes.find_map(|(name, write)| match self.parent.registry.right(self.broker, write.key) {
+            _ if self.parent.registry.has_frozen(write.key) => Some(Denial::Key { name }),
             Right::None => Some(Denial::Key { name }),
             Right::Root if !self.parent.registry.is_root(self.broker, &self.transaction.signer()) => {
                 Some(Denial::Key { name })

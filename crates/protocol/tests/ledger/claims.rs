@@ -380,3 +380,21 @@ fn no_rival_gets_the_deed_to_a_facility_of_version_1() {
         assert!(is_claimed(&log.submit(log.deed(owner, name).sign())));
     }
 }
+
+#[test]
+fn version_1s_freight_is_frozen_from_the_first_height_that_a_take_may_read_at() {
+    let mut log = on_version_1();
+    let keys = [
+        "facility/ord/plan",
+        "facility/new",
+        "space/2027-01-04/t",
+        "@b0/.freight/appointments/1",
+        "@b0/.freight/days/1/1",
+    ];
+    keys.iter().for_each(|key| assert_eq!(put(&mut log, 0, key), COMMITTED));
+    log.switch();
+    assert_eq!(log.tip.id.height, log.tip.header().protocol_since);
+    keys.iter()
+        .for_each(|key| assert_eq!(put(&mut log, 0, key), Some(Verdict::Denied(Denial::Key { name: 0 }))));
+    assert_eq!(put(&mut log, 0, "@b0/.freight/loads/1"), COMMITTED);
+}
