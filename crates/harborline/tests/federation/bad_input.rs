@@ -139,8 +139,8 @@ fn a_port_in_use_or_a_damaged_file_stops_a_start_and_spoils_nothing() {
     }
     let (file, version) = (federation.path("p1/genesis"), b"harborline\0".len());
     let sound = fs::read(&file).unwrap();
-    for (other, advice) in [(sound[version] - 1, "use the release that"), (sound[version] + 1, "upgrade it")]
-    {
+    let [(_, oldest), .., (_, newest)] = proofs::version::GENESIS;
+    for (other, advice) in [(oldest - 1, "use the release that"), (newest + 1, "upgrade it")] {
         fs::write(&file, [&sound[..version], &[other], &sound[version + 1..]].concat()).unwrap();
         refuses(advice);
     }

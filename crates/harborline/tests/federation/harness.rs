@@ -173,7 +173,10 @@ impl Federation {
     }
 
     pub fn begin(flags: &str) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        Self::begin_in(tempfile::tempdir().unwrap(), flags)
+    }
+
+    pub fn begin_in(dir: TempDir, flags: &str) -> Self {
         Self { peers: Vec::new(), dev: Self::dev(dir.path(), flags), dir }
     }
 

@@ -24,3 +24,4 @@ mod roll;
 mod sheets;
 mod staleness;
 mod torture;
+mod upgrade;
