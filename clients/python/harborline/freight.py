@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from datetime import date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
 
@@ -78,6 +78,10 @@ class Appointment:
     """Why it must be moved: the facility's plan no longer allows it, or it has lost some of its time."""
     change: Literal["booked", "moved", "cancelled", "stranded", "restored", "evicted"] = "booked"
     """The change that left it as it is."""
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Appointment | None" = field(default=None, compare=False)
+    """For a repeat, the appointment as it is now, if it has since been moved, cancelled or stranded."""
 
 
 @dataclass(frozen=True)
@@ -97,6 +101,10 @@ class Space:
     pallets: int
     load: str | None
     details: Details | None
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Space | None" = field(default=None, compare=False)
+    """For a repeat, the space as it is now, if it has since been given back. It then has no pallets."""
 
 
 @dataclass(frozen=True)
@@ -299,15 +307,15 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     if "start" in made:
         made["start"] = datetime.fromisoformat(made["start"])
-    if kind is Holding:
-        made.setdefault("disputed", False)
+    if made.get("current"):
+        made["current"] = _make(kind, made["current"])
     if kind is Facility:
         made["stranded"] = [_make(Holding, each) for each in made.get("stranded", ())]
     if kind is TrailerRun:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
     if kind is Revision:
         made["appointment"] = _make(Appointment, made["appointment"])
-    return kind(**{field.name: made[field.name] for field in fields(kind)})  # type: ignore[arg-type]
+    return kind(**{each.name: made[each.name] for each in fields(kind) if each.name in made})  # type: ignore[arg-type]
 
 
 def _one(kind: type[T], answer: str) -> T:

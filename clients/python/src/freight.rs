@@ -52,7 +52,7 @@ impl Freight {
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
         request_key.map(client::RequestKey::parse).transpose().map_err(|why| raise_freight(why.into()))?;
         let open =
-            || freight::Freight::open_at_least(self.broker.clone(), self.secret.clone(), self.min_height);
+            || freight::Freight::open(self.broker.clone(), self.secret.clone());
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
         Ok(opened.map_err(|trouble| raise_freight(trouble.under_key(request_key)))?.at_least(self.min_height))
     }
@@ -70,7 +70,14 @@ impl Freight {
         py: Python,
         write: impl Future<Output = Result<Saved<T>, Error>> + Send,
     ) -> PyResult<String> {
-        self.read(py, async { Ok(write.await?.value) })
+        self.read(py, async {
+            let Saved { value, is_repeat, current, .. } = write.await?;
+            let mut answer = serde_json::json!(value);
+            if is_repeat && answer.is_object() {
+                (answer["repeat"], answer["current"]) = (true.into(), serde_json::json!(current));
+            }
+            Ok(answer)
+        })
     }
 }
 

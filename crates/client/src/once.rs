@@ -21,7 +21,7 @@ use proofs::row::Row;
 use proofs::transaction::BadTransaction;
 use proofs::{Folder, Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::{At, Broker, Client, Done, Error, FirstUse, Request, Tx};
+use crate::{At, Broker, Client, Done, Error, FirstUse, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
@@ -53,8 +53,7 @@ pub struct MarkerPlace {
 pub type Namer<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<Vec<MarkerPlace>, Error>> + Sync);
 
 /// Its value begins with one of two digests of the request, which says whether a result or a refusal follows.
-struct Marker<'a> {
-    name: &'a str,
+struct Marker {
     key: Key,
     /// For each form of the request. There is at least one.
     digests: Vec<Digests>,
@@ -113,7 +112,7 @@ impl Request<'_> {
             }
         };
         let Done { value, receipt, position, .. } = match self.key {
-            Some(name) => Box::pin(self.settle(name, forms, keys, evidence, body))
+            Some(name) => Box::pin(self.settle(&RequestKey::parse(name)?, forms, keys, evidence, body))
                 .await
                 .map_err(|error| error.under_key(Some(name)))?,
             None => self.run(unnamed).await?,
@@ -131,7 +130,7 @@ impl Request<'_> {
     /// Finds the ending that the marker holds, or puts one there. An error is why this call could do neither.
     async fn settle<T, F>(
         &mut self,
-        name: &str,
+        name: &RequestKey<'_>,
         forms: &[impl BorshSerialize + Sync],
         keys: &[Key],
         evidence: &Evidence<'_, T>,
@@ -146,9 +145,12 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let markers = match namer {
                 Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
-                    Marker::new(name, place.key, &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))))
+                    Marker::new(place.key, &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))))
                 })),
-                None => vec![Marker::new(name, marker_key(broker_name, name)?, forms)],
+                None => {
+                    let marker = |spelling| Ok(Marker::new(marker_key(broker_name, spelling)?, forms));
+                    Vec::from_iter(name.spellings()).into_iter().rev().map(marker).collect::<Result<_, Error>>()?
+                }
             };
             let marker = &markers[0];
             let earlier = async {
@@ -362,15 +364,15 @@ pub fn unnamed_result(result: &impl BorshSerialize) -> Result<Value, Error> {
     Ok(Value::new(codec::encode(&([0u8; DIGEST_BYTES], result)))?)
 }
 
-impl<'a> Marker<'a> {
-    fn new(name: &'a str, key: Key, forms: &[impl BorshSerialize]) -> Self {
+impl Marker {
+    fn new(key: Key, forms: &[impl BorshSerialize]) -> Self {
         let digests = |form| {
             let done = Hash::of("request", form);
             let [done, refused] =
                 [done, Hash::of("refused request", &done)].map(|digest| std::array::from_fn(|i| digest.0[i]));
             Digests { done, refused }
         };
-        Self { name, key, digests: forms.iter().map(digests).collect() }
+        Self { key, digests: forms.iter().map(digests).collect() }
     }
 
     /// The ending that one of a request's `markers` holds. They have been fetched.
@@ -387,7 +389,7 @@ impl<'a> Marker<'a> {
             }
         }
         if endings.len() > 1 {
-            return Err(Error::unsettled("a stolen key has left a second record of this request key"));
+            return Err(unknown("this request key has two records, as a stolen key or two spellings can have left"));
         }
         Ok(endings.pop())
     }
@@ -473,7 +475,7 @@ impl<'a> Marker<'a> {
 
     /// The transaction still depends on all that it has read, so the refusal is true where it commits.
     fn refuse<T>(&self, tx: &Tx, refusal: Refusal) -> Result<Ended<T>, Error> {
-        tx.withdraw_writes();
+        tx.withdraw_for_refusal();
         tx.put(self.key.clone(), Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?);
         Ok(Ended::Refused(refusal.into()))
     }

@@ -189,7 +189,9 @@ impl<'a> Request<'a> {
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
             }
-            if self.must_be_fresh {
+            if self.is_fresh {
+                tx.note_fresh();
+            } else if self.must_be_fresh {
                 tx.send_only_if_fresh();
             }
             let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());

@@ -41,6 +41,7 @@ impl Tx {
     /// The store at this transaction's height. The transaction does not depend on what is read through it, so the caller
     /// must name whatever the seats are to check.
     pub fn snapshot(&self) -> Snapshot {
+        self.note_unnamed_reads();
         Snapshot(Reader::Within(self.clone()))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use proofs::claims::{Claims, Name};
+use proofs::claims::{Claims, GUARDS_MAX, Guard, Name};
 use proofs::codec::List;
 use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
@@ -72,6 +72,10 @@ struct Draft {
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
     needs_fresh_reads: bool,
+    is_fresh: bool,
+    /// Whether it has read through a snapshot, which names nothing as read.
+    has_unnamed_reads: bool,
+    refusal_guards: Option<List<Guard, GUARDS_MAX>>,
 }
 
 impl Tx {
@@ -116,6 +120,17 @@ impl Tx {
         self.0.draft.lock().claims = Some(claims.into());
     }
 
+    /// Whether its reads reflect every write that was confirmed before the request began.
+    pub fn is_fresh(&self) -> bool {
+        self.0.draft.lock().is_fresh
+    }
+
+    /// Says that the refusal which the body is about to give stays true unless one of `guards` is tripped. Without any, a
+    /// refusal that rests on a [snapshot](Self::snapshot) is stored only after a proof of freshness.
+    pub fn guard_refusal(&self, guards: List<Guard, GUARDS_MAX>) {
+        self.0.draft.lock().refusal_guards = Some(guards);
+    }
+
     /// Has nothing sent unless the reads reflect every write that was confirmed before the request began. That takes a
     /// block more. It is for a transaction that would do harm just by being seen, since even one that conflicts is.
     pub fn send_only_if_fresh(&self) {
@@ -126,6 +141,24 @@ impl Tx {
     /// those keep changing, the best is then offered alone.
     pub fn may_drop_fallbacks(&self) {
         self.0.draft.lock().may_drop_fallbacks = true;
+    }
+
+    pub(crate) fn note_fresh(&self) {
+        self.0.draft.lock().is_fresh = true;
+    }
+
+    pub(crate) fn note_unnamed_reads(&self) {
+        self.0.draft.lock().has_unnamed_reads = true;
+    }
+
+    /// Leaves only what makes sure that a refusal is true where it is stored.
+    pub(crate) fn withdraw_for_refusal(&self) {
+        self.withdraw_writes();
+        let draft = &mut *self.0.draft.lock();
+        match draft.refusal_guards.take() {
+            Some(guards) => draft.claims = Some(Arc::new(Claims { guards, ..Claims::default() })),
+            None => draft.needs_fresh_reads |= draft.has_unnamed_reads,
+        }
     }
 
     pub(crate) fn needs_fresh_reads(&self) -> bool {

@@ -167,7 +167,7 @@ impl Placed {
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
-            Some(published) => published.strands(&self.door, self.span, self.claims.first()?.holder, self.changed, now),
+            Some(published) => published.terms().strands(&self.door, self.span, self.claims.first()?.holder, self.changed, now),
             None => Some(format!("{} no longer has a usable plan", self.site.id())),
         };
         let is_to_come = self.state.holds_door() && self.span.end > now;

@@ -134,7 +134,7 @@ impl Freight {
                 State::Cancelled => &mut late_cancellations,
                 _ => &mut holdings,
             };
-            list.push(Holding { load, details, ..self.holding(&published, stretch).await? });
+            list.push(Holding { load, details, ..self.holding(&published.terms(), stretch, self.now()).await? });
         }
         let sheets = whole.pages().into_iter().filter_map(|page| survey.page(page));
         let mut flooders = Vec::new();

@@ -15,6 +15,7 @@ const FORMAT: u8 = 2;
 /// The record of an appointment, or of a booking of pallets.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Booked {
+    pub tag: claims::Tag,
     pub name: claims::Name,
     /// By name, since a restore may number the brokers otherwise.
     pub owner: registry::Name,

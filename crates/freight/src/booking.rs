@@ -98,11 +98,11 @@ impl Freight {
                 Ok(Saved::earlier(placed.check(Some(load.clone()), self.now()), height.unwrap_or_default()))
             }
             Written::Earlier(stored, marker) => {
-                let first = match Booked::from_result(&stored).and(keys::id_of_record(&marker.key)) {
+                let first = match Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)) {
                     Some(id) => repeat::Placement::Revision(id, 0),
                     None => repeat::Placement::of_version_1(ask, &stored)?,
                 };
-                Box::pin(self.placed_earlier(ask, first, wanted, marker.position.height, Some(load.clone()))).await
+                Box::pin(self.placed_earlier(ask, first, wanted, marker.height, Some(load.clone()))).await
             }
         }
     }

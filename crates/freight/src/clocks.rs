@@ -44,6 +44,10 @@ impl EarlierClocks {
         self.0.is_empty()
     }
 
+    pub fn time_zones(&self) -> Vec<String> {
+        self.0.iter().filter_map(|clocks| Some(zone::named(&clocks.time_zone).ok()?.iana_name()?.to_owned())).collect()
+    }
+
     /// Adds the clocks of the plan `old`, under which nothing is booked after `until`.
     pub fn push(&mut self, old: &Schedule, until: Time) {
         self.0.push(Clocks { until: until.0, time_zone: old.plan.time_zone.clone(), rules: old.zone_rules.clone() });

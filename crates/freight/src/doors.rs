@@ -105,6 +105,10 @@ impl Candidates {
 }
 
 impl Placing {
+    pub fn new(id: Id, candidates: &Candidates, claims: Arc<Claims>, sequence: u32) -> Self {
+        Self { id, candidates: candidates.clone(), claims, sequence }
+    }
+
     /// The appointment as the transaction of `receipt` left it. A move that took nothing has kept its door.
     pub fn saved(&self, receipt: Option<Box<Receipt>>, load: Option<Load>) -> Result<Saved<Appointment>, Error> {
         let Self { id, candidates: Candidates { schedule, span, doors }, claims, sequence } = self;

@@ -177,7 +177,7 @@ impl Freight {
 
         let (since, Position { height, .. }) = (self.at_least(position.height), position);
         let version = self.version_of(height, &terms.schedule.plan);
-        let mut facility = Facility::new(&terms.schedule, self.broker_name().into(), version);
+        let mut facility = Facility::new(&terms, self.broker_name().into(), version);
         let survey = since.survey_since(edit.id, suspects, &terms, dated).await;
         let survey = survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
         let told = since.tell_holders(&survey).await;

@@ -16,6 +16,7 @@ use proofs::{BrokerId, Folder, Height, Key, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::freight::from_row;
+use crate::keys::{folder, key};
 use crate::name::{Id, Name};
 use crate::owner::Title;
 use crate::site::Published;
@@ -78,14 +79,6 @@ pub struct Unmeasured<'a> {
 }
 
 type Whose = (Page, BrokerId, Option<Id>, Label);
-
-fn key(text: String) -> Key {
-    Key::new(&text).expect("names are short and printable")
-}
-
-fn folder(text: String) -> Folder {
-    Folder::new(&text).expect("names are short and printable")
-}
 
 fn day_of(page: Page) -> Date {
     Span::of_claim(page.span()).start.wall_clock(&TimeZone::UTC).date()

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use crate::name::{Id, Name};
 use crate::notice::Notice;
-use crate::site::Published;
+use crate::stranding::Terms;
 use crate::survey::Survey;
 use crate::time::{Minute, Span};
 use crate::{Details, Error, Freight, State};
@@ -127,7 +127,12 @@ impl Stretch {
 impl Survey {
     /// Every live claim at a door, queued ones included, in order of start.
     pub fn stretches(&self) -> Vec<Stretch> {
-        let live = self.views.iter().flat_map(|view| view.live());
+        self.stretches_in(&self.views)
+    }
+
+    /// The same in other `views` of these pages.
+    pub fn stretches_in(&self, views: &[claims::View]) -> Vec<Stretch> {
+        let live = views.iter().flat_map(|view| view.live());
         let areas = live.flat_map(|claim| claim.live.iter().map(move |area| ((), State::of(claim), claim, area.clone())));
         self.join(areas).into_iter().map(|((), stretch)| stretch).collect()
     }
@@ -162,20 +167,19 @@ impl Survey {
 }
 
 impl Freight {
-    /// `stretch` with its holder named, held to the plan `published`, and without its load.
-    pub(crate) async fn holding(&self, published: &Published, stretch: &Stretch) -> Result<Holding, Error> {
+    /// `stretch` with its holder named, held to `terms` as of `now`, and without its load.
+    pub(crate) async fn holding(&self, terms: &Terms, stretch: &Stretch, now: Minute) -> Result<Holding, Error> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
-        let stranded = || published.strands(door, *span, *holder, last_changed(claims), self.now());
         Ok(Holding {
             door: door.to_string(),
-            start: span.start.in_zone(&published.schedule.zone),
+            start: span.start.in_zone(&terms.schedule.zone),
             minutes: span.minutes(),
             holder: self.name_of(*holder).await?,
             id: stretch.id.map(|id| id.to_string()),
             load: None,
             details: None,
             state: *state,
-            stranded: state.holds_door().then(stranded).flatten(),
+            stranded: terms.strands_stretch(stretch, now),
             disputed: claims.iter().any(|claim| claim.state == claims::State::Disputed),
         })
     }

@@ -96,7 +96,7 @@ impl Freight {
                     Ok(revision) => repeat::Placement::Revision(id, revision),
                     Err(_) => repeat::Placement::of_version_1(ask, &stored)?,
                 };
-                Box::pin(self.placed_earlier(ask, first, wanted, marker.position.height, None)).await
+                Box::pin(self.placed_earlier(ask, first, wanted, marker.height, None)).await
             }
         }
     }
@@ -182,7 +182,7 @@ impl Freight {
             Written::Now((), receipt) => Ok(Saved::now((), receipt.as_deref())),
             // A cancellation is final, so any height since its marker's can bear it out.
             Written::Earlier(_, marker) => {
-                let height = marker.position.height;
+                let height = marker.height;
                 let placed = async { self.find(&self.at_least(height).snapshot().await?, id).await };
                 let placed = Box::pin(placed).await.map_err(|trouble| ask.unverified(trouble))?;
                 if placed.claims.is_empty() { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }

@@ -86,7 +86,7 @@ impl fmt::Display for Name {
     }
 }
 
-/// Names one of a broker's appointments or bookings of trailer space. It is random, so it says nothing of the load.
+/// Names one of a broker's appointments or bookings of trailer space. It is random or a keyed hash, so it says nothing of the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Id(u128);
 
@@ -95,6 +95,11 @@ impl Id {
 
     pub fn random() -> Self {
         Self(u128::from_le_bytes(client::entropy()) >> (128 - 4 * Self::DIGITS))
+    }
+
+    /// The id that a keyed hash stands for.
+    pub fn of(hash: proofs::Hash) -> Self {
+        Self::of_tag(Tag(*hash.0.first_chunk().expect("a tag is shorter")))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -54,9 +54,9 @@ impl Freight {
         // To have the announced key is not enough, since another may have been announced meanwhile.
         let mut keyring = self.keyring();
         if keyring.find(announced).is_none() || since > Some(keyring.height) {
-            keyring = self.refresh_keyring().await.map_err(client::Error::unsettled)?;
+            keyring = self.refresh_keyring().await?;
         }
-        Ok(keyring.find(announced).ok_or_else(|| client::Error::unsettled(LACKS_KEY))?)
+        keyring.find(announced).ok_or_else(|| Error::Conflict(LACKS_KEY.into()))
     }
 
     async fn announcement(&self, tx: &Tx) -> Result<Option<Position>, Error> {
@@ -67,8 +67,8 @@ impl Freight {
     pub(crate) async fn marker_places(
         &self,
         tx: &Tx,
-        request_key: &RequestKey,
-        ask: &Ask,
+        request_key: &RequestKey<'_>,
+        ask: &Ask<'_>,
     ) -> Result<Vec<MarkerPlace>, Error> {
         let (present, keyring) = (self.present_key(tx).await?, self.keyring());
         let under = |key: &SealingKey| {
@@ -79,7 +79,7 @@ impl Freight {
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
             for spelling in request_key.spellings() {
                 places.push(MarkerPlace {
-                    key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
+                    key: client::marker_key(self.broker_name(), &key.marker_name(spelling))?,
                     forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),
                 });
             }

@@ -1,11 +1,6 @@
 //! What a facility offers: its doors, its hours and its closures, and which times those allow.
-//!
-//! A door's time is cut into *cells* on the UTC clock, whatever the facility's slots and time zone are. Overlapping
-//! appointments therefore share a cell even if the plan was edited between them, or their clients' time zone
-//! tables differ.
 
 use jiff::tz::TimeZone;
-use proofs::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,7 +9,7 @@ use crate::name::Name;
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
 use crate::week::Week;
 use crate::zone::{self, ZoneRules};
-use crate::{Error, keys};
+use crate::Error;
 
 pub const DOORS_MAX: usize = 256;
 const CLOSURES_MAX: usize = 100;
@@ -168,11 +163,6 @@ impl Schedule {
         cell_minutes(self.plan.slot_minutes)
     }
 
-    /// The keys that an appointment holds.
-    pub fn cells(&self, door: &Name, span: Span) -> Vec<Key> {
-        span.cells(self.cell_minutes()).map(|start| keys::cell(&self.id, door, start)).collect()
-    }
-
     /// The door that `wanted` names, as the owner spells it.
     pub fn door(&self, wanted: &Name) -> Result<&Name, Error> {
         self.doors.iter().find(|door| *door == wanted).ok_or_else(|| {
@@ -291,6 +281,22 @@ impl Schedule {
         self.rules_conflict(rest).or_else(|| self.strands(door, rest)).filter(|_| span.end > now)
     }
 
+    /// A closure of `old` that leaves some of its time after `now`, at one of this plan's doors, to no closure of this plan.
+    pub fn drops_closure<'a>(&self, old: &'a Self, now: Minute) -> Option<&'a Closure> {
+        let mut own = Vec::from_iter(&self.closures);
+        own.sort_by_key(|(span, _)| span.start);
+        let is_of = |which: &Option<Name>, door: &Name| which.as_ref().is_none_or(|which| which == door);
+        let opens = |door: &Name, from: Minute| {
+            let closed = own.iter().filter(|(_, which)| is_of(which, door));
+            closed.fold(from, |opens, (span, _)| if span.start <= opens { opens.max(span.end) } else { opens })
+        };
+        let is_dropped = |(closure, (span, which)): &(&Closure, &(Span, Option<Name>))| {
+            !self.plan.closures.contains(closure)
+                && self.doors.iter().any(|door| is_of(which, door) && opens(door, span.start.max(now)) < span.end)
+        };
+        old.plan.closures.iter().zip(&old.closures).find(is_dropped).map(|(closure, _)| closure)
+    }
+
     /// Whether going from `old` to this plan could strand anything.
     pub fn may_narrow(&self, old: &Self) -> bool {
         old.doors.iter().any(|door| !self.doors.contains(door))
@@ -320,19 +326,18 @@ mod tests {
         Schedule::new(Name::new("facility", "F")?, plan)
     }
 
-    fn book(schedule: &Schedule, start: &str, minutes: u32) -> Result<Vec<Key>, String> {
+    fn book(schedule: &Schedule, start: &str, minutes: u32) -> Result<Vec<String>, String> {
         let now = Minute::parse("2024-01-01T00:00:00Z").unwrap();
         let span = Minute::parse(start).and_then(|start| schedule.span(start, minutes, now));
-        span.map(|span| schedule.cells(&schedule.doors[0], span)).map_err(|why| why.to_string())
+        span.map(|span| span.cells(schedule.cell_minutes()).map(Minute::in_key).collect()).map_err(|why| why.to_string())
     }
 
     #[test]
-    fn every_spelling_of_a_time_has_the_same_keys() {
+    fn every_spelling_of_a_time_has_the_same_minutes() {
         let chicago = open_all_week("america/chicago", 30, &["06:00", "18:00"]).unwrap();
         for start in ["2027-01-04T08:00:00-06:00", "2027-01-04t14:00:00.000z", "2027-01-05T03:45:00+13:45"] {
             let keys = book(&chicago, start, 30).unwrap();
-            let keys: Vec<_> = keys.iter().map(Key::as_str).collect();
-            assert_eq!(keys, ["facility/f/2027-01-04T14:00Z a", "facility/f/2027-01-04T14:15Z a"]);
+            assert_eq!(keys, ["2027-01-04T14:00Z", "2027-01-04T14:15Z"]);
         }
         for (start, minutes, why) in [
             ("2027-01-04T08:00:00", 30, "with an offset"),

@@ -98,7 +98,7 @@ impl Freight {
         };
         let look_up = async {
             let snapshot = &self.snapshot_for_repeat(ask).await?;
-            let story = self.stories(snapshot, &[id]).await?.pop().map(|(story, _)| story);
+            let story = self.stories(snapshot, &[id]).await?.pop();
             let load = match load {
                 None => self.loads(&[Some((self.broker_id(), id))], header_of(snapshot).height).await?.remove(0),
                 known => known,

@@ -152,8 +152,7 @@ impl Freight {
         let which = &Which::new(trailer, day)?;
         let survey = self.run_survey(&self.snapshot().await?, which).await?.ok_or_else(|| which.not_offered())?;
         let run = self.run(which, &survey).await?;
-        let expelled = self.expelled(&survey.header, survey.view.live().map(|claim| claim.holder).collect()).await?;
-        let view = survey.view.without(|claim| expelled.contains(&claim.holder));
+        let view = self.without_expelled(&survey, survey.view.clone()).await?;
         self.show_run(which, survey.title.resource.owner, &run, &view, survey.header.height).await
     }
 

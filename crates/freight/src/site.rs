@@ -8,15 +8,17 @@ use futures::future::try_join;
 use proofs::claims::{Kind, LaneNames, Listing, Page, Resource};
 use proofs::read::Sieve;
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Height, Time};
+use proofs::{BrokerId, Folder, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::clocks::EarlierClocks;
+use crate::stranding::Terms;
 use crate::freight::from_row;
 use crate::name::Name;
 use crate::owner::Title;
 use crate::plan::{Schedule, is_title};
-use crate::time::{Minute, Span};
+use crate::time::Minute;
 use crate::zone::ZoneRules;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, frozen};
 
@@ -31,6 +33,9 @@ pub struct Facility {
     pub owner: String,
     pub name: String,
     pub time_zone: String,
+    /// The last few that it had before, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_time_zones: Vec<String>,
     pub slot_minutes: u32,
     pub doors: Vec<String>,
     pub hours: Hours,
@@ -58,7 +63,7 @@ pub struct Facilities {
     pub facilities: Vec<FacilityEntry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct StoredPlan {
     pub id: String,
     pub plan: Plan,
@@ -67,6 +72,8 @@ pub struct StoredPlan {
     pub recuts: Vec<String>,
     #[serde(default)]
     pub zone_rules: Option<ZoneRules>,
+    #[serde(default, skip_serializing_if = "EarlierClocks::is_empty")]
+    pub earlier_clocks: EarlierClocks,
 }
 
 /// What is stored for the list of all facilities.
@@ -81,6 +88,7 @@ pub struct StoredEntry {
 #[derive(Clone)]
 pub struct Published {
     pub schedule: Arc<Schedule>,
+    pub earlier_clocks: Arc<EarlierClocks>,
     pub row: Row,
 }
 
@@ -95,20 +103,32 @@ pub struct Site {
     namings: usize,
 }
 
-impl Published {
-    pub fn parse(id: &Name, row: Row) -> Option<Self> {
-        let stored: StoredPlan = from_row(&row)?;
-        let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
-        let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
-        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::stored(recut));
-        schedule.recuts = recuts.collect::<Option<_>>()?;
-        schedule.zone_rules = stored.zone_rules;
-        Some(Self { schedule: Arc::new(schedule), row })
+impl StoredPlan {
+    pub fn new(id: String, plan: Plan) -> Self {
+        let (recuts, zone_rules, earlier_clocks) = Default::default();
+        Self { id, plan, recuts, zone_rules, earlier_clocks }
     }
 
-    /// Why this plan does not allow what is left `now` of an appointment that its holder last `changed` then.
-    pub fn strands(&self, door: &Name, span: Span, _holder: BrokerId, _changed: Time, now: Minute) -> Option<String> {
-        self.schedule.strands_rest(door, span, now)
+    /// There is none unless it makes sense as a plan of the facility `id`.
+    pub fn schedule(self, id: &Name) -> Option<Schedule> {
+        let spelled = Name::new("facility", &self.id).ok().filter(|spelled| spelled == id)?;
+        let mut schedule = Schedule::new(spelled, self.plan).ok()?;
+        let recuts = self.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::stored(recut));
+        (schedule.recuts, schedule.zone_rules) = (recuts.collect::<Option<_>>()?, self.zone_rules);
+        Some(schedule)
+    }
+}
+
+impl Published {
+    pub fn parse(id: &Name, row: Row) -> Option<Self> {
+        let mut stored: StoredPlan = from_row(&row)?;
+        let earlier_clocks = Arc::new(std::mem::take(&mut stored.earlier_clocks));
+        Some(Self { schedule: Arc::new(stored.schedule(id)?), earlier_clocks, row })
+    }
+
+    pub fn terms(&self) -> Terms {
+        let (schedule, earlier_clocks) = (self.schedule.clone(), self.earlier_clocks.clone());
+        Terms { schedule, earlier_clocks, owner: self.row.writer.broker }
     }
 }
 
@@ -144,10 +164,11 @@ impl Site {
 }
 
 impl Facility {
-    pub(crate) fn new(schedule: &Schedule, owner: String, version: u64) -> Self {
+    pub(crate) fn new(Terms { schedule, earlier_clocks, .. }: &Terms, owner: String, version: u64) -> Self {
         let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
         let (id, stranded) = (schedule.id.to_string(), Vec::new());
-        Self { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded }
+        let earlier_time_zones = earlier_clocks.time_zones();
+        Self { id, owner, name, time_zone, earlier_time_zones, slot_minutes, doors, hours, closures, version, stranded }
     }
 }
 
@@ -164,9 +185,9 @@ impl Freight {
     }
 
     pub(crate) async fn show_facility(&self, site: &Site) -> Result<Facility, Error> {
-        let Published { schedule, row } = self.published(site).await?;
+        let published @ Published { schedule, row, .. } = &self.published(site).await?;
         let owner = self.name_of(site.resource().owner).await?;
-        Ok(Facility::new(&schedule, owner, self.version_of(row.position.height, &schedule.plan)))
+        Ok(Facility::new(&published.terms(), owner, self.version_of(row.position.height, &schedule.plan)))
     }
 
     /// Every facility, whoever owns it.

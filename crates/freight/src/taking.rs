@@ -136,7 +136,7 @@ impl Freight {
         tx.prefetch(&[place.clone(), keys::seal_to(&owner)]).await?;
         let sealed = load.seal(&place, self.recipients(tx, resource.owner).await?);
         let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
-        let record = Booked { name: resource.name.clone(), owner, pages, sealed }.to_result();
+        let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
         if ask.key.is_none() {
             if tx.was_written(&place).await? {
                 return Err(Error::Conflict(format!("the id {id}, which was drawn at random, is in use. Ask anew")));

@@ -23,7 +23,7 @@ use crate::repeat::{BY_CLAIMS, Dated};
 use crate::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
 use crate::taking::{amend, list};
 use crate::write::{Ask, Decision, Written};
-use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen, keys};
+use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen};
 
 /// Version 1 gave a trailer no owner, but only each run. A new deed heeds its runs within this many days.
 const OLD_RUNS_DAYS: u32 = 31;
@@ -136,7 +136,7 @@ impl Freight {
         let (page, listing) = (Some(which.page), Some(plan.clone()));
         claims.plans = list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
         tx.claim(claims);
-        let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx).await?) };
+        let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx)) };
         Ok(Decision::storing(resized.clone(), &resized))
     }
 
@@ -216,7 +216,7 @@ impl Freight {
             Written::Now(id, receipt) => Ok(Saved::now(space(id, pallets), receipt.as_deref())),
             Written::Earlier(stored, marker) => {
                 let old = of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
-                let id = old.or(Booked::from_result(&stored).and(keys::id_of_record(&marker.key)));
+                let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
                 let id = id.ok_or_else(|| ask.planted())?;
                 let survey = async { self.offered(&self.snapshot_for_repeat(ask).await?, which).await };
                 let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
@@ -225,7 +225,7 @@ impl Freight {
                     return Err(ask.planted());
                 }
                 let current = Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
-                Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.position.height) })
+                Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.height) })
             }
         }
     }
@@ -246,7 +246,8 @@ impl Freight {
 
         // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
         // race cannot together take more than is left.
-        let space = self.free_space(&survey.header, resource, std::slice::from_ref(&survey.view), span, &[]).await?;
+        let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
+        let space = self.free_space(&survey.header, resource, page, span, &[]).await?;
         let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
         let lanes = Lane::all().filter(|lane| space.is_free(span, *lane)).take(left);
         let wanted = Wish::new(span, lanes.collect(), pallets.into());

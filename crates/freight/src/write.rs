@@ -3,10 +3,10 @@
 use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use proofs::claims::{self, Claims};
-use proofs::outcome::{Receipt, Verdict};
+use proofs::outcome::Receipt;
 use proofs::{Height, Position, Protocol};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::freight::json;
 use crate::{Error, Freight};
@@ -29,13 +29,13 @@ pub struct Saved<T> {
 }
 
 /// A request, as its key knows it. Rivals see only digests of these, which are keyed with the broker's secret.
-pub struct Ask {
-    pub key: Option<RequestKey>,
+pub struct Ask<'a> {
+    pub key: Option<RequestKey<'a>>,
     /// The same for every spelling of the request.
     pub parsed: String,
     /// What protocol version 1 digested.
     pub as_typed: String,
-    is_fresh: bool,
+    pub is_fresh: bool,
 }
 
 /// What a body has decided.
@@ -66,8 +66,8 @@ impl<T> Saved<T> {
     }
 }
 
-impl Ask {
-    pub fn new(request_key: Option<&str>, parsed: &impl Serialize, as_typed: &impl Serialize) -> Result<Self, Error> {
+impl<'a> Ask<'a> {
+    pub fn new(request_key: Option<&'a str>, parsed: &impl Serialize, as_typed: &impl Serialize) -> Result<Self, Error> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
         let key = request_key.map(RequestKey::parse).transpose()?;
@@ -106,10 +106,20 @@ impl<T> Decision<T> {
     }
 }
 
-/// What the first take of `claims` won.
-pub fn granted(claims: &Claims, receipt: &Receipt) -> Option<claims::Area> {
-    let Verdict::Claimed(grants) = receipt.verdict() else { return None };
-    claims.granted(grants).next().map(|granted| granted.area)
+impl<T: DeserializeOwned> Written<T> {
+    /// The result and the position of a write that always sends a transaction, and stores its whole result.
+    pub fn stored(self, ask: &Ask) -> Result<(Saved<T>, Position), Error> {
+        match self {
+            Self::Now(value, receipt) => {
+                let receipt = receipt.expect("a transaction was sent");
+                Ok((Saved::now(value, Some(&receipt)), receipt.position()))
+            }
+            Self::Earlier(stored, position) => {
+                let value = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
+                Ok((Saved::earlier(value, position.height), position))
+            }
+        }
+    }
 }
 
 impl Freight {
@@ -117,7 +127,7 @@ impl Freight {
     /// request key its refusal is stored in the clear, so that must hold no load.
     pub(crate) async fn write<T, F>(
         &self,
-        ask: &Ask,
+        ask: &Ask<'_>,
         evidence: &Evidence<'_, Vec<u8>>,
         body: impl Fn(Tx) -> F,
     ) -> Result<Written<T>, Error>
@@ -151,7 +161,7 @@ impl Freight {
             })
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
-        let request = ask.key().into_iter().fold(request, client::Request::key);
+        let request = ask.key.iter().filter_map(|key| key.spellings().next()).fold(request, client::Request::key);
         let request = if ask.is_fresh && is_upgraded { request.fresh() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {

@@ -5,7 +5,6 @@ use std::io::{Cursor, sink};
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
-use freight::{Freight, Secret};
 use futures::future::join_all;
 use harborline_client::{Booked, Broker, Client, Config, Error, Won};
 use proofs::registry::{Card, Excerpt, Order, Topic};
@@ -202,19 +201,6 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
     let mut order = Vec::from_iter(order.try_iter());
     order.dedup();
     assert_eq!(order, ["submit", "read", "submit"]);
-}
-
-/// They may have been declared in a block that the client has not seen.
-#[tokio::test(start_paused = true)]
-async fn freight_is_not_said_to_lack_its_namespaces_on_an_old_registry_unless_a_height_is_named() {
-    let federation = Federation::start().await;
-    let (broker, wire) = federation.broker(0);
-    let (height, secret) = (put(&broker, A, "L1").await, Secret::new(&root_of(0), None));
-    let open = async |height| Freight::open_at_least(broker.clone(), secret.clone(), height).await.err();
-    assert!(matches!(open(Height(0)).await, Some(freight::Error::Conflict(_))));
-    freeze(&wire, height, |_| true);
-    assert!(matches!(open(Height(0)).await, Some(freight::Error::Client(Error::Stale { .. }))));
-    assert!(matches!(open(height).await, Some(freight::Error::Conflict(_))));
 }
 
 /// A client has seen a height, loses its header file, and then reaches only peers that are far behind.

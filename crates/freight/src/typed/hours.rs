@@ -23,7 +23,7 @@ impl Hours {
     }
 
     /// The canonical form: `HH:MM` in rising order, with a night shift cut at midnight and shifts that meet joined.
-    pub(super) fn tidied(&self) -> Result<Self, Error> {
+    pub(crate) fn tidied(&self) -> Result<Self, Error> {
         let mut week: [Vec<(u32, u32)>; 7] = Default::default();
         for (day, times) in self.days().into_iter().enumerate() {
             for (opens, closes) in stretches(&times.join(" "))? {

@@ -25,3 +25,4 @@ mod sheets;
 mod staleness;
 mod torture;
 mod typed;
+mod upgrade;

@@ -4,38 +4,41 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::typed::{WEEK, with_date};
-use freight::{State, Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
+use freight::{State, Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges};
 
 use super::{Over, listing, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make a facility that your broker will own, or replace the whole plan of one that it owns
+    /// Make a facility that your broker will own, or change one that it owns. What you leave out stays as it is
     #[command(
         after_help = "Example:\n  harborline facility put ORD-17 --time-zone America/Chicago --doors 1,2,3 \
         --hours mon-fri=06:00-18:00 --hours sat=08:00-12:00 --closed 2027-12-24..2027-12-26"
     )]
     Put {
         id: String,
-        /// What people call it [default: its id]
+        /// What people call it [default for a new facility: its id]
         #[arg(long)]
         name: Option<String>,
         /// As in America/Chicago
         #[arg(long)]
-        time_zone: String,
-        /// Appointments start this far apart, and last a multiple of it
-        #[arg(long, default_value_t = 30)]
-        slot_minutes: u32,
-        /// In the order that the first free door is looked for. 1-40 and D1-D12 are ranges
-        #[arg(long, value_delimiter = ',', required = true)]
-        doors: Vec<String>,
-        /// When it is open, as in mon-fri=22:00-06:00. Give it again for other days, or for later the same day
-        #[arg(long, value_name = "DAYS=OPEN-CLOSE", required = true, value_parser = stretch)]
-        hours: Vec<Stretch>,
-        /// A day, or FIRST..LAST as days or times, when it is closed. End it with @DOOR to close one door
+        time_zone: Option<String>,
+        /// Appointments start this far apart, and last a multiple of it [default for a new facility: 30]
+        #[arg(long)]
+        slot_minutes: Option<u32>,
+        /// All of its doors, in the order that the first free door is looked for. 1-40 and D1-D12 are ranges
+        #[arg(long, value_delimiter = ',')]
+        doors: Option<Vec<String>>,
+        /// Its whole week's hours, as in mon-fri=22:00-06:00. Give it again for other days, or for later the same day
+        #[arg(long, value_name = "DAYS=OPEN-CLOSE", value_parser = stretch)]
+        hours: Option<Vec<Stretch>>,
+        /// Add a closure: a day, or FIRST..LAST as days or times. End it with @DOOR to close one door
         #[arg(long, value_name = "WHEN", value_parser = closure)]
         closed: Vec<Closure>,
+        /// Drop all of its closures, but for those that --closed gives
+        #[arg(long)]
+        reopen: bool,
         /// Save the plan even if it does not allow some appointments that are booked, and list those
         #[arg(long)]
         strand: bool,
@@ -101,14 +104,14 @@ fn week(stretches: &[Stretch]) -> Hours {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, strand, over, how } => {
-            let name = name.unwrap_or_else(|| id.clone());
-            let plan = Plan { name, time_zone, slot_minutes, doors, hours: week(&hours), closures: closed };
+        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, reopen, strand, over, how } => {
+            let hours = hours.as_deref().map(week);
+            let changes = PlanChanges { name, time_zone, slot_minutes, doors, hours, close: closed, reopen };
             let target =
                 format!("{}?strand={strand}&replaces={}", target(&["facilities", &id]), over.replaces);
             let show =
                 |facility: Facility| how.how.saved(&facility, format!("Saved. {}", in_words(&facility)));
-            how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
+            how.run(|gateway| how.send(gateway, ("PATCH", &target), &changes, show))
         }
         Command::List { how } => how.run(|gateway| {
             let all: Facilities = gateway.get("/v1/facilities", &[])?;
@@ -155,7 +158,7 @@ fn holding_in_words(holding: &Holding) -> String {
 }
 
 fn in_words(facility: &Facility) -> String {
-    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded } =
+    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded, .. } =
         facility;
     let mut lines = vec![
         format!("{id} is {name:?}, owned by {owner}. This is version {version}."),

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, Stranding};
+use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, PlanChanges, Stranding};
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -26,6 +26,12 @@ pub struct Edit {
     #[serde(default)]
     #[param(required = false)]
     strand: bool,
+}
+
+impl Edit {
+    fn stranding(&self) -> Stranding {
+        if self.strand { Stranding::Allow } else { Stranding::Refuse }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -58,7 +64,8 @@ pub async fn get_facility(
 
 /// Make a facility, or replace its plan.
 ///
-/// Whoever first makes it owns it, and anyone else gets 403. An edit that would strand an appointment gets 409.
+/// Whoever first makes it owns it, and anyone else gets 403. An edit that would strand an appointment gets 409. So does
+/// one that names no version and would drop a closure that is still to come.
 #[utoipa::path(
     put,
     path = "/v1/facilities/{id}",
@@ -78,8 +85,31 @@ pub async fn put_facility(
     Body(plan): Body<Plan>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    let stranding = if edit.strand { Stranding::Allow } else { Stranding::Refuse };
-    Ok(Json(freight.put_facility(&id, &plan, over.replaces, stranding, once.key.as_deref()).await?.value))
+    Ok(Json(freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value))
+}
+
+/// Change only some of a facility's plan, or make the facility.
+///
+/// The changes are made to the plan that is in force when they are saved, so they undo no one else's.
+#[utoipa::path(
+    patch,
+    path = "/v1/facilities/{id}",
+    params(Edit, Over, Once),
+    request_body = PlanChanges,
+    responses(
+        (status = 200, description = "The facility, saved", body = Facility),
+        (status = 504, description = "It may still be saved: send it again", body = Problem)
+    )
+)]
+pub async fn change_facility(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    (Query(edit), Query(Over { replaces })): (Query<Edit>, Query<Over>),
+    headers: HeaderMap,
+    Body(changes): Body<PlanChanges>,
+) -> Reply<Facility> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    Ok(Json(freight.change_facility(&id, &changes, replaces, edit.stranding(), once.key.as_deref()).await?.value))
 }
 
 /// Each door and time at which an appointment could start on one day.
