@@ -107,11 +107,6 @@ pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
 }
 
 impl Freight {
-    /// The rows that [`Self::recipients`] reads, for a caller to prefetch.
-    pub(crate) fn announcements(&self, owner: &str) -> [Key; 2] {
-        [self.broker_name(), owner].map(keys::seal_to)
-    }
-
     /// The present keys of this broker and of `owner`. The transaction depends on both, so nothing that commits
     /// after an announcement is sealed to an earlier key.
     pub(crate) async fn recipients(&self, tx: &Tx, owner: BrokerId) -> Result<[PeerKey; 2], Error> {

@@ -104,7 +104,8 @@ pub async fn put_facility(
 pub async fn change_facility(
     State(gateway): Shared,
     Path(id): Path<String>,
-    (Query(edit), Query(Over { replaces })): (Query<Edit>, Query<Over>),
+    Query(edit): Query<Edit>,
+    Query(Over { replaces }): Query<Over>,
     headers: HeaderMap,
     Body(changes): Body<PlanChanges>,
 ) -> Reply<Facility> {
