@@ -102,7 +102,7 @@ pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
     areas.sort_by_key(|area| area.span.start());
     let (lane, mut span) = (areas.first()?.lanes.iter().next()?, Span::of_claim(areas[0].span));
     for next in areas.iter().filter(|area| area.lanes.contains(lane)).map(|area| Span::of_claim(area.span)) {
-        span.end = if next.start == span.end { next.end } else { span.end };
+        span.end = if next.start <= span.end { next.end.max(span.end) } else { span.end };
     }
     Some((lane, span))
 }
@@ -203,23 +203,22 @@ impl Story {
         sheet.replay(self.steps[index].moment).live().find(is_it).map_or(State::Booked, State::of)
     }
 
-    /// Why an appointment of version 1 lacks the time of its record, in cells that its `live` claims should still have.
-    fn old_loss(&self, door: &Name, live: &mut [Claim]) -> Option<String> {
-        let mut loss = None;
+    /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
+    /// appointment then does not have all of `stretch` to itself.
+    fn old_loss(&self, door: &Name, stretch: Option<(claims::Lane, Span)>, live: &mut [Claim]) -> Option<String> {
+        let mut is_disputed = false;
+        live.iter().find(|claim| claim.time.is_none())?;
         for claim in live.iter_mut().filter(|claim| claim.time.is_none()) {
             let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
             let view = self.survey.page(page_of(claim)).map(|(_, view)| view);
             let cells = Vec::from_iter(view.into_iter().flat_map(|view| view.live()).filter(is_it));
-            let held = Vec::from_iter(cells.iter().flat_map(|cells| cells.live.iter().cloned()));
-            let covers = |held: &Area, area: &Area| held.lanes == area.lanes && held.span.intersection(area.span) == Some(area.span);
-            if !claim.live.iter().all(|area| held.iter().any(|held| covers(held, area))) {
-                loss = Some(format!("door {door} is no longer held for it"));
-            } else if cells.iter().any(|cells| cells.state == claims::State::Disputed) {
-                loss = Some(format!("another appointment was booked at door {door} for some of its time"));
-            }
-            claim.live = held;
+            is_disputed |= cells.iter().any(|cells| cells.state == claims::State::Disputed);
+            claim.live = cells.iter().flat_map(|cells| cells.live.iter().cloned()).collect();
         }
-        loss
+        if first_stretch(live.iter().flat_map(|claim| claim.live.iter().cloned()).collect()) != stretch {
+            return Some(format!("door {door} is no longer held for it"));
+        }
+        is_disputed.then(|| format!("another appointment was booked at door {door} for some of its time"))
     }
 
     pub fn revision(&self, index: usize) -> Placed {
@@ -257,7 +256,7 @@ impl Story {
         Placed {
             id: self.id,
             site: self.survey.site.clone(),
-            loss: self.old_loss(&door, &mut claims).or(cut),
+            loss: self.old_loss(&door, stretch, &mut claims).or(cut),
             door,
             span,
             state,

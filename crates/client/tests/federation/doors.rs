@@ -1,9 +1,9 @@
 //! A facility's doors while its plan is edited and its clock runs. Only in virtual time can a test see appointments end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freight::{
@@ -11,19 +11,19 @@ use freight::{
     Stranding,
 };
 use harborline_client::{Broker, Client};
-use proofs::BrokerId;
-use proofs::codec::{self, List};
+use proofs::{BrokerId, Height};
+use proofs::claims::{Amendment, Area, Change, Claims, Entry, Fact, Kind, Lane, Minute, Name, Page, Publication, Resource, Span, Tag, Take, Target, Wish};
+use proofs::codec::List;
 use proofs::registry::{Card, Order};
-use protocol::message::Question;
-use protocol::{Message, keeper};
+use protocol::Message;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Federation, broker_of, key, put, root_of, value};
+use crate::harness::{Federation, broker_of, put, root_of, value};
 
-const DAY: &str = "1970-01-05";
+pub const DAY: &str = "1970-01-05";
 const DAY_BEGINS: u64 = 4 * 24 * 60;
 /// Doors that are seldom booked, so that the slots can change while appointments go on at the others.
 const IDLE: &[&str] = &["C"];
@@ -32,18 +32,18 @@ const IDLE: &[&str] = &["C"];
 type Place = (String, u32, u32);
 
 /// Broker 0 owns the facility, and 1 and 2 are rivals.
-struct Dock {
-    federation: Federation,
-    brokers: Vec<Broker>,
-    desks: Vec<Freight>,
+pub struct Dock {
+    pub federation: Federation,
+    pub brokers: Vec<Broker>,
+    pub desks: Vec<Freight>,
     now: u32,
 }
 
-fn time(minute: u32) -> String {
+pub fn time(minute: u32) -> String {
     format!("{DAY}T{:02}:{:02}:00+00:00", minute / 60, minute % 60)
 }
 
-fn place(door: &str, start: &str, minutes: u32) -> Place {
+pub fn place(door: &str, start: &str, minutes: u32) -> Place {
     (
         door.to_uppercase(),
         start[11..13].parse::<u32>().unwrap() * 60 + start[14..16].parse::<u32>().unwrap(),
@@ -51,18 +51,27 @@ fn place(door: &str, start: &str, minutes: u32) -> Place {
     )
 }
 
+/// The first plan's doors are lanes 0 and 1.
+pub fn area(lane: u16, start: u32, minutes: u32) -> Area {
+    Area { span: Span::new(Minute(DAY_BEGINS as u32 + start), minutes).unwrap(), lanes: Lane::new(lane).unwrap().into() }
+}
+
+fn resource() -> Resource {
+    Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(0) }
+}
+
 fn overlap(one: &Place, other: &Place) -> bool {
     one.0 == other.0 && one.1 < other.1 + other.2 && other.1 < one.1 + one.2
 }
 
-async fn desk_of(client: &Client, number: u32) -> Freight {
+pub async fn desk_of(client: &Client, number: u32) -> Freight {
     let root = root_of(number);
     let secret = Secret::new(&root, Some(SealingKey::of_root(&root.seed())));
     Freight::open(broker_of(client, number), secret).await.unwrap()
 }
 
 impl Dock {
-    async fn open() -> Self {
+    pub async fn open() -> Self {
         let federation = Federation::for_freight().await;
         let (brokers, mut desks) =
             (Vec::from_iter((0..3).map(|number| federation.broker(number).0)), Vec::new());
@@ -76,7 +85,7 @@ impl Dock {
     }
 
     /// Puts the clocks forward to the start of `minute`, and has every broker see that.
-    async fn wait_until(&mut self, minute: u32) {
+    pub async fn wait_until(&mut self, minute: u32) {
         let wanted = (DAY_BEGINS + u64::from(minute)) * 60_000;
         let gap = wanted.checked_sub(self.federation.time().0).expect("no minute's steps take a minute");
         *self.federation.skipped.lock() += Duration::from_millis(gap);
@@ -88,7 +97,7 @@ impl Dock {
         self.now = minute;
     }
 
-    async fn edit(
+    pub async fn edit(
         &self,
         doors: &[&str],
         slot_minutes: u32,
@@ -107,27 +116,52 @@ impl Dock {
         Ok(saved.value.stranded.into_iter().filter_map(|holding| holding.id).collect())
     }
 
-    async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
+    pub async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
         let request = AppointmentRequest::new("F", &time(start), minutes, "L");
         Ok(self.desks[broker].book(&AppointmentRequest { door: Some(door), ..request }, None).await?.value)
     }
 
-    /// Broker 2 writes a cell at door B, with a record that gives its length and that holds up no edit.
-    async fn forge(&self, start: u32, minutes: u32) {
-        let (id, start) = (format!("{start:020}"), time(start));
-        let record = format!(
-            r#"{{"id":"{id}","facility":"F","door":"B","start":"{start}","minutes":{minutes},
-            "cell_minutes":{minutes},"state":"cancelled","sequence":0}}"#
-        );
-        let writes = [
-            (key(&format!("facility/f/{}Z b", &start[..16])), Some(value(&id))),
-            (key(&format!("@b2/.freight/appointments/{id}")), Some(value(&record))),
-        ];
-        self.brokers[2].request().put(&writes).await.unwrap();
+    /// Has `broker` sign `claims` whatever the pages hold, as a modified client would.
+    async fn sign(&self, broker: usize, claims: Claims) -> Result<(), harborline_client::Error> {
+        self.brokers[broker].client().fresh_height().await?;
+        let body = async |tx: harborline_client::Tx| {
+            tx.claim(claims.clone());
+            Ok(())
+        };
+        self.brokers[broker].request().transact(body).await.map(drop)
+    }
+
+    pub async fn take(&self, broker: usize, tag: Tag, Area { span, lanes }: Area) {
+        let take = Take { resource: resource(), tag, hold: None, wishes: List::first_of(Wish::new(span, lanes, 1)) };
+        self.sign(broker, fixtures::claims::taking([take])).await.unwrap();
+    }
+
+    pub async fn amend(&self, broker: usize, holder: u32, changes: Vec<Change>) -> Result<(), harborline_client::Error> {
+        let (page, holder) = (Page::of(Minute(DAY_BEGINS as u32)), BrokerId(holder));
+        let amendment = |change| Amendment { resource: resource(), page, holder, change, is_guarded: false };
+        self.sign(broker, fixtures::claims::amending(changes.into_iter().map(amendment))).await
+    }
+
+    /// The owner saves a plan that makes no sense.
+    async fn spoil(&self) {
+        let (name, plan) = (resource().name, value("{"));
+        let plans = List::first_of([Publication { name, page: None, plan, listing: None, lanes: List::default() }]);
+        self.sign(0, Claims { plans, ..Claims::default() }).await.unwrap();
+    }
+
+    async fn entries(&self) -> Vec<Entry> {
+        let listing = self.brokers[0].client().list(&resource().folder(), Height(0)).await.unwrap();
+        listing.rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry).collect()
+    }
+
+    /// Every claim that `holder` has made, oldest first.
+    pub async fn targets(&self, holder: u32) -> Vec<Target> {
+        let is_its = |entry: &Entry| entry.holder == BrokerId(holder) && matches!(entry.fact, Fact::Claim { .. });
+        self.entries().await.into_iter().filter(is_its).map(|entry| Target::Claim(entry.position)).collect()
     }
 
     /// The day's holdings. An id that is shown twice is an appointment in pieces.
-    async fn shown(&self) -> Vec<(String, Place)> {
+    pub async fn shown(&self) -> Vec<(String, Place)> {
         let holdings = self.desks[0].day("F", DAY).await.unwrap().holdings.into_iter();
         let mut shown =
             Vec::from_iter(holdings.map(|it| (it.id.unwrap(), place(&it.door, &it.start, it.minutes))));
@@ -145,11 +179,9 @@ async fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appo
     dock.edit(&["A"], 30, Stranding::Allow).await.unwrap();
     dock.edit(&["A"], 5, Stranding::Refuse).await.unwrap();
     dock.wait_until(52).await;
-    let back = dock.edit(&["A", "B"], 5, Stranding::Refuse).await;
-    assert!(dock.book(2, ("B".into(), 55, 5)).await.is_err(), "the door is given twice");
-    assert!(matches!(back, Err(Error::Conflict(_))), "{back:?}");
-    dock.wait_until(60).await;
     dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+    assert!(matches!(dock.book(2, ("B".into(), 55, 5)).await, Err(Error::Taken(_))), "the door is given twice");
+    dock.book(2, ("B".into(), 60, 5)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,44 +198,7 @@ async fn a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_rivals_false_record_does_not_show_it_at_a_door_that_another_held() {
-    for (slot, true_start, false_start, false_length) in [(5, 35, 30, 15), (15, 30, 35, 5)] {
-        let (mut dock, id) = (Dock::open().await, "f".repeat(20));
-        dock.edit(&["A"], slot, Stranding::Refuse).await.unwrap();
-        let start = time(false_start);
-        let record = format!(
-            r#"{{"id":"{id}","facility":"F","door":"A","start":"{start}","minutes":{false_length},
-            "cell_minutes":{false_length},"state":"booked","sequence":0}}"#
-        );
-        let writes = [
-            (key(&format!("facility/f/{}Z a", &start[..16])), Some(value(&id))),
-            (key(&format!("@b2/.freight/appointments/{id}")), Some(value(&record))),
-        ];
-        dock.brokers[2].request().put(&writes).await.unwrap();
-        dock.book(1, ("A".into(), true_start, slot)).await.unwrap();
-        let before = dock.shown().await;
-        dock.wait_until(60).await;
-        dock.edit(&["A", "B"], slot, Stranding::Refuse).await.unwrap();
-        assert_eq!(dock.shown().await, before);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back() {
-    let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
-    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
-    let id = dock.book(1, booked.clone()).await.unwrap().id;
-    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
-    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
-    dock.wait_until(60).await;
-    dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
-    put(&dock.brokers[2], &format!("facility/f/{DAY}T00:30Z b"), &"f".repeat(20)).await;
-    let shown = dock.shown().await;
-    assert!(shown.contains(&(id, booked)), "the appointment is misread: {shown:?}");
-}
-
-/// An appointment of one `slot` is booked, and its door goes and comes back. A rival forges a cell after step `turn`.
+/// An appointment of one `slot` is booked, and its door goes and comes back. A rival claims some of its time after step `turn`.
 async fn forge_at(
     turn: u32,
     (slot, start, other_slot, false_start, false_length): (u32, u32, u32, u32, u32),
@@ -218,8 +213,6 @@ async fn forge_at(
             4 => {
                 dock.wait_until(15).await;
                 dock.edit(&["A"], other_slot, Stranding::Refuse).await.unwrap();
-                // As a move does if its cells are crowded, and then it may fail.
-                put(&dock.brokers[1], &format!("facility/f/{}Z b", &time(start)[..16]), &id).await;
             }
             _ => {
                 dock.wait_until(60).await;
@@ -227,7 +220,7 @@ async fn forge_at(
             }
         }
         if step == turn {
-            dock.forge(false_start, false_length).await;
+            dock.take(2, Tag([0xff; 10]), area(1, false_start, false_length)).await;
         }
         if step >= 2 {
             let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
@@ -240,9 +233,9 @@ async fn forge_at(
 }
 
 #[test]
-fn a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written() {
+fn a_rivals_later_claim_hides_no_appointment_whenever_it_is_made() {
     for case in [(5, 35, 30, 30, 15), (30, 30, 5, 35, 5)] {
-        for turn in 0..6 {
+        for turn in 2..6 {
             // A federation runs for as long as its runtime, and would slow all that follow it.
             let runtime = Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
             runtime.block_on(forge_at(turn, case));
@@ -252,55 +245,21 @@ fn a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written
 
 #[tokio::test(start_paused = true)]
 async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_changed_there_and_back() {
-    for (is_deleted, slots) in [(true, &[15][..]), (false, &[15, 5])] {
+    for (is_spoilt, slots) in [(true, &[15][..]), (false, &[15, 5])] {
         let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
         dock.edit(&["B"], 5, Stranding::Refuse).await.unwrap();
         let id = dock.book(1, booked.clone()).await.unwrap().id;
-        dock.wait_until(if is_deleted { 46 } else { 41 }).await;
-        if is_deleted {
-            dock.brokers[0].request().put(&[(key("facility/f/plan"), None)]).await.unwrap();
+        dock.wait_until(if is_spoilt { 46 } else { 41 }).await;
+        if is_spoilt {
+            dock.spoil().await;
         }
         for slot in slots {
             dock.edit(&["B"], *slot, Stranding::Refuse).await.unwrap();
         }
-        put(&dock.brokers[2], &format!("facility/f/{DAY}T00:30Z b"), &"f".repeat(20)).await;
+        dock.take(2, Tag([0xff; 10]), area(0, 30, 15)).await;
         let mut shown = dock.shown().await;
         shown.retain(|(_, place)| overlap(place, &booked));
         assert_eq!(shown, [(id, booked)]);
-    }
-}
-
-/// For each bit of `name`, a name that parts from it there, wherever that is printable.
-fn forks(name: &str) -> impl Iterator<Item = String> {
-    (0..name.len()).flat_map(|at| (0..7).map(move |bit| (at, bit))).filter_map(|(at, bit)| {
-        let first = ((name.as_bytes()[at] >> bit) ^ 1) << bit;
-        let byte = (first..first + (1 << bit)).find(|byte| (b' '..=b'~').contains(byte) && *byte != b'/')?;
-        Some(format!("{}{}~", &name[..at], char::from(byte)))
-    })
-}
-
-const DOOR: &str = "reefer yard, north side, spot 12";
-
-/// Broker 1 has a long appointment at [`DOOR`], and broker 2 has crowded its cells.
-async fn crowded_dock() -> (Dock, Place, String) {
-    let (dock, booked) = (Dock::open().await, (DOOR.to_uppercase(), 35, 480));
-    dock.edit(&["A", DOOR], 5, Stranding::Refuse).await.unwrap();
-    let id = dock.book(1, booked.clone()).await.unwrap().id;
-    crowd(&dock, 35).await;
-    (dock, booked, id)
-}
-
-/// Has broker 2 crowd the cells of eight hours at [`DOOR`].
-async fn crowd(dock: &Dock, start: u32) {
-    let cells = (0..96).map(|nth| format!("{}Z {DOOR}", &time(start + 5 * nth)[..16]));
-    let crowd = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
-    let crowd = crowd.iter().map(|name| (key(&format!("facility/f/{name}")), Some(value(""))));
-    for writes in Vec::from_iter(crowd).chunks(1000) {
-        dock.brokers[2].request().put(writes).await.unwrap();
-    }
-    // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
-    for _ in 0..24 {
-        put(&dock.brokers[2], "facility/f/tick", "tock").await;
     }
 }
 
@@ -314,187 +273,64 @@ async fn announce_sealing_key(federation: &Federation, number: u32) {
     root.request().put(&[(name, Some(announced))]).await.unwrap();
 }
 
-/// Has a crowded move refused, by a colleague's change to the appointment's record. That comes once so many of the
-/// move's transactions that write have got through. Returns the refusal, and how many cells the move wrote.
-async fn overtake_a_crowded_move(passed: usize, request_key: Option<&str>) -> (Error, usize) {
-    let (dock, booked, id) = &crowded_dock().await;
-    if request_key.is_some() {
-        announce_sealing_key(&dock.federation, 1).await;
-    }
-    let (client, wire) = dock.federation.client();
-    let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
-    let (noted, mut seen) = (is_held_up.clone(), Vec::new());
-    wire.tamper(move |_, message| {
-        let Message::Submit { known, transactions } = message else { return vec![message] };
-        let transactions = List::first_of(transactions.into_iter().filter(|each| {
-            let bytes = codec::encode(&each.transaction);
-            if each.transaction.name_count() > 0 && !seen.contains(&bytes) {
-                seen.push(bytes.clone());
-            }
-            let is_late = seen.iter().skip(passed).any(|late| *late == bytes);
-            noted.fetch_or(is_late, Relaxed);
-            !is_late
-        }));
-        vec![Message::Submit { known, transactions }]
-    });
-    let (before, record) =
-        (dock.desks[1].appointment(id).await.unwrap(), key(&format!("@b1/.freight/appointments/{id}")));
-    let from = dock.brokers[1].client().tip().height;
-    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: Some(before.version) };
-    let meanwhile = async {
-        while !is_held_up.load(Relaxed) {
-            sleep(Duration::from_millis(10)).await;
-        }
-        sleep(Duration::from_secs(1)).await;
-        let read = dock.brokers[1].client().get(std::slice::from_ref(&record), from).await.unwrap();
-        let old = String::from_utf8(read.rows[0].value().unwrap().as_bytes().to_vec()).unwrap();
-        let sequence = |number: u32| format!(r#""sequence":{number}"#);
-        let new = old.replace(&sequence(before.sequence), &sequence(before.sequence + 1));
-        put(&dock.brokers[1], record.as_str(), &new).await;
-        wire.tamper(|_, message| vec![message]);
-    };
-    let meanwhile = timeout(Duration::from_secs(60), meanwhile);
-    let (moved, overtaken) = tokio::join!(mover.move_to(id, &to, request_key), meanwhile);
-    assert!(overtaken.is_ok(), "the move was not held up: {:?}", moved.err());
-    let (refusal, stands) = (moved.unwrap_err(), dock.desks[1].appointment(id).await.unwrap());
-    assert_eq!((&place(&stands.door, &stands.start, stands.minutes), stands.stranded), (booked, None));
-    if request_key.is_some() {
-        let repeated = mover.move_to(id, &to, request_key).await;
-        let first = format!("{refusal:?}");
-        assert_eq!(format!("{:?}", repeated.unwrap_err()), first, "a repeat gives the first result");
-    }
-    let cells =
-        Vec::from_iter((0..96).map(|nth| key(&format!("facility/f/{}Z {DOOR}", &time(35 + 5 * nth)[..16]))));
-    let rows = client.get(&cells, put(&dock.brokers[1], "dock/tick", "tock").await).await.unwrap().rows;
-    (refusal, rows.iter().filter(|cell| cell.row().unwrap().position.height > from).count())
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crowded_move_is_a_conflict_only_if_it_wrote_no_cell() {
-    for request_key in [None, Some("move")] {
-        let early = overtake_a_crowded_move(0, request_key).await;
-        assert!(matches!(early, (Error::Conflict(_), 0)), "{early:?}");
-        let late = overtake_a_crowded_move(1, request_key).await;
-        assert!(matches!(late, (Error::NotMoved(_), 16)), "{late:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crowded_move_that_is_too_large_ends_the_same_when_it_is_repeated() {
-    let (dock, _, id) = &crowded_dock().await;
+/// Moves a long appointment, and holds the move's transaction back until `meanwhile` is done. The move must then be refused
+/// and write no claim, and a repeat must end the same.
+async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(&mut Dock, &str)) -> Error {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
     announce_sealing_key(&dock.federation, 1).await;
-    crowd(dock, 540).await;
-    let to = MoveRequest { start: time(540), door: Some(DOOR.into()), minutes: None, replaces: None };
-    for call in ["first", "repeat"] {
-        let mover = desk_of(&dock.federation.client().0, 1).await;
-        let refusal = mover.move_to(id, &to, Some("move")).await.unwrap_err();
-        let is_too_large = refusal.to_string().contains("larger than");
-        assert!(matches!(refusal, Error::NotMoved(_)) && is_too_large, "{call}: {refusal:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has written cells")]
-async fn a_crowded_move_that_is_not_saved_has_written_no_cell() {
-    assert_eq!(overtake_a_crowded_move(1, None).await.1, 0, "it has written cells");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crowded_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was() {
-    let (mut dock, booked, id) = crowded_dock().await;
+    let before = dock.book(1, ("B".into(), 35, 480)).await.unwrap();
     let (client, wire) = dock.federation.client();
     let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
     let noted = is_held_up.clone();
     wire.tamper(move |_, message| match &message {
-        Message::Submit { transactions, .. }
-            if transactions.iter().any(|each| each.transaction.name_count() > 0) =>
-        {
+        Message::Submit { transactions, .. } if transactions.iter().any(|it| it.transaction.claims().is_some()) => {
             noted.store(true, Relaxed);
             Vec::new()
         }
         _ => vec![message],
     });
-    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: None };
-    let meanwhile = async {
+    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: Some(before.version) };
+    let meanwhile = timeout(Duration::from_secs(60), async {
         while !is_held_up.load(Relaxed) {
             sleep(Duration::from_millis(10)).await;
         }
+        meanwhile(&mut dock, &before.id).await;
+        let state = (dock.entries().await, dock.shown().await);
+        wire.tamper(|_, message| vec![message]);
+        state
+    });
+    let (moved, state) = tokio::join!(mover.move_to(&before.id, &to, request_key), meanwhile);
+    let refusal = moved.unwrap_err();
+    let repeated = mover.move_to(&before.id, &to, request_key).await.unwrap_err();
+    assert_eq!(format!("{repeated:?}"), format!("{refusal:?}"), "a repeat gives the first result");
+    assert_eq!((dock.entries().await, dock.shown().await), state.expect("the move was not held up"));
+    refusal
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_a_colleague_overtakes_is_a_conflict_and_has_written_nothing() {
+    for request_key in [None, Some("move")] {
+        let colleague = async |dock: &mut Dock, id: &str| {
+            let to = MoveRequest { start: time(40), door: None, minutes: None, replaces: None };
+            dock.desks[1].move_to(id, &to, None).await.unwrap();
+        };
+        let refusal = overtake_a_move(request_key, colleague).await;
+        assert!(matches!(refusal, Error::Conflict(_)), "{refusal:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_is_held_up_until_its_door_has_come_back_leaves_the_past_day_as_it_was() {
+    let owner = async |dock: &mut Dock, id: &str| {
         dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
         dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
         dock.wait_until(600).await;
-        dock.edit(&["A", DOOR], 30, Stranding::Refuse).await.unwrap();
-        wire.tamper(|_, message| vec![message]);
+        dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+        assert_eq!(dock.shown().await, [(id.to_owned(), ("B".into(), 35, 480))]);
     };
-    let (moved, ()) = tokio::join!(mover.move_to(&id, &to, None), meanwhile);
-    assert!(matches!(moved, Err(Error::Invalid(_))), "the new time has passed: {moved:?}");
-    let mut holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
-    holdings.retain(|holding| holding.id.as_ref() == Some(&id));
-    assert_eq!(Vec::from_iter(holdings.iter().map(|it| place(&it.door, &it.start, it.minutes))), [booked]);
-}
-
-/// A listing fetches 32 earlier plans, and here each quarter of an hour has its own.
-#[tokio::test(start_paused = true)]
-async fn cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had() {
-    let dock = Dock::open().await;
-    for quarter in 1..=33 {
-        dock.edit(&["A", "B"], 5, Stranding::Allow).await.unwrap();
-        dock.book(1, ("B".into(), quarter * 15 + 5, 5)).await.unwrap();
-        dock.forge(quarter * 15, 15).await;
-    }
-    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
-    let mut holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
-    assert_eq!(holdings.len(), 66);
-    holdings.retain(|holding| holding.disputed || holding.minutes != 5);
-    let shown =
-        Vec::from_iter(holdings.iter().map(|it| (it.disputed, place(&it.door, &it.start, it.minutes))));
-    assert_eq!(shown, [(true, ("B".into(), 495, 15)), (true, ("B".into(), 500, 5))]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_that_no_one_gives() {
-    let dock = Dock::open().await;
-    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
-    dock.book(1, ("B".into(), 35, 5)).await.unwrap();
-    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
-    dock.forge(30, 15).await;
-
-    let (client, wire) = dock.federation.client();
-    wire.tamper(|_, message| match message {
-        Message::Ask { question: Question::Share(_) | Question::Archive(_), .. } => Vec::new(),
-        message => vec![message],
-    });
-    let owner = desk_of(&client, 0).await;
-    let day = timeout(Duration::from_secs(10), owner.day("F", DAY)).await.expect("the day is held up");
-    assert_eq!(Vec::from_iter(day.unwrap().holdings.iter().map(|it| it.disputed)), [true, true]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from_a_slow_link() {
-    const CELLS: usize = 1000;
-    let dock = Dock::open().await;
-    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
-    let cell = |n| (key(&format!("facility/f/{DAY}T01:00Z x{n}")), Some(value(&format!("{n:020}"))));
-    for cells in Vec::from_iter((0..CELLS).map(cell)).chunks(100) {
-        dock.brokers[2].request().put(cells).await.unwrap();
-    }
-
-    // Each of the rival's rows takes as long as one of 16 KiB does at 2.6 Mbit/s.
-    let (asked, mut delays) = (Arc::new(AtomicUsize::new(0)), BTreeMap::new());
-    let counted = asked.clone();
-    let client = dock.federation.slow_client(move |peer, message| match message {
-        Message::Ask { id, question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
-            let rows = keys.iter().filter(|key| key.as_str().starts_with("@b2/")).count();
-            counted.fetch_add(rows, Relaxed);
-            delays.insert((peer, *id), Duration::from_millis(50) * rows as u32);
-            Duration::ZERO
-        }
-        Message::Answer { id, .. } => delays.remove(&(peer, *id)).unwrap_or_default(),
-        _ => Duration::ZERO,
-    });
-    let owner = desk_of(&client, 0).await;
-    let free = owner.free("F", DAY, None).await.map(|doors| doors.free.len());
-    assert_eq!((free.ok(), asked.load(Relaxed)), (Some(47), 0), "what is free rests on no record");
-    assert_eq!(owner.day("F", DAY).await.unwrap().holdings.len(), CELLS);
+    let refusal = overtake_a_move(None, owner).await;
+    assert!(matches!(refusal, Error::Conflict(_)), "its stranding has changed its version: {refusal:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -549,7 +385,7 @@ async fn follow_story(seed: u64, steps: usize) {
                 let stranding = if below(4) == 0 { Stranding::Refuse } else { Stranding::Allow };
                 let is_made_anew = below(16) == 0;
                 if is_made_anew {
-                    dock.brokers[0].request().put(&[(key("facility/f/plan"), None)]).await.unwrap();
+                    dock.spoil().await;
                 }
                 // A booking that suits every slot length may race the edit.
                 let (races, delay) = (below(8) == 0, Duration::from_millis(below(500) as u64));
@@ -593,13 +429,6 @@ async fn follow_story(seed: u64, steps: usize) {
                         }
                     }
                     Err(Error::Strands(_)) if !stranded.is_empty() => {}
-                    // With no plan before it, one must suit the appointments at every door. So some must end first.
-                    Err(Error::Conflict(_)) if is_made_anew => {
-                        while dock.edit(doors, slot, Stranding::Allow).await.is_err() {
-                            dock.wait_until(dock.now + 7).await;
-                        }
-                    }
-                    Err(Error::Conflict(_)) => {}
                     Err(error) => panic!("{error} in {story}"),
                 }
             }

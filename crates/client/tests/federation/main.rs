@@ -15,4 +15,5 @@ mod requests;
 mod spares;
 mod staleness;
 mod tickets;
+mod views;
 mod watches;

@@ -3,6 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
+use super::frozen::{old_appointment, old_facility};
 use super::{DAY, always_open, at, columns, wish, with};
 use crate::harness::{Federation, Peer, run};
 
@@ -41,58 +42,31 @@ fn an_appointment_is_listed_by_its_facilitys_clocks_after_the_time_zone_is_put_r
 }
 
 #[test]
-fn a_past_day_still_shows_its_appointments_after_the_slot_length_changes() {
-    let federation = Federation::start("");
-    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 10));
-    // These are the cells that an appointment from 08:20 to 08:30 leaves once its day has passed.
-    let cell = |clock| format!("facility/f/2024-01-01T{clock}Z a");
-    acme.put(json!({cell("08:20"): "1".repeat(20), cell("08:25"): "1".repeat(20)}));
-    let held = || {
-        federation.settle();
-        columns(
-            &owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"],
-            &["holder", "start", "minutes"],
-        )
-    };
-    let before = held();
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
-    assert_eq!(held(), before, "the past has changed");
-}
-
-#[test]
 fn a_past_day_is_not_misread_however_often_the_slot_length_changes() {
-    let federation = Federation::start("");
-    let owner = &federation.peers[0];
+    // These are the cells that an appointment from 08:20 to 08:30 left, and a plan whose cells have changed 32 times since.
     let cell = |clock| format!("facility/f/2024-01-01T{clock}Z a");
-    owner.put(json!({cell("08:20"): "1".repeat(20), cell("08:25"): "1".repeat(20)}));
-    let held = || columns(&owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"], &["minutes"]);
+    let recuts = Vec::from_iter((2025..2057).map(|year| format!("{year}-01-01T00:00:00Z")));
+    let plan = json!({"id": "F", "plan": always_open("UTC", 10), "recuts": recuts});
+    let rows = json!({cell("08:20"): "1".repeat(20), cell("08:25"): "1".repeat(20), "facility/f/plan": plan});
+    let federation = Federation::with_rows("--peers 1", &[("b0", rows)]);
+    let owner = &federation.peers[0];
     for slot_minutes in [10, 30].repeat(17) {
         owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", slot_minutes));
+        let held = columns(&owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"], &["start", "minutes"]);
+        assert_eq!(held, json!([["2024-01-01T08:20:00+00:00", 10]]), "the past has changed");
     }
-    assert_eq!(held(), json!([[10]]), "the past has changed");
-
-    // This is the plan that 32 changes in as many years leave.
-    let recuts = Vec::from_iter((2025..2057).map(|year| format!("{year}-01-01T00:00:00Z")));
-    let full = json!({"id": "F", "plan": always_open("UTC", 10), "recuts": recuts});
-    owner.put(json!({"facility/f/plan": full.to_string()}));
-    owner.refuses(409, "PUT /v1/facilities/F", always_open("UTC", 30), "32 times");
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 20));
-    assert_eq!(held(), json!([[10]]));
 }
 
 #[test]
-fn a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice() {
-    let federation = Federation::start("");
-    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
-    for (id, clock, old, new) in [("f", "08:00", 30, 5), ("g", "08:05", 5, 30)] {
+fn a_plan_with_another_slot_length_gives_no_door_twice() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for (id, clock, old, other, new) in [("f", "08:00", 30, "08:05", 5), ("g", "08:05", 5, "08:00", 30)] {
         let put = format!("PUT /v1/facilities/{id}");
         owner.expect(200, &put, always_open("UTC", old));
-        federation.settle();
         acme.appoint(wish(id, clock, old, "L1"));
-        owner.put(json!({format!("facility/{id}/plan"): null, format!("facility/{id}"): null}));
-        owner.refuses(409, &put, always_open("UTC", new), "appointments to come");
-        owner.expect(200, &put, always_open("UTC", old));
+        owner.expect(200, &put, always_open("UTC", new));
+        assert_eq!(owner.post("/v1/appointments", wish(id, other, new, "L2"))["result"], "taken");
     }
 }
 
@@ -143,18 +117,16 @@ fn a_stretch_of_time_whose_ends_are_spelled_differently_is_not_read_as_a_time_an
     }
 }
 
-/// Has b0 write the rows of an appointment at door A of F, as a booking that was made in good time leaves them.
-fn plant(peer: &Peer, id: &str, start: Timestamp, offset_hours: i8, quarters: i64) {
+/// The rows of an appointment of b0's at door A of F, as a booking that was made in good time left them.
+fn planted(digit: char, start: Timestamp, offset_hours: i8, quarters: i64) -> (&'static str, Value) {
     let local = start.display_with_offset(jiff::tz::offset(offset_hours)).to_string();
-    let record = json!({
-        "id": id, "facility": "F", "door": "A", "start": local, "minutes": 15 * quarters, "cell_minutes": 15,
-        "state": "booked", "sequence": 0,
-    });
-    let cell = |nth| (start + SignedDuration::from_mins(15 * nth)).strftime("facility/f/%Y-%m-%dT%H:%MZ a");
-    let cells = (0..quarters).map(|nth| (cell(nth).to_string(), json!(id)));
-    let records = ["appointments".into(), format!("days/{}", &local[..10])]
-        .map(|folder| (format!("@b0/.freight/{folder}/{id}"), json!(record.to_string())));
-    peer.put(cells.chain(records).collect());
+    ("b0", old_appointment("b0", digit, "A", &local, quarters, 15))
+}
+
+/// A federation in which an appointment of six hours began three hours ago, its id and its start.
+fn with_one_begun() -> (Federation, String, Timestamp) {
+    let (facility, start) = (("b0", old_facility(always_open("UTC", 15))), hours_on(-3));
+    (Federation::with_rows("--peers 1", &[facility, planted('1', start, 0, 24)]), "1".repeat(20), start)
 }
 
 /// So many hours after the start of this quarter of an hour.
@@ -164,8 +136,8 @@ fn hours_on(hours: i64) -> Timestamp {
 
 #[test]
 fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
-    let federation = Federation::start("--peers 1");
-    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
+    let (federation, id, start) = with_one_begun();
+    let owner = &federation.peers[0];
     let closed_until = |end: Timestamp| {
         let closure = json!({"start": start.to_string(), "end": end.to_string()});
         with(always_open("UTC", 15), json!({"closures": [closure]}))
@@ -175,8 +147,6 @@ fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
         [&owner.get(&format!("/v1/appointments/{id}")), &day["holdings"][0]]
             .map(|shown| shown["stranded"].is_string())
     };
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
-    plant(owner, &id, start, 0, 24);
 
     owner.expect(200, "PUT /v1/facilities/F", closed_until(hours_on(-2)));
     assert_eq!(stranded(), [false; 2], "the edit said that it stranded nothing");
@@ -187,10 +157,8 @@ fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
 
 #[test]
 fn an_edit_names_an_appointment_that_has_begun_by_its_own_start() {
-    let federation = Federation::start("--peers 1");
-    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
-    plant(owner, &id, start, 0, 24);
+    let (federation, id, start) = with_one_begun();
+    let owner = &federation.peers[0];
     let start = start.display_with_offset(jiff::tz::Offset::UTC).to_string();
     let without_a = with(always_open("UTC", 15), json!({"doors": ["B"]}));
     owner.refuses(409, "PUT /v1/facilities/F", without_a.clone(), &format!("door A at {start}"));
@@ -201,11 +169,9 @@ fn an_edit_names_an_appointment_that_has_begun_by_its_own_start() {
 /// At any hour of UTC, one of the two lies on another day by its facility's clocks.
 #[test]
 fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
-    let federation = Federation::start("--peers 1");
-    let acme = &federation.peers[0];
-    let (early, late) = ("1".repeat(20), "2".repeat(20));
-    plant(acme, &early, hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1);
-    plant(acme, &late, hours_on(60 * 24), 14, 1);
+    let rows = [planted('1', hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1), planted('2', hours_on(60 * 24), 14, 1)];
+    let federation = Federation::with_rows("--peers 1", &rows);
+    let (acme, early, late) = (&federation.peers[0], "1".repeat(20), "2".repeat(20));
     let feed = acme.send("GET /v1/calendar.ics", &[], "").into_body().read_to_string().unwrap();
     assert!(feed.contains(&early) && feed.contains(&late), "an appointment is not in {feed}");
 }
@@ -225,11 +191,12 @@ fn the_last_day_that_can_be_booked_loses_no_appointment() {
 
 #[test]
 fn the_last_day_that_can_be_booked_makes_no_request_panic() {
-    let federation = Federation::start("");
-    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
-    rogue.put(json!({"facility/f/9001-01-01T00:00Z a": "x"}));
-    federation.settle();
+    let rows = [("b0", old_facility(always_open("UTC", 30))), ("b2", json!({"facility/f/9001-01-01T00:00Z a": "x"}))];
+    let federation = Federation::with_rows("", &rows);
+    let acme = &federation.peers[1];
+    for day in ["1970-01-01", "9000-12-31"] {
+        for path in ["appointments", "facilities/F/day", "facilities/F/free"] { acme.get(&format!("/v1/{path}?day={day}")); }
+    }
     let request = with(wish("F", "08:00", 60, "L1"), json!({"start": "9000-12-31T23:30:00Z"}));
     // Any answer will do. A panic closes the connection without one.
     let asked = std::panic::catch_unwind(|| acme.ask("POST /v1/appointments", &[], &request.to_string()));

@@ -6,34 +6,26 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{Client, Height};
-use fixtures::may_fail;
 use freight::{Replaces, Stranding};
 use serde_json::{Map, json};
 use tokio::runtime::Runtime;
 
+use super::frozen::old_facility;
 use super::{DAY, at, plan, wish};
-use crate::harness::{Federation, Peer, eventually};
+use crate::harness::{Federation, Peer};
 
-/// Fills `folder` with rows that only `rogue` can ever delete.
-fn litter(rogue: &Peer, folder: &str, megabytes: usize) {
-    for batch in 0..2 * megabytes {
-        let row = |nth| (format!("{folder}~{batch:04}{nth:02}"), json!("x".repeat(16384)));
-        let writes = json!({"writes": Map::from_iter((0..32).map(row))});
-        eventually("it is saved", || {
-            (rogue.post("/v1/transactions", writes.clone())["result"] == "done").then_some(())
-        });
-    }
+/// A federation whose facility F is from protocol version 1, under which a rival put rubbish at names that `start` so.
+fn littered(doors: &[&str], start: &str, megabytes: usize) -> Federation {
+    let rubbish = Map::from_iter((0..64 * megabytes).map(|nth| (format!("{start}~{nth:06}"), json!("x".repeat(16384)))));
+    Federation::with_rows("", &[("b0", old_facility(plan(doors))), ("b2", rubbish.into())])
 }
 
 #[test]
 fn a_rivals_rubbish_in_the_list_of_facilities_is_not_held_in_memory() {
     const RUBBISH_MEGABYTES: usize = 40;
     const CONSOLES: usize = 16;
-    let federation = Federation::start("");
-    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    litter(rogue, "facility/", RUBBISH_MEGABYTES);
-    federation.settle();
+    let federation = littered(&["A"], "facility/", RUBBISH_MEGABYTES);
+    let acme = &federation.peers[1];
     let before = acme.peak_megabytes();
     std::thread::scope(|scope| {
         (0..CONSOLES).for_each(|_| _ = scope.spawn(|| acme.ask("GET /v1/facilities", &[], "")));
@@ -45,10 +37,8 @@ fn a_rivals_rubbish_in_the_list_of_facilities_is_not_held_in_memory() {
 #[test]
 fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
     Runtime::new().unwrap().block_on(async {
-        let federation = Federation::start("");
-        let [owner, _, rogue, busy] = &federation.peers[..] else { panic!() };
-        owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-        litter(rogue, &format!("facility/f/{DAY}T15:00Z"), 60);
+        let federation = littered(&["A"], &format!("facility/f/{DAY}T15:00Z"), 60);
+        let busy = &federation.peers[3];
         // A page has a megabyte, which takes this long at 16 Mbit/s.
         let (client, _) = federation.tapped_client(Duration::from_millis(500));
         let (_, freight) = federation.program(&client, 1).await;
@@ -75,25 +65,25 @@ fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
 /// A federation with a facility whose noon is full of rubbish, a client on a slow link, and the id of
 /// an appointment of b1's.
 async fn with_a_littered_noon() -> (Federation, Client, String) {
-    let federation = Federation::start("");
-    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let federation = littered(&["A", "B"], &format!("facility/f/{DAY}T18:00Z"), 16);
     let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
-    litter(&federation.peers[2], &format!("facility/f/{DAY}T18:00Z"), 16);
     let (client, _) = federation.tapped_client(Duration::from_secs(1));
     (federation, client, id)
 }
 
 /// Does `work` while the appointment `id` is moved from the morning to the afternoon and back, without a pause.
 async fn amid_moves<T>(acme: &Peer, id: &str, work: impl Future<Output = T>) -> T {
-    let (acme, path, is_done) =
-        (acme.clone(), format!("/v1/appointments/{id}/move"), Arc::new(AtomicBool::new(false)));
+    let path = format!("/v1/appointments/{id}/move");
+    let move_it = move |acme: &Peer, is_back| _ = acme.post(&path, json!({"start": at(if is_back { "08:00" } else { "16:00" })}));
+    amid(acme, move_it, work).await
+}
+
+/// Does `work` while `change` is made and then taken back, without a pause.
+async fn amid<T>(acme: &Peer, change: impl Fn(&Peer, bool) + Send + 'static, work: impl Future<Output = T>) -> T {
+    let (acme, is_done) = (acme.clone(), Arc::new(AtomicBool::new(false)));
     let moves = std::thread::spawn({
         let is_done = is_done.clone();
-        move || {
-            for clock in ["16:00", "08:00"].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)) {
-                acme.post(&path, json!({"start": at(clock)}));
-            }
-        }
+        move || [false, true].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)).for_each(|it| change(&acme, it))
     });
     let done = work.await;
     is_done.store(true, Relaxed);
@@ -105,40 +95,44 @@ async fn amid_moves<T>(acme: &Peer, id: &str, work: impl Future<Output = T>) -> 
 async fn a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it_was_at_that_height() {
     let (federation, client, id) = with_a_littered_noon().await;
     let (acme, (_, freight)) = (&federation.peers[1], federation.program(&client, 0).await);
-    let folder = "facility/f/".parse().unwrap();
-    let both = async { tokio::join!(freight.day("F", DAY), client.list(&folder, Height(0))) };
-    let (day, listing) = amid_moves(acme, &id, both).await;
-    let (day, listing) = (day.unwrap(), listing.expect("the folder cannot be listed"));
+    let day = amid_moves(acme, &id, freight.day("F", DAY)).await.unwrap();
 
-    let record = format!("@b1/.freight/appointments/{id}").parse().unwrap();
-    let prompt = Client::connect(federation.client_config()).unwrap();
-    federation.program(&prompt, 0).await;
-    let history = prompt.history(&record, Height(0)).await.unwrap();
-    let is_morning_at = |height| history.heights().iter().filter(|moved| **moved <= height).count() % 2 == 1;
+    let history = acme.get(&format!("/v1/appointments/{id}/history"));
+    let heights = Vec::from_iter(history["revisions"].as_array().unwrap().iter().map(|it| it["height"].as_u64().unwrap()));
+    let is_morning_at = |Height(height)| heights.iter().filter(|moved| **moved <= height).count() % 2 == 1;
     let start = at(if is_morning_at(Height(day.height)) { "08:00" } else { "16:00" });
     assert_eq!(Vec::from_iter(day.holdings.iter().map(|each| (&each.start, each.minutes))), [(&start, 30)]);
-    let hour = if is_morning_at(listing.header.height) { 14 } else { 22 };
-    let cells = listing.rows.iter().map(|row| row.key.name()).filter(|name| name.ends_with("Z a"));
-    assert_eq!(Vec::from_iter(cells), ["00", "15"].map(|minute| format!("{DAY}T{hour}:{minute}Z a")));
 }
 
-#[test]
-fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() {
-    may_fail("the edit is not saved", || {
-        Runtime::new().unwrap().block_on(async {
-            let (federation, client, _) = with_a_littered_noon().await;
-            let (_, freight) = federation.program(&client, 0).await;
-            let plan = serde_json::from_value(plan(&["A"])).unwrap();
-            let edit = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None);
-            // The traffic is at another facility, so the edit conflicts with none of it.
-            federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
-            let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
-            let saved =
-                amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit))
-                    .await;
-            assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
-        })
-    });
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_listing_shows_a_key_that_keeps_moving_once_and_where_it_was_at_that_height() {
+    let federation = littered(&["A"], "dock/f/m", 16);
+    let (acme, (client, _)) = (&federation.peers[1], federation.tapped_client(Duration::from_secs(1)));
+    federation.program(&client, 0).await;
+    acme.put(json!({"dock/f/a": "here"}));
+    let swap = |acme: &Peer, is_back| {
+        let (to, from) = if is_back { ("dock/f/a", "dock/f/z") } else { ("dock/f/z", "dock/f/a") };
+        acme.put(json!({to: "here", from: null}));
+    };
+    let listing = amid(acme, swap, client.list(&"dock/f/".parse().unwrap(), Height(0))).await;
+    let listing = listing.expect("the folder cannot be listed");
+    let history = client.history(&"dock/f/a".parse().unwrap(), Height(0)).await.unwrap();
+    let is_back = history.heights().iter().filter(|moved| **moved <= listing.header.height).count() % 2 == 1;
+    let found = listing.rows.iter().map(|row| row.key.name()).filter(|name| name.len() == 1);
+    assert_eq!(Vec::from_iter(found), [if is_back { "a" } else { "z" }]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() {
+    let (federation, client, _) = with_a_littered_noon().await;
+    let (_, freight) = federation.program(&client, 0).await;
+    let plan = serde_json::from_value(plan(&["A"])).unwrap();
+    let edit = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None);
+    // The traffic is at another facility, so the edit conflicts with none of it.
+    federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
+    let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
+    let saved = amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
+    assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use client::{Client, Config, Transport};
 use freight::{Error, Freight, Stranding};
-use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Contact, Time};
 use protocol::keeper;
 use protocol::message::{Message, Question};
@@ -15,7 +14,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use super::{DAY, always_open, plan, wish, with};
-use crate::harness::{Federation, eventually};
+use crate::harness::{Federation, Peer, eventually};
 
 #[test]
 fn a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off() {
@@ -47,7 +46,7 @@ impl Transport for Failing {
     fn send(&self, to: &Contact, message: Message) {
         let has_submitted = self.1.fetch_or(matches!(message, Message::Submit { .. }), Relaxed);
         let is_listing =
-            matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::List { .. }), .. });
+            matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::List { .. } | keeper::Question::Scan { .. }), .. });
         if !(has_submitted && is_listing) {
             self.0.send(to, message);
         }
@@ -77,15 +76,20 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
     })
 }
 
-/// A network that, once it is set, holds up one read of keys between two meetings at its barrier.
-struct Slow(Arc<dyn Transport>, Arc<(AtomicBool, Barrier)>);
+/// A network that, once it is set, holds up one read of the keys that it picks between two meetings at its barrier.
+struct Slow(Arc<dyn Transport>, Arc<(AtomicBool, Barrier)>, fn(&str) -> bool);
 
 impl Transport for Slow {
     fn send(&self, to: &Contact, message: Message) {
         let (is_set, barrier) = &*self.1;
-        if matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. })
-            && is_set.swap(false, Relaxed)
-        {
+        let keys = match &message {
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => keys.to_vec(),
+            Message::Ask { question: Question::Keeper(keeper::Question::Scan { scan, .. }), .. } => {
+                scan.ranges().iter().filter_map(|(range, _)| range.only_key()).collect()
+            }
+            _ => Vec::new(),
+        };
+        if keys.iter().any(|key| self.2(key.as_str())) && is_set.swap(false, Relaxed) {
             barrier.wait();
             barrier.wait();
         }
@@ -103,59 +107,21 @@ fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door(
     let acme = &federation.peers[0];
     acme.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     let id = acme.appoint(wish("F", "08:00", 60, "L1"));
-    federation.settle();
-    let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
-    let (_, freight) = runtime.block_on(async {
-        let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
-        let client = Client::connect_through(config, |network| Slow(network, hold.clone())).unwrap();
-        federation.program(&client, 0).await
+    let read = async |freight: Freight| freight.appointments(DAY).await;
+    let listed = read_across(&federation, is_record, read, || {
+        let moved = acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": "2100-01-11T10:00:00-06:00"}));
+        assert_eq!(moved["result"], "booked", "{moved}");
+        (0..80).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        federation.settle();
     });
-    hold.0.store(true, Relaxed);
-    let handle = runtime.handle().clone();
-    let listing = std::thread::spawn(move || handle.block_on(freight.appointments(DAY)));
-    hold.1.wait();
-    let moved = acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": super::at("10:00")}));
-    assert_eq!(moved["result"], "booked", "{moved}");
-    for count in 0..80 {
-        acme.put(json!({"@b0/busy": count.to_string()}));
-    }
-    federation.settle();
-    hold.1.wait();
-    let listed = listing.join().unwrap().unwrap();
-    let shown = listed.appointments.into_iter().map(|each| (each.id, each.stranded));
-    assert_eq!(Vec::from_iter(shown), [(id, None)]);
-}
-
-/// A [`Slow`] network, which holds up only a read of the keys that it picks.
-struct SlowKeys(Slow, fn(&str) -> bool);
-
-impl Transport for SlowKeys {
-    fn send(&self, to: &Contact, message: Message) {
-        match &message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. }
-                if keys.iter().any(|key| self.1(key.as_str())) =>
-            {
-                self.0.send(to, message)
-            }
-            _ => self.0.0.send(to, message),
-        }
-    }
-
-    fn time(&self) -> Time {
-        self.0.time()
-    }
+    let shown = listed.unwrap().appointments.into_iter().map(|each| (each.id, each.start, each.stranded));
+    assert_eq!(Vec::from_iter(shown), [(id, super::at("08:00"), None)]);
 }
 
 #[test]
-fn a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_while_the_day_is_read() {
+fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_while_the_day_is_read() {
     let federation = Federation::start("--peers 1");
     let acme = &federation.peers[0];
-    let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
-    let (_, freight) = runtime.block_on(async {
-        let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
-        let slow = |network| SlowKeys(Slow(network, hold.clone()), is_record);
-        federation.program(&Client::connect_through(config, slow).unwrap(), 0).await
-    });
     for (facility, clock, old, new, blocks) in
         [("f", "08:05", 5, 30, 0), ("g", "08:00", 30, 5, 0), ("h", "08:05", 5, 30, 80)]
     {
@@ -167,23 +133,14 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_cells_of_another_length_w
         let id = acme.appoint(wish(facility, clock, old, "L1"));
         edit("B", old);
         edit("B", new);
-        hold.0.store(true, Relaxed);
-        let (handle, freight) = (runtime.handle().clone(), freight.clone());
-        let day = std::thread::spawn(move || handle.block_on(freight.day(facility, DAY)));
-        hold.1.wait();
-        let to = json!({"start": super::at("10:00"), "minutes": 30});
-        let moved = acme.post(&format!("/v1/appointments/{id}/move"), to);
-        (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
-        hold.1.wait();
-        assert_eq!(moved["result"], "booked", "{moved}");
-        let day = day.join().unwrap().unwrap();
-        // Keepers may no longer hold the day's height, and the answer must then say that it is in doubt.
-        let is_recent = acme.height() <= day.height + WINDOW_BLOCKS;
-        assert!(!day.holdings.is_empty(), "the appointment at {facility} has vanished");
-        for shown in &day.holdings {
-            assert_eq!((shown.id.as_ref(), &*shown.door), (Some(&id), "a"));
-            assert!(if shown.disputed { !is_recent } else { shown.minutes == old }, "{shown:?}");
-        }
+        let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
+        let day = read_across(&federation, is_plan, read, || {
+            let to = json!({"start": super::at("10:00"), "minutes": 30});
+            assert_eq!(acme.post(&format!("/v1/appointments/{id}/move"), to)["result"], "booked");
+            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        });
+        let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
+        assert_eq!((shown.id.as_ref(), &*shown.door.to_lowercase(), shown.minutes, shown.disputed), (Some(&id), "a", old, false));
     }
 }
 
@@ -198,7 +155,7 @@ fn read_across<T: Send + 'static>(
     let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
     let (_, freight) = runtime.block_on(async {
         let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
-        let slow = |network| SlowKeys(Slow(network, hold.clone()), is_late);
+        let slow = |network| Slow(network, hold.clone(), is_late);
         federation.program(&Client::connect_through(config, slow).unwrap(), 0).await
     });
     hold.0.store(true, Relaxed);
@@ -212,35 +169,16 @@ fn read_across<T: Send + 'static>(
 }
 
 fn is_record(key: &str) -> bool {
-    key.contains("/.freight/appointments/")
+    key.contains("/.requests/")
 }
 
 fn is_plan(key: &str) -> bool {
-    key.ends_with("/plan")
+    key.starts_with('~') && key.ends_with("/plan")
 }
 
-#[test]
-fn a_day_shows_a_stranded_appointment_whose_record_is_deleted_while_the_day_is_read() {
-    let federation = Federation::start("--peers 1");
-    let acme = &federation.peers[0];
-    for (facility, blocks) in [("f", 0), ("g", 80)] {
-        let edit = |door: &str, slot_minutes| {
-            let plan = with(always_open("UTC", slot_minutes), json!({"doors": [door]}));
-            acme.expect(200, &format!("PUT /v1/facilities/{facility}?strand=true"), plan);
-        };
-        edit("A", 5);
-        let id = acme.appoint(wish(facility, "08:05", 5, "L1"));
-        edit("B", 5);
-        edit("B", 30);
-        let read = async move |freight: Freight| freight.day(facility, DAY).await.unwrap();
-        let day = read_across(&federation, is_record, read, || {
-            acme.put(json!({format!("@b0/.freight/appointments/{id}"): null}));
-            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
-        });
-        let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
-        assert_eq!(shown.minutes, 5);
-        assert!(!shown.disputed || acme.height() > day.height + WINDOW_BLOCKS);
-    }
+/// Saves the plan of F over and over, each time without the door A.
+fn keep_editing(owner: &Peer) {
+    (0..80).for_each(|count| _ = owner.expect(200, "PUT /v1/facilities/f?strand=true", plan(&[&count.to_string()])));
 }
 
 #[test]
@@ -273,9 +211,7 @@ fn a_rival_that_keeps_rewriting_its_plan_cannot_have_a_slow_look_up_refused() {
     rival.expect(200, "PUT /v1/facilities/f", plan(&["A"]));
     let id = acme.appoint(wish("f", "08:00", 30, "L1"));
     let read = async move |freight: Freight| freight.appointment(&id).await;
-    let shown = read_across(&federation, is_plan, read, || {
-        (0..80).for_each(|count| _ = rival.put(json!({"facility/f/plan": count.to_string()})));
-    });
+    let shown = read_across(&federation, is_plan, read, || keep_editing(rival));
     assert_eq!(shown.unwrap().stranded, None, "it had a plan then");
 }
 
@@ -289,33 +225,26 @@ fn a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan() {
     let new = Federation::start(&format!("--peers 1 --import {}", old.path("snapshot").display()));
     drop(old);
     let read = async |freight: Freight| freight.appointments(DAY).await;
-    let listed = read_across(&new, is_plan, read, || {
-        (0..80).for_each(|count| _ = new.peers[0].put(json!({"facility/f/plan": count.to_string()})));
-    });
+    let listed = read_across(&new, is_plan, read, || keep_editing(&new.peers[0]));
     assert!(!matches!(listed, Err(Error::Client(client::Error::NotHeld))), "the list is refused");
     assert_eq!(listed.unwrap().appointments[0].stranded, None);
 }
 
 #[test]
-fn an_appointment_is_held_to_the_cells_of_its_own_height() {
+fn an_appointment_is_held_to_the_claims_of_its_own_height() {
     let federation = Federation::start("--peers 1");
     let acme = &federation.peers[0];
     acme.expect(200, "PUT /v1/facilities/f", always_open("UTC", 15));
-    let id = acme.appoint(wish("f", "08:00", 15, "L1"));
-    let cells = acme.get("/v1/folders/facility/f/");
-    let mut keys = cells["rows"].as_array().unwrap().iter().map(|row| row["key"].as_str().unwrap());
-    let cell = keys.find(|key| key.contains("2100")).unwrap();
-    let read = async |freight: Freight| freight.appointments(DAY).await.unwrap();
-
-    let listed = read_across(&federation, is_plan, read, || _ = acme.put(json!({cell: null})));
-    let is_gone = || acme.height() > listed.height + WINDOW_BLOCKS;
-    assert!(listed.appointments[0].stranded.is_none() || is_gone(), "it had its door then");
-
-    let to = json!({"start": super::at("10:00")});
-    let path = format!("/v1/appointments/{id}/move");
-    let listed = read_across(&federation, is_plan, read, || _ = acme.post(&path, to));
-    let is_gone = || acme.height() > listed.height + WINDOW_BLOCKS;
-    assert!(listed.appointments[0].stranded.is_some() || is_gone(), "it had lost its door then");
+    for blocks in [0, 80] {
+        let id = acme.appoint(wish("f", "08:00", 15, "L1"));
+        let read = async |freight: Freight| freight.appointments(DAY).await.unwrap();
+        let listed = read_across(&federation, is_plan, read, || {
+            acme.expect(200, &format!("DELETE /v1/appointments/{id}"), json!(null));
+            (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
+        });
+        let shown = listed.appointments.into_iter().map(|each| (each.id, each.state, each.stranded));
+        assert_eq!(Vec::from_iter(shown), [(id, freight::State::Booked, None)], "it had its door then");
+    }
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! What protocol version 1 stored, as an import brings it into a new federation.
+
+use std::fs;
+
+use serde_json::{Map, Value, json};
+
+use super::{DAY, always_open, columns, wish, with};
+use crate::harness::{Federation, has};
+
+impl Federation {
+    /// A federation that begins with some brokers' rows. A value that is not text is stored as its JSON.
+    pub(super) fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
+        let mut lines = String::new();
+        for (broker, (key, value)) in rows.iter().flat_map(|(by, rows)| rows.as_object().unwrap().iter().map(move |it| (by, it))) {
+            let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            lines += &format!("{}\n", json!({"key": key, "value": value, "broker": broker}));
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, lines).unwrap();
+        Self::start(&format!("{flags} --import {}", file.path().display()))
+    }
+}
+
+/// Version 1's rows of the facility F.
+pub fn old_facility(plan: Value) -> Value {
+    let entry = json!({"id": "F", "name": plan["name"], "time_zone": plan["time_zone"]});
+    json!({"facility/f": entry, "facility/f/plan": {"id": "F", "plan": plan}, "facility/f/plan/deed": {}})
+}
+
+/// Version 1's rows of an appointment at F, whose id is one digit repeated.
+pub fn old_appointment(broker: &str, digit: char, door: &str, start: &str, cells: i64, cell_minutes: i64) -> Value {
+    let id = digit.to_string().repeat(20);
+    let record = json!({
+        "id": id, "facility": "F", "door": door, "start": start, "minutes": cells * cell_minutes,
+        "cell_minutes": cell_minutes, "state": "booked", "sequence": 0,
+    });
+    let cell = |nth| {
+        let start = start.parse::<jiff::Timestamp>().unwrap() + jiff::SignedDuration::from_mins(cell_minutes * nth);
+        (format!("facility/f/{} {}", start.strftime("%Y-%m-%dT%H:%MZ"), door.to_lowercase()), json!(id))
+    };
+    let records = ["appointments".into(), format!("days/{}", &start[..10])]
+        .map(|folder| (format!("@{broker}/.freight/{folder}/{id}"), record.clone()));
+    Map::from_iter((0..cells).map(cell).chain(records)).into()
+}
+
+fn utc(clock: &str) -> String {
+    format!("{DAY}T{clock}:00+00:00")
+}
+
+fn request(door: &str, clock: &str, minutes: u32) -> Value {
+    with(wish("F", "00:00", minutes, "L"), json!({"start": utc(clock), "door": door}))
+}
+
+#[test]
+fn a_cell_keeps_the_length_that_it_was_booked_with_and_cells_that_overlap_are_both_disputed() {
+    // The owner put a plan with shorter cells over one under which b1 had booked.
+    let federation = Federation::with_rows("", &[
+        ("b0", old_facility(always_open("UTC", 5))),
+        ("b1", old_appointment("b1", '1', "A", &utc("08:00"), 4, 15)),
+        ("b2", old_appointment("b2", '2', "A", &utc("08:05"), 1, 5)),
+        ("b1", old_appointment("b1", '3', "A", &utc("10:00"), 1, 15)),
+        ("b2", old_appointment("b2", '4', "A", &utc("11:00"), 1, 5)),
+    ]);
+    let [owner, acme, bolt, late] = &federation.peers[..] else { panic!() };
+    let day = || columns(&owner.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["minutes", "disputed"]);
+    assert_eq!(day(), json!([[60, true], [5, true], [15, null], [5, null]]));
+    let [first, second, third] = ['1', '2', '3'].map(|digit| digit.to_string().repeat(20));
+    assert!(acme.get(&format!("/v1/appointments/{first}"))["stranded"].is_string());
+    federation.run(&format!("appointment receipt {first} disputed --broker b1")).says(1, "no receipt");
+    for (clock, result) in [("08:55", "taken"), ("10:10", "taken"), ("11:05", "booked")] {
+        has(&late.post("/v1/appointments", request("A", clock, 5)), json!({"result": result}));
+    }
+    // No holder can stretch its cell over a later booking by its record.
+    let stretched = old_appointment("b2", '4', "A", &utc("11:00"), 1, 15);
+    let (key, record) = stretched.as_object().unwrap().iter().find(|(key, _)| key.contains("appointments")).unwrap();
+    bolt.ask("POST /v1/transactions", &[], &json!({"writes": {key: record.to_string()}}).to_string());
+
+    bolt.expect(200, &format!("DELETE /v1/appointments/{second}"), Value::Null);
+    assert_eq!(day(), json!([[60, null], [15, null], [5, null], [5, null]]));
+    for (id, minutes) in [(first, 60), (third, 15)] {
+        federation.out(&format!("appointment receipt {id} {id} --broker b1"));
+        federation.run(&format!("verify {id} --genesis genesis")).says(0, &format!("for {minutes} minutes."));
+    }
+}
+
+#[test]
+fn an_old_appointment_keeps_a_door_that_had_left_the_plan_and_is_moved_and_cancelled_whole() {
+    let federation = Federation::with_rows("--peers 2", &[
+        ("b0", old_facility(always_open("UTC", 30))),
+        ("b1", old_appointment("b1", '1', "B", &utc("23:35"), 12, 5)),
+    ]);
+    let ([owner, acme], path) = (&federation.peers.as_chunks().0[0], format!("/v1/appointments/{}", "1".repeat(20)));
+    let held = |day| columns(&owner.get(&format!("/v1/facilities/F/day?day={day}"))["holdings"], &["start", "minutes"]);
+    let listed = |day| columns(&acme.get(&format!("/v1/appointments?day={day}"))["appointments"], &["start", "minutes"]);
+    assert_eq!([held(DAY), listed(DAY)], [(); 2].map(|()| json!([[utc("23:35"), 60]])));
+    has(&acme.get(&path), json!({"door": "B", "stranded": "F has no door B. Its doors are A"}));
+
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": ["B", "A"]})));
+    has(&owner.post("/v1/appointments", request("B", "23:30", 30)), json!({"result": "taken"}));
+    let midnight = "2100-01-05T00:00:00+00:00";
+    let moved = acme.post(&format!("{path}/move"), json!({"start": midnight, "minutes": 30}));
+    assert_eq!(acme.get(&path), moved["appointment"]);
+    assert_eq!([held(DAY), listed(DAY)], [json!([]), json!([])]);
+    assert_eq!([held("2100-01-05"), listed("2100-01-05")], [(); 2].map(|()| json!([[midnight, 30]])));
+    acme.expect(200, &format!("DELETE {path}"), Value::Null);
+    assert_eq!([held("2100-01-05"), listed("2100-01-05")], [json!([]), json!([])]);
+    has(&acme.get(&path), json!({"state": "cancelled", "start": midnight, "minutes": 30}));
+}
+
+#[test]
+fn an_old_record_that_lacks_a_cell_is_shown_to_have_lost_its_door() {
+    let mut rows = old_appointment("b0", '1', "A", &utc("08:00"), 4, 15);
+    rows.as_object_mut().unwrap().remove(&format!("facility/f/{DAY}T08:30Z a")).unwrap();
+    let federation = Federation::with_rows("--peers 1", &[("b0", old_facility(always_open("UTC", 15))), ("b0", rows)]);
+    let (acme, path) = (&federation.peers[0], format!("/v1/appointments/{}", "1".repeat(20)));
+    has(&acme.get(&path), json!({"minutes": 60, "stranded": "door A is no longer held for it"}));
+    has(&acme.post(&format!("{path}/move"), json!({"start": utc("08:00")})), json!({"result": "booked"}));
+    has(&acme.get(&path), json!({"minutes": 60, "stranded": null}));
+    has(&acme.post("/v1/appointments", request("A", "08:30", 15)), json!({"result": "taken"}));
+}
