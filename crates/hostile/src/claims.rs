@@ -114,7 +114,8 @@ fn accept(claim: Claim) -> Option<()> {
             let applied = log.tip.apply(log.pool(TIP), &decode(&encode(&block.step)).unwrap()).unwrap();
             assert_eq!(applied.state.id, block.state.id);
             for row in block.runs?.values().flat_map(|run| run.rows()) {
-                assert!(["@b1", "dock", "held"].contains(&row.key.namespace()));
+                let is_claims = proofs::claims::is_reserved(row.key.as_str().as_bytes());
+                assert!(is_claims || ["@b1", "dock", "held"].contains(&row.key.namespace()));
             }
         }
         Claim::Read(keys, proof) => {

@@ -9,6 +9,7 @@ mod documents;
 mod history;
 mod keeper;
 mod node;
+mod pages;
 mod script;
 mod words;
 
@@ -19,7 +20,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 22] = [
+pub const TARGETS: [Target; 23] = [
     Target { name: "frames", run: bytes::frames, seeds: bytes::frame_seeds },
     Target { name: "messages", run: bytes::messages, seeds: bytes::message_seeds },
     Target { name: "files", run: bytes::files, seeds: bytes::file_seeds },
@@ -28,6 +29,7 @@ pub const TARGETS: [Target; 22] = [
     Target { name: "reads", run: claims::check, seeds: claims::read_seeds },
     Target { name: "copies", run: claims::check, seeds: claims::copy_seeds },
     Target { name: "states", run: claims::check, seeds: claims::state_seeds },
+    Target { name: "pages", run: pages::run, seeds: pages::seeds },
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "keeper", run: keeper::run, seeds: keeper::seeds },
     Target { name: "packets", run: bytes::packets, seeds: bytes::packet_seeds },

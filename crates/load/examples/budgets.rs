@@ -1,17 +1,20 @@
 //! What a booking and a block cost on one core, each beside its budget.
 //!
-//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE]]]
+//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE [DOORS]]]]
 //!
 //! The bookings are those of `harborline workload bookings` with 3,000 brokers, five blocks to a second. AGE is how many
 //! blocks before the tip each booking read. Links and disks are not counted, and each time is a median over blocks.
+//! With DOORS, each booking is instead an appointment at any of that many doors: a take, and a record with a load.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use fixtures::{Contents, Log, found, part, secret, voting};
+use fixtures::claims::{take, taking, wish};
+use fixtures::{Contents, Dice, Log, found, part, secret, voting};
 use harborline_load::trace::{Ask, Op};
 use harborline_load::workload::{self, Args, Name};
 use proofs::certificate::{Motion, Statement};
+use proofs::claims::{self, Kind, Resource, Tag, Take};
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::committee::{SEATS, Seats};
 use proofs::fold::{Fold, FoldResult};
@@ -20,7 +23,7 @@ use proofs::row::{Kept, Past, Row};
 use proofs::run::{Link, Run};
 use proofs::transaction::{Basis, Offer, Part, SHEAF_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write};
 use proofs::tree::Tree;
-use proofs::{Folder, Height, SecretKey, Shard, Shards};
+use proofs::{BrokerId, Folder, Height, SecretKey, Shard, Shards, Value};
 use protocol::ledger::{Block, Payload, Step};
 
 #[global_allocator]
@@ -32,6 +35,7 @@ const BLOCK_MS: u64 = 200;
 const SIGNING_MS: u64 = 25;
 /// These follow the blocks that fill the window.
 const TIMED_BLOCKS: u64 = 32;
+const RECORD_BYTES: usize = 200;
 const KEYS: usize = 500_000_000;
 /// How many seats a carrier sends a fold's witness to, if they answer.
 const FOLD_SEATS: f64 = 80.0;
@@ -80,9 +84,40 @@ fn offer(op: &Op, read_height: Height) -> Option<Offer> {
     })
 }
 
-fn sign(log: &Log, signers: &[SecretKey], ops: &[Op], read_height: Height) -> Vec<SignedTransaction> {
+/// An appointment in `op`'s place, on one of 30 days. A tenth of the 20,000 facilities have nearly half of them.
+fn appointment(op: &Op, plain: Offer, doors: u16) -> Offer {
+    let mut dice = Dice::new(proofs::Hash::of("appointment", &op.id).number());
+    let facility = (dice.below(20_000).pow(3) / 20_000u64.pow(2)) as u32;
+    let name = claims::Name::new(Kind::Facility, &format!("ord-{facility}")).unwrap();
+    let resource = Resource { name, owner: BrokerId(facility % BROKERS) };
+    let (start, own) = (30 * dice.below(30 * 48) as u32, op.broker);
+    let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
+    let id = String::from_iter(tag.0.map(|byte| format!("{byte:02x}")));
+    let reads =
+        format!("{} @b{own}/.keys/seal-to @b{}/.keys/seal-to", resource.plan_key(None), resource.owner);
+    // A sealed load does not compress.
+    let value = Value::new(Vec::from_iter((0..RECORD_BYTES).map(|_| dice.below(256) as u8))).ok();
+    let record =
+        Write { key: format!("@b{own}/.freight/records/{id}").parse().unwrap(), value, basis: Basis::Read };
+    let claims = taking([Take { resource, tag, ..take([wish(start..start + 60, 0..doors, 1)]) }]);
+    Offer::to_claim(
+        plain.nonce,
+        plain.read_height,
+        Part { writes: List::first_of([record]), ..part(&reads) },
+        claims,
+    )
+}
+
+fn sign(
+    log: &Log,
+    signers: &[SecretKey],
+    ops: &[Op],
+    read_height: Height,
+    doors: u16,
+) -> Vec<SignedTransaction> {
     let mut together = BTreeMap::<_, Vec<Vec<_>>>::new();
     for (op, offer) in ops.iter().filter_map(|op| Some((op, offer(op, read_height)?))) {
+        let offer = if doors > 0 { appointment(op, offer, doors) } else { offer };
         let sheaves = together.entry((op.at_ms / SIGNING_MS, op.broker as usize)).or_default();
         let mut sheaf = sheaves.pop_if(|last| last.len() < SHEAF_MAX).unwrap_or_default();
         sheaf.push(offer.unsigned(log.genesis.id(), signers[op.broker as usize].peer_key()));
@@ -130,6 +165,7 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
     assert_eq!(block.state.header().transactions as usize, transactions.len());
     let rows = block.runs.iter().flat_map(|runs| runs.values()).map(Run::count).sum::<usize>();
     samples.add("rows", rows as f64);
+    samples.add("weight", block.state.header().weight.into());
     samples.add("bookings", transactions.len() as f64);
     let (delta, id) = (encode(&block.step), block.state.id);
     samples.add("delta bytes", delta.len() as f64);
@@ -182,7 +218,7 @@ fn main() {
     let mut ops = workload::ops(&trade).unwrap().peekable();
     for height in 1..=WINDOW_BLOCKS + TIMED_BLOCKS {
         let due = Vec::from_iter(std::iter::from_fn(|| ops.next_if(|op| op.at_ms < height * BLOCK_MS)));
-        let transactions = sign(&log, &signers, &due, log.tip.id.height.minus(age));
+        let transactions = sign(&log, &signers, &due, log.tip.id.height.minus(age), argument(4, 0) as u16);
         if height == WINDOW_BLOCKS + 1 {
             (full, runs) = Default::default();
         }
@@ -199,6 +235,7 @@ fn main() {
         "measured"
     );
     line("a booking on the wire, B", each("bytes"), "200");
+    line("    its weight", each("weight"), "");
     line("decoding and deciding, µs", each("decode") + beyond_fixed("decide"), "3");
     line("    decoding and ids", each("decode"), "");
     line("    order, window, rights, runs, outcomes, table and coding", beyond_fixed("decide"), "");

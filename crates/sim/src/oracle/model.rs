@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::body::{Body, Decided};
+use proofs::claims::Stamp;
 use proofs::codec::decode;
-use proofs::outcome::Verdict;
+use proofs::outcome::{Denial, Verdict};
 use proofs::read::Watched;
 use proofs::row::Row;
 use proofs::transaction::{Basis, Offer, Part, Path, Read, TransactionId, Write};
 use proofs::{BrokerId, Folder, Genesis, Hash, Header, Height, Key, Position, Value, Writer};
 
+use super::claims::Pages;
 use super::roll::Roll;
 
 /// The design's number, written out so that a change to the code's own does not go unseen.
@@ -19,6 +21,7 @@ const WINDOW: u64 = 64;
 pub struct Model {
     genesis: Arc<Genesis>,
     pub roll: Roll,
+    pages: Pages,
     /// Each key's writes, oldest first.
     writes: BTreeMap<Key, Vec<Row>>,
     folders: BTreeMap<Folder, Height>,
@@ -47,6 +50,7 @@ impl Model {
         let (folders, overwritten, outcomes, ruled_out, requests, counts) = Default::default();
         Self {
             roll: Roll::new(&genesis),
+            pages: Pages::default(),
             genesis,
             writes,
             folders,
@@ -60,8 +64,9 @@ impl Model {
 
     pub fn replay(&mut self, header: &Header, body: &Body) {
         body.folds.iter().for_each(|_| self.count("folds"));
+        let stamp = Stamp { generation: self.genesis.federation().generation.0, time: header.time };
         for (index, decided) in (0..).zip(&body.transactions) {
-            self.run(Position { height: header.height, index }, decided);
+            self.run(Position { height: header.height, index }, stamp, decided);
         }
         body.deeds().for_each(|deed| self.roll.check_signer(&deed));
         // Only now, since rights come from the block before.
@@ -75,7 +80,8 @@ impl Model {
         *self.counts.entry(what).or_default() += 1;
     }
 
-    fn run(&mut self, position: Position, Decided { transaction, verdict, .. }: &Decided) {
+    fn run(&mut self, position: Position, stamp: Stamp, decided: &Decided) {
+        let Decided { transaction, verdict, .. } = decided;
         let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
         // The way to a sheaf's root is written out, so that one which leaves out the id does not go unseen.
         let (path, signature): (Path, _) = decode(transaction.seal()).expect("a seal decodes");
@@ -98,11 +104,20 @@ impl Model {
         }
         let writer = self.roll.writer(&transaction.signer());
         let expected = self.judge(offer, writer, position.height, age);
+        if let Some(claims) = &offer.claims {
+            self.pages.check(claims, decided.writer.broker, offer.read_height, *verdict);
+        }
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),
             Verdict::Conflict { .. } => (Expected::Conflict, "verdict: conflict"),
             Verdict::Claimed(_) => (Expected::Committed(0), "verdict: claimed"),
-            Verdict::Contested(_) => (Expected::Conflict, "verdict: contested"),
+            Verdict::Contested(_) if expected == Expected::Committed(0) => {
+                return self.count("verdict: contested");
+            }
+            Verdict::Contested(_) => panic!("{id} is contested, and should be {expected:?}"),
+            Verdict::Denied(Denial::Claim(_)) if offer.claims.is_some() => {
+                return self.count("verdict: claims denied");
+            }
             Verdict::TooOld => (Expected::TooOld, "verdict: too old"),
             Verdict::Denied(_) => (Expected::Denied, "verdict: denied"),
             Verdict::Full => {
@@ -142,9 +157,20 @@ impl Model {
                 self.count("overwrites of a key in one block");
             }
             let row = Row { key: write.key.clone(), value: write.value.clone(), writer, position };
-            self.folders.insert(write.key.folder(), position.height);
-            self.writes.entry(write.key.clone()).or_default().push(row);
+            self.write(row);
         }
+        if let Some(commit) = decided.commit(position, stamp) {
+            self.pages.add(commit);
+            commit.rows(|key, value| {
+                let key = crate::plan::text(String::from_utf8_lossy(key));
+                self.write(Row { key, value: Value::new(value.to_vec()).ok(), writer, position });
+            });
+        }
+    }
+
+    fn write(&mut self, row: Row) {
+        self.folders.insert(row.key.folder(), row.position.height);
+        self.writes.entry(row.key.clone()).or_default().push(row);
     }
 
     fn judge(&self, offer: &Offer, writer: Option<Writer>, height: Height, age: u64) -> Expected {
@@ -258,7 +284,7 @@ impl Model {
     }
 
     pub fn rule_out(&mut self, id: TransactionId) {
-        let has_committed = matches!(self.outcome(id), Some((_, Verdict::Committed { .. })));
+        let has_committed = self.outcome(id).is_some_and(|(_, verdict)| verdict.choice().is_some());
         assert!(!has_committed, "{id} has committed, and its client was told that it had not");
         self.ruled_out.insert(id);
     }

@@ -19,7 +19,7 @@ use protocol::keeper::{self, At};
 use protocol::message::{Message, Question};
 
 pub use self::cabal::Cabal;
-use self::rogue::Rogue;
+pub(crate) use self::rogue::Rogue;
 use crate::plan::text;
 use crate::world::Sim;
 

@@ -1,5 +1,6 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod claims;
 mod couriers;
 mod deeds;
 mod false_folds;

@@ -28,7 +28,7 @@ fn claimed(entry: &Entry) -> BTreeSet<Cell> {
 
 impl World {
     fn ignored(&self) -> Vec<Entry> {
-        let mut entries = self.now.entries();
+        let mut entries = self.now.entries.clone();
         let sheets = self.sheets(&entries);
         let counted =
             BTreeSet::from_iter(sheets.iter().flat_map(|sheet| sheet.counted()).map(|it| it.position));
@@ -67,6 +67,7 @@ impl World {
             parent.registry.account(dock().owner).unwrap().barred.contains(&BrokerId(sent.signer));
         assert!(entries.is_empty() || !is_barred, "a barred broker wrote in a page");
         self.now.rows.extend(rows);
+        self.now.entries.extend_from_slice(&entries);
         let ignored = self.ignored();
         for entry in &entries {
             assert!(self.keys.insert(entry.key(&dock())), "a lost row's name was used again");
@@ -127,9 +128,9 @@ impl World {
             }
             assert_eq!(held, covered(live(&copied).filter(|claim| claim.tag == *tag)), "a loss was silent");
         }
-        self.check_receipts(self.now.entries(), Shown::All, &views);
+        self.check_receipts(self.now.entries.clone(), Shown::All, &views);
 
-        let (mut needed, mut accounts) = (self.now.entries(), BTreeMap::<_, usize>::new());
+        let (mut needed, mut accounts) = (self.now.entries.clone(), BTreeMap::<_, usize>::new());
         let (sheets, ignored) = (self.sheets(&needed), self.ignored());
         let evicted = |entry: &Entry| sheets[usize::from(entry.page != page(0))].evicted(entry.holder);
         needed.retain(|entry| Some(entry.position) >= evicted(entry) && !ignored.contains(entry));

@@ -72,7 +72,7 @@ impl World {
 
     /// Whether all of these rows are sure to count.
     fn has_room(&self, signer: u32, read: usize, claims: &Claims) -> bool {
-        let (sheets, signer) = (self.sheets(&self.past[read].entries()), BrokerId(signer));
+        let (sheets, signer) = (self.sheets(&self.past[read].entries), BrokerId(signer));
         let wished = claims.takes.iter().flat_map(|take| &take.wishes).flat_map(|wish| wish.span().pages());
         let amended = claims.amendments.iter().filter(|each| each.change != Change::Evict);
         (wished.map(|(page, _)| (page, signer, Party::Holder)))

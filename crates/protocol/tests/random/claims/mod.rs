@@ -64,6 +64,8 @@ struct Sent {
 struct History {
     tip: Arc<State>,
     rows: Vec<Row>,
+    /// Those of the rows that lie in the dock's pages.
+    entries: Vec<Entry>,
     told: BTreeMap<Tag, Told>,
     requests: BTreeMap<Tag, Request>,
     /// All that any receipt has said.
@@ -108,23 +110,19 @@ impl History {
     fn time(&self) -> Time {
         self.tip.header().time
     }
-
-    fn entries(&self) -> Vec<Entry> {
-        self.rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry).collect()
-    }
 }
 
 impl World {
     fn new(seed: u64) -> Self {
         let log =
             Log::new(found(&[(1, 1); 6], Settings { epoch_blocks: 1000, fold_period: 64, ..settings() }));
-        let (rows, told, requests, proved, old, past, deeds, keys, counts) = Default::default();
+        let (rows, entries, told, requests, proved, old, past, deeds, keys, counts) = Default::default();
         let mut world = Self {
             dice: Dice::new(seed),
             follower: Follower::of(&log),
             limits: if seed % 5 == 4 { Limits { counted_rows: 4, window_rows: 2 } } else { Limits::PROTOCOL },
             liars: [&LIARS[..seed as usize % 3], &[OWNER][..seed as usize % 2]].concat(),
-            now: History { tip: log.tip.clone(), rows, told, requests, proved },
+            now: History { tip: log.tip.clone(), rows, entries, told, requests, proved },
             log,
             old,
             past,
@@ -152,7 +150,7 @@ impl World {
     }
 
     fn views(&self, history: &History) -> [View; 2] {
-        self.sheets(&history.entries()).map(|sheet| sheet.at(history.time()))
+        self.sheets(&history.entries).map(|sheet| sheet.at(history.time()))
     }
 
     /// Loses up to two turns. Requests that were answered in those are sent again under their keys.
