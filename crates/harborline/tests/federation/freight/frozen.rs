@@ -5,7 +5,8 @@ use std::fs;
 use serde_json::{Map, Value, json};
 
 use super::{DAY, always_open, columns, wish, with};
-use crate::harness::{Federation, has};
+use crate::harness::{Federation, Running, has};
+use crate::upgrade::fixture::Version1;
 
 impl Federation {
     /// A federation that begins with some brokers' rows. A value that is not text is stored as its JSON.
@@ -117,4 +118,47 @@ fn an_old_record_that_lacks_a_cell_is_shown_to_have_lost_its_door() {
     has(&acme.post(&format!("{path}/move"), json!({"start": utc("08:00")})), json!({"result": "booked"}));
     has(&acme.get(&path), json!({"minutes": 60, "stranded": null}));
     has(&acme.post("/v1/appointments", request("A", "08:30", 15)), json!({"result": "taken"}));
+}
+
+#[test]
+fn one_feed_and_one_history_go_across_the_switch() {
+    let old = Version1::open();
+    let (federation, moved) = (&old.federation, old.answer("move"));
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    let id = moved["appointment"]["id"].as_str().unwrap();
+    let from = &old.answer("release")["height"];
+    let watch = || Running::start(&mut federation.command(&format!("appointment watch --json --broker b1 --from {from}")));
+    let next = |watch: &Running| {
+        let change: Value = serde_json::from_str(&watch.line_with("kind")).unwrap();
+        json!([change["kind"], change["appointment"]["load"]])
+    };
+    let reads = || {
+        let paths = ["appointments", "facilities/ORD-17/free", "facilities/ORD-17/day", "trailers"];
+        let paths = paths.map(|path| format!("/v1/{path}?day={DAY}")).into_iter().chain(["/v1/facilities".into()]);
+        Vec::from_iter(paths.map(|path| with(acme.get(&path), json!({"height": null}))))
+    };
+    let (early, before) = (watch(), reads());
+    assert_eq!(next(&early), json!(["booked", "undelivered"]));
+    let loads = json!([["before-recovery"], ["after-rekey"], ["moved"], ["undelivered"]]);
+    assert_eq!(columns(&before[0]["appointments"], &["load"]), loads);
+
+    federation.switch();
+    assert_eq!(reads(), before);
+    let to = json!({"start": super::at("16:00"), "door": "2", "replaces": moved["appointment"]["version"]});
+    has(&acme.post(&format!("/v1/appointments/{id}/move"), to), json!({"result": "booked"}));
+    let closures = json!({"closures": [{"start": super::at("16:00"), "end": super::at("17:00")}]});
+    owner.expect(200, "PUT /v1/facilities/ORD-17?strand=true", with(super::plan(&["1", "2"]), closures));
+    let late = watch();
+    assert_eq!(next(&late), json!(["booked", "undelivered"]));
+    for watch in [early, late] {
+        assert_eq!([next(&watch), next(&watch)], [json!(["moved", "moved"]), json!(["stranded", "moved"])]);
+    }
+    let history = acme.get(&format!("/v1/appointments/{id}/history"))["revisions"].clone();
+    let revisions = Value::from_iter(history.as_array().unwrap().iter().map(|it| it["appointment"]["change"].clone()));
+    assert_eq!(revisions, json!(["booked", "moved", "moved", "stranded"]));
+    for (revision, clock) in history.as_array().unwrap().iter().zip(["12:00", "13:00", "16:00", "16:00"]) {
+        let height = &revision["height"];
+        federation.out(&format!("appointment receipt {id} at-{height} --height {height} --broker b1"));
+        federation.run(&format!("verify at-{height} --genesis genesis")).says(0, &super::at(clock));
+    }
 }

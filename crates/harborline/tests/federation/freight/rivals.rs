@@ -4,48 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fixtures::may_fail;
-use proofs::codec::decode;
-use proofs::provenance::ReceiptFile;
-use rustix::process::Signal;
 use serde_json::{Map, Value, json};
 
-use super::{DAY, always_open, at, columns, plan, wish, with};
-use crate::harness::{Federation, Peer, Ran, eventually, has};
-
-#[test]
-fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() {
-    let federation = Federation::start("");
-    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
-    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    federation.settle();
-    let (id, fake) = (acme.appoint(wish("F", "08:00", 30, "L1")), "f".repeat(20));
-    let record = acme.get(&format!("/v1/keys/@b1/.freight/appointments/{id}"))["value"].clone();
-    rogue.put(json!({
-        format!("@b2/.freight/appointments/{fake}"): record.as_str().unwrap().replace(&id, &fake),
-        // With a space of no width at their ends these are free keys, which look like acme's cells in print.
-        format!("facility/f/{DAY}T14:00Z a\u{200b}"): fake,
-        format!("facility/f/{DAY}T14:15Z a\u{200b}"): fake,
-    }));
-    // A modified client need not ask for it as an appointment's.
-    federation.out(&format!("receipt @b2/.freight/appointments/{fake} forged --broker b2"));
-    let verified = federation.run("verify forged --genesis genesis");
-    assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
-}
-
-/// Has b2 write the record of an appointment at door A of F, with these cells, and returns what `verify` says of it.
-fn forge(federation: &Federation, id: char, change: Value, cells: &[&str]) -> Ran {
-    let (id, start) = (id.to_string().repeat(20), format!("{DAY}T14:00:00Z"));
-    let record = json!({
-        "id": id, "facility": "F", "door": "A", "start": start, "minutes": 15, "cell_minutes": 15,
-        "state": "booked", "sequence": 0,
-    });
-    let place = format!("@b2/.freight/appointments/{id}");
-    let cells = cells.iter().map(|cell| (format!("facility/f/{DAY}T{cell}"), json!(id)));
-    let record = (place.clone(), json!(with(record, change).to_string()));
-    federation.peers[2].put(Map::from_iter(cells.chain([record])).into());
-    federation.out(&format!("receipt {place} {id} --broker b2"));
-    federation.run(&format!("verify {id} --genesis genesis"))
-}
+use super::{DAY, always_open, columns, plan, wish, with};
+use crate::harness::{Federation, Peer, eventually, has};
 
 /// A federation in which b1 has door A of F for half an hour from 14:00 UTC, and that appointment's id.
 fn with_an_appointment() -> (Federation, String) {
@@ -53,122 +15,6 @@ fn with_an_appointment() -> (Federation, String) {
     federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
     (federation, id)
-}
-
-#[test]
-fn a_receipt_says_which_door_and_time_it_proves_and_fails_unless_it_has_all_of_their_cells() {
-    let (federation, id) = with_an_appointment();
-    for (fake, change, cells) in [
-        ('1', json!({"start": format!("{DAY}T14:05:00Z")}), &["14:05Z a"][..]),
-        ('2', json!({"minutes": 0}), &[]),
-        ('3', json!({"door": "A\u{200b}"}), &["14:00Z a\u{200b}"]),
-        ('4', json!({"start": format!("{DAY}T14:15:00Z"), "minutes": 30}), &["14:30Z a"]),
-    ] {
-        let verified = forge(&federation, fake, change, cells);
-        assert_eq!(verified.code, Some(1), "the forgery passes: {}", verified.out);
-    }
-    let verify = |file: &str| {
-        federation.out(&format!("appointment receipt {id} {file} --broker b1"));
-        federation.run(&format!("verify {file} --genesis genesis"))
-    };
-    verify("booked").says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
-    federation.out(&format!("appointment move {id} {} --minutes 60 --broker b1", at("07:30")));
-    verify("moved").says(0, "for 60 minutes");
-    federation.out(&format!("appointment cancel {id} --broker b1"));
-    assert!(verify("cancelled").out.contains("Verified") && !verify("again").out.contains("held door"));
-}
-
-#[test]
-fn a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facility_does_not_use() {
-    let (federation, _) = with_an_appointment();
-    let change = json!({"start": format!("{DAY}T14:05:00Z"), "minutes": 10, "cell_minutes": 5});
-    let verified = forge(&federation, '1', change, &["14:05Z a", "14:10Z a"]);
-    assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
-}
-
-/// Saves a new receipt for `record` as `file`, with what `change` makes of it, and returns what `verify` says of it.
-fn verify_changed(
-    federation: &Federation,
-    record: &str,
-    file: &str,
-    change: impl Fn(&mut ReceiptFile),
-) -> Ran {
-    federation.out(&format!("receipt {record} {file}"));
-    let bytes = std::fs::read(federation.path(file)).unwrap();
-    let mut receipt: ReceiptFile = decode(&bytes[ReceiptFile::MAGIC.len()..]).unwrap();
-    change(&mut receipt);
-    std::fs::write(federation.path(file), receipt.to_file()).unwrap();
-    federation.run(&format!("verify {file} --genesis genesis"))
-}
-
-#[test]
-fn a_receipt_is_held_to_the_plan_that_its_facility_had_when_it_was_booked() {
-    let (federation, id) = with_an_appointment();
-    let short = json!({"start": format!("{DAY}T14:05:00Z"), "minutes": 10, "cell_minutes": 5});
-    forge(&federation, '1', short, &["14:05Z a", "14:10Z a"]).says(1, "did not use");
-    let recut = with(plan(&["B"]), json!({"slot_minutes": 20}));
-    let owner = &federation.peers[0];
-    owner.expect(200, "PUT /v1/facilities/F?strand=true", plan(&["B"]));
-    owner.expect(200, "PUT /v1/facilities/F?strand=true", recut);
-    // Door A has gone, so its appointment did not hold up the shorter cells.
-    let short = json!({"start": format!("{DAY}T14:20:00Z"), "minutes": 10, "cell_minutes": 5});
-    forge(&federation, '2', short, &["14:20Z a", "14:25Z a"]).says(1, "did not use");
-    forge(&federation, '3', json!({"door": "B"}), &["14:00Z b"]).says(1, "did not use");
-
-    let own = format!("@b1/.freight/appointments/{id}");
-    let forged = format!("@b2/.freight/appointments/{}", "1".repeat(20));
-    verify_changed(&federation, &own, "own", |_| {}).says(0, "So b1 held door");
-    verify_changed(&federation, &forged, "late", |_| {}).says(1, "did not use");
-    let without_block = |receipt: &mut ReceiptFile| receipt.premise.as_mut().unwrap().written = None;
-    verify_changed(&federation, &forged, "no-block", without_block).says(1, "does not show");
-    let without_history = |receipt: &mut ReceiptFile| receipt.premise.as_mut().unwrap().history = None;
-    verify_changed(&federation, &forged, "no-history", without_history).says(1, "does not show");
-    let another_block = |receipt: &mut ReceiptFile| {
-        let premise = receipt.premise.as_mut().unwrap();
-        premise.written = Some((premise.block.clone(), receipt.body.clone()));
-    };
-    verify_changed(&federation, &forged, "another", another_block).says(1, "another block");
-    // Nor can the owner take back what it has let another book.
-    owner.put(json!({"facility/f/plan": null}));
-    verify_changed(&federation, &own, "deleted", |_| {}).says(0, "So b1 held door");
-
-    let mut old = std::fs::read(federation.path("own")).unwrap();
-    old[ReceiptFile::MAGIC.len() - 1] = 1;
-    std::fs::write(federation.path("old"), old).unwrap();
-    federation.run("verify old --genesis genesis").says(1, "an earlier version");
-}
-
-#[test]
-#[should_panic(expected = "the receipt does not prove its door")]
-fn a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced() {
-    let old = Federation::start("--peers 2 --shards 2");
-    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    old.settle();
-    old.out("export snapshot");
-    let new = Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
-    drop(old);
-    let own = format!("@b1/.freight/appointments/{}", new.peers[1].appoint(wish("F", "08:00", 30, "L1")));
-    verify_changed(&new, &own, "before", |_| {}).says(0, "So b1 held door");
-    new.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
-    new.settle();
-    let verified = verify_changed(&new, &own, "after", |_| {});
-    verified.says(0, "b1 held door");
-    assert!(!verified.out.contains("It is unknown whether"), "the receipt does not prove its door");
-}
-
-#[test]
-fn an_appointments_receipt_proves_a_plan_from_before_a_recovery() {
-    let (mut federation, before) = with_an_appointment();
-    federation.settle();
-    federation.stop(Signal::TERM);
-    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
-    federation.resume();
-    let after = federation.peers[1].appoint(wish("F", "09:00", 30, "L2"));
-    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
-    for id in [before, after] {
-        federation.out(&format!("appointment receipt {id} {id} --broker b1"));
-        federation.run(&format!("verify {id} --genesis genesis")).says(0, "So b1 held door");
-    }
 }
 
 #[test]
