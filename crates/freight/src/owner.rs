@@ -21,6 +21,9 @@ pub struct Title {
     pub is_old: bool,
     /// The plan or the run that this owner had under version 1.
     pub old_plan: Option<Row>,
+    /// Whether version 1's deed is later than another broker's plan or run. Nothing is booked there, since its writer may
+    /// be a rival that would read the loads.
+    pub is_contested: bool,
 }
 
 impl Title {
@@ -38,7 +41,9 @@ impl Title {
         let owner = if run.is_some() { old_owner.or(new_owner) } else { new_owner.or(old_owner) }?;
         let is_old = old_owner == Some(owner);
         let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
-        Some(Self { id: id.clone(), resource: Resource { name: name_of(id, run), owner }, is_old, old_plan })
+        let is_late = |(plan, deed): (&Row, &Row)| plan.writer.broker != owner && plan.position < deed.position;
+        let is_contested = is_old && row(1).zip(row(2)).is_some_and(is_late);
+        Some(Self { id: id.clone(), resource: Resource { name: name_of(id, run), owner }, is_old, old_plan, is_contested })
     }
 }
 
@@ -58,7 +63,16 @@ impl Freight {
         Ok(self.titles(snapshot, std::slice::from_ref(id), run).await?.remove(0))
     }
 
-    /// The same for many names, in one round of reads at most.
+    /// Fails if `title`, which is that of `what`, is contested.
+    pub(crate) async fn check_uncontested(&self, title: &Title, what: impl FnOnce() -> String) -> Result<(), Error> {
+        if !title.is_contested {
+            return Ok(());
+        }
+        let (what, rival) = (what(), self.name_of(title.resource.owner).await?);
+        Err(Error::Conflict(format!("another broker made {what}, and {rival} has taken its name. It needs another name")))
+    }
+
+    /// The owners of many names, in one round of reads at most.
     pub(crate) async fn titles(
         &self,
         snapshot: &Snapshot,

@@ -217,6 +217,7 @@ impl Freight {
 
     /// The surveyed run, or why it cannot be booked.
     pub(crate) async fn run(&self, which: &Which, survey: &RunSurvey) -> Result<Run, Error> {
+        self.check_uncontested(&survey.title, || which.title()).await?;
         match (&survey.run, &survey.plan) {
             (Some(run), _) => Ok(run.clone()),
             (None, None) => Err(which.not_offered()),

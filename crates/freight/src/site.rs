@@ -280,6 +280,7 @@ impl Freight {
 
     /// The site's plan, or why it has none that can be booked.
     pub(crate) async fn published(&self, site: &Site) -> Result<Published, Error> {
+        self.check_uncontested(&site.title, || format!("facility {}", site.id())).await?;
         match (&site.published, &site.plan) {
             (Some(published), _) => Ok(published.clone()),
             (None, None) => Err(no_facility(site.id())),

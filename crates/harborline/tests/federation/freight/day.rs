@@ -133,10 +133,10 @@ fn no_edit_silently_strands_an_appointment_or_oversells_a_trailer() {
 
     // Finer slots leave the appointment all of its time.
     let closed = json!({"slot_minutes": 15, "closures": [{"start": DAY, "end": DAY, "door": "1"}]});
-    owner.expect(200, put, with(doors.clone(), closed));
+    let version = &owner.expect(200, put, with(doors.clone(), closed))["version"];
     bolt.refuses(422, BOOK, with(wish("F", "10:00", 15, "L2"), json!({"door": "1"})), "is closed");
     has(&bolt.post("/v1/appointments", wish("F", "08:45", 15, "L2")), json!({"result": "taken"}));
-    let forced = owner.expect(200, &format!("{put}?strand=true"), plan(&["1"]));
+    let forced = owner.expect(200, &format!("{put}?strand=true&replaces={version}"), plan(&["1"]));
     assert_eq!(columns(&forced["stranded"], &["holder", "id"]), json!([["b1", id]]));
     federation.settle();
     federation.run(&format!("appointment list {DAY} --broker b1")).says(0, "STRANDED: F has no door 2");

@@ -9,17 +9,21 @@ use crate::harness::{Federation, Running, has};
 use crate::upgrade::fixture::Version1;
 
 impl Federation {
-    /// A federation that begins with some brokers' rows. A value that is not text is stored as its JSON.
+    /// A federation that begins with some brokers' rows.
     pub(super) fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
         let mut lines = String::new();
         for (broker, (key, value)) in rows.iter().flat_map(|(by, rows)| rows.as_object().unwrap().iter().map(move |it| (by, it))) {
-            let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-            lines += &format!("{}\n", json!({"key": key, "value": value, "broker": broker}));
+            lines += &format!("{}\n", json!({"key": key, "value": as_text(value), "broker": broker}));
         }
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, lines).unwrap();
         Self::start(&format!("{flags} --import {}", file.path().display()))
     }
+}
+
+/// A value that is not text is stored as its JSON.
+pub fn as_text(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
 /// Version 1's rows of the facility F.
@@ -142,8 +146,13 @@ fn one_feed_and_one_history_go_across_the_switch() {
     let loads = json!([["before-recovery"], ["after-rekey"], ["moved"], ["undelivered"]]);
     assert_eq!(columns(&before[0]["appointments"], &["load"]), loads);
 
+    // A rival writes the deed of a facility that was made without one.
+    owner.put(json!({"facility/g/plan": json!({"id": "G", "plan": super::plan(&["A"])}).to_string()}));
+    federation.peers[2].put(json!({"facility/g/plan/deed": "{}"}));
     federation.switch();
     assert_eq!(reads(), before);
+    federation.peers[2].ask("PUT /v1/facilities/G", &[], &super::plan(&["A"]).to_string());
+    acme.refuses(409, "POST /v1/appointments", wish("G", "08:00", 30, "L"), "b2 has taken its name");
     let to = json!({"start": super::at("16:00"), "door": "2", "replaces": moved["appointment"]["version"]});
     has(&acme.post(&format!("/v1/appointments/{id}/move"), to), json!({"result": "booked"}));
     let closures = json!({"closures": [{"start": super::at("16:00"), "end": super::at("17:00")}]});

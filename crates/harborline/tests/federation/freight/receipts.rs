@@ -5,7 +5,7 @@ use proofs::provenance::ReceiptFile;
 use rustix::process::Signal;
 use serde_json::{Map, Value, json};
 
-use super::frozen::{old_appointment, old_facility};
+use super::frozen::{as_text, old_appointment, old_facility};
 use super::{DAY, at, plan, wish, with};
 use crate::harness::{Federation, Ran};
 use crate::upgrade::fixture::Version1;
@@ -119,8 +119,9 @@ fn a_receipt_of_version_1_needs_all_of_its_cells_and_the_plan_that_its_facility_
     let old = Version1::open();
     let (federation, id) = (&old.federation, "a".repeat(20));
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
-    owner.put(old_facility(plan(&["A"])));
-    acme.put(old_appointment("b1", 'a', "A", &at("08:00"), 2, 15));
+    for (peer, rows) in [(owner, old_facility(plan(&["A"]))), (acme, old_appointment("b1", 'a', "A", &at("08:00"), 2, 15))] {
+        peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+    }
     verify(federation, &id, "booked").says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
     for (fake, change, cells) in [
         ('4', json!({"start": format!("{DAY}T15:05:00Z")}), &["15:05Z a"][..]),
@@ -158,9 +159,9 @@ fn a_receipt_of_version_1_needs_all_of_its_cells_and_the_plan_that_its_facility_
     owner.put(json!({"facility/f/plan": null}));
     verify_changed(federation, &own, "deleted", |_| {}).says(0, "So b1 held door");
 
-    let mut old = std::fs::read(federation.path("own")).unwrap();
-    old[ReceiptFile::MAGIC.len() - 1] = 1;
-    std::fs::write(federation.path("old"), old).unwrap();
+    let mut older = std::fs::read(federation.path("own")).unwrap();
+    older[ReceiptFile::MAGIC.len() - 1] = 1;
+    std::fs::write(federation.path("old"), older).unwrap();
     federation.run("verify old --genesis genesis").says(1, "an earlier version");
 
     // A receipt may lack a block from before a recovery. Without that plan it does not prove its door.
