@@ -35,6 +35,8 @@ pub fn row(row: &Row, start: &str) -> bool {
     let Some(value) = &row.value else { return false };
     let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
     _ = keys::confers_ownership(&row.key);
+    _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
+    _ = crate::notice::Notice::parse(value.as_bytes());
     let seal = |recipient| sealing::seal(&row.key, b"load", &[recipient]);
     let plan = Published::parse(&facility(), row.clone());
     let at = Minute::stored(start).unwrap_or(Minute::HORIZON);
@@ -42,6 +44,7 @@ pub fn row(row: &Row, start: &str) -> bool {
     plan.is_some_and(|plan| try_to_book(&plan.schedule, start, plan.schedule.plan.slot_minutes))
         | Recorded::parse(row).map(|old| old.cells()).is_some()
         | Run::parse(row).is_some()
+        | frozen::parse_cell(&facility(), row).is_some()
         | Booked::parse(row).is_some()
         | MovedTo::parse(row).is_some()
         | Id::held_in(value).is_some()

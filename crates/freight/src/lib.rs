@@ -79,7 +79,7 @@ pub use number::whole_or_none;
 pub use old_receipt::{appointments_in, receipt};
 pub use owner::deed_for;
 pub use plan::{Closure, Hours, Plan};
-pub use receipt::{ClaimReceipt, DoorHeld, Receipt};
+pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};
 pub use run::{Space, TrailerEntry, TrailerRun, TrailerRuns};
 pub use sealing::SealingKey;
 pub use site::{Facilities, Facility, FacilityEntry};

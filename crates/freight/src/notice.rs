@@ -29,7 +29,11 @@ impl Notice {
     /// An owner that holds the claim itself signs as the holder, so either party's note may be a notice.
     pub fn in_entry(entry: &Entry) -> Option<Self> {
         let Fact::Amendment { edit: Edit::Note(note), .. } = &entry.fact else { return None };
-        match &note[..] {
+        Self::parse(note)
+    }
+
+    pub fn parse(note: &[u8]) -> Option<Self> {
+        match note {
             [STRANDED, reason @ ..] => Some(Self::Stranded(tidy(&String::from_utf8_lossy(reason)))),
             [RESTORED] => Some(Self::Restored),
             _ => None,

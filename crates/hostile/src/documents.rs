@@ -8,7 +8,7 @@ use fixtures::secret;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
 use proofs::provenance::{Earlier, Held, Premise, Provenance, ReceiptFile, Witnesses};
-use proofs::read::HistoryProof;
+use proofs::read::{HistoryProof, KeyRange, Scan, ScanProof};
 use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::{Height, Key};
@@ -58,6 +58,8 @@ fn exported(file: &[u8]) -> Result<Vec<Row>, Box<dyn Error>> {
 pub fn exports(bytes: &[u8]) {
     static ROWS: LazyLock<Vec<Row>> = LazyLock::new(|| exported(&true_export()).unwrap());
     assert!(exported(bytes).ok().is_none_or(|rows| rows == *ROWS));
+    // No door was ever held in this log.
+    assert!(freight::ClaimReceipt::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed).is_err());
     if let Ok(committed) = ReceiptFile::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed) {
         assert!(committed.writes.iter().all(|row| written().any(|each| each == *row)));
         if let Some((key, held)) = committed.premise {
@@ -88,13 +90,26 @@ fn receipt_with(name: &str, height: u64) -> Vec<u8> {
     file
 }
 
+/// A receipt with true proofs that its facility has no owner.
+fn appointment_receipt() -> Vec<u8> {
+    let name = fixtures::claims::dock().name;
+    let prove = |key: Key| {
+        let scan = Scan::new(vec![(KeyRange::only(&key), None)]).unwrap();
+        (KeyRange::only(&key), List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))))
+    };
+    let (holder, tag, before, skips_evicted) = Default::default();
+    let (scans, pages) = (List::first_of(name.deed_keys().into_iter().map(prove)), List::first_of([fixtures::claims::page(0)]));
+    let subject = freight::Subject { facility: name.label, holder, tag, pages, before, skips_evicted };
+    freight::ClaimReceipt { provenance: provenance(), subject, scans }.to_file()
+}
+
 pub fn export_seeds() -> Vec<Vec<u8>> {
     let receipt =
         ReceiptFile { provenance: provenance(), body: HISTORY.body(), index: 0, premise: None }.to_file();
     assert!(!exported(&true_export()).unwrap().is_empty());
     // Its key is unchanged since, written before and since, written only since, and written in its own block.
     let premises = [("dock/1", 5), ("dock/0", 4), ("dock/0", 2), ("dock/0", TIP)];
-    [true_export(), receipt].into_iter().chain(premises.map(|(key, at)| receipt_with(key, at))).collect()
+    [true_export(), receipt, appointment_receipt()].into_iter().chain(premises.map(|(key, at)| receipt_with(key, at))).collect()
 }
 
 fn salvage(peer: &str, disk: Simulated) -> Salvage {
