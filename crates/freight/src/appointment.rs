@@ -40,7 +40,7 @@ pub struct Appointment {
     pub sequence: u32,
     /// What a move or a cancellation of this revision `replaces`.
     pub version: u64,
-    /// Why the appointment must be moved: its facility's plan no longer allows it, or it has lost some of its time.
+    /// Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time.
     pub stranded: Option<String>,
 }
 
@@ -160,7 +160,11 @@ impl Placed {
             change: self.change,
             sequence: self.sequence,
             version: self.version,
-            stranded: self.loss.clone().or_else(|| self.notice.clone()).filter(|_| self.state.holds_door()),
+            stranded: match self.state {
+                State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
+                State::Queued => Some(format!("an earlier claim has door {} for some of its time", self.door)),
+                state => self.loss.clone().or_else(|| self.notice.clone()).filter(|_| state.holds_door()),
+            },
         }
     }
 
@@ -170,7 +174,10 @@ impl Placed {
             Some(published) => published.terms().strands(&self.door, self.span, self.claims.first()?.holder, self.changed, now),
             None => Some(format!("{} no longer has a usable plan", self.site.id())),
         };
-        let is_to_come = self.state.holds_door() && self.span.end > now;
+        if !self.state.holds_door() {
+            return self.show(load);
+        }
+        let is_to_come = self.span.end > now;
         Appointment { stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(), ..self.show(load) }
     }
 }

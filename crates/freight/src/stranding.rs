@@ -72,9 +72,10 @@ impl Terms {
         state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
     }
 
-    /// Whether they strand `stretch` by the rules that they were saved with, whatever this program's are.
+    /// Whether they strand what is left of `stretch` by the rules that they were saved with, whatever this program's are.
     fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
-        self.schedule.strands(door, *span).or_else(|| self.shift(*span, *holder, last_changed(claims), now)).is_some()
+        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..*span };
+        self.schedule.strands(door, rest).or_else(|| self.shift(*span, *holder, last_changed(claims), now)).is_some()
     }
 
     /// What the holder of `stretch` has yet to be told.

@@ -42,14 +42,14 @@ function describe(appointment, version) {
   const isBooked = state === "booked";
   const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
   return [
-    heading([load ?? "(sealed)", " ", h(`span.tag.${isBooked ? "good" : ""}`, isBooked ? "Booked" : "Cancelled")]),
+    heading([load ?? "(sealed)", " ", h(`span.tag.${isBooked ? "good" : ""}`, state.replace(/^./, (first) => first.toUpperCase()))]),
     facts([
       [isBooked ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
       ["Where", [doors, `, door ${door}`]],
       ...detailsIn(appointment),
       ["Id", h("code", id)],
     ]),
-    stranded && h("p.note.bad", `This appointment no longer stands: ${stranded}. Move or cancel it.`),
+    stranded && h("p.note.bad", `This appointment no longer stands: ${stranded}. ${isBooked ? "Move or cancel it" : "Book it again"}.`),
     isBooked && session.mayWrite && actions(appointment, version),
   ];
 }

@@ -25,7 +25,7 @@ function draw(day, { appointments }) {
         h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", length(each.minutes))),
         " ",
         h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.facility}, door ${each.door}`)),
-        each.stranded && h("span.tag.bad", "Must be moved"),
+        each.stranded && h("span.tag.bad", each.state === "booked" ? "Must be moved" : "Has no door"),
       ),
     );
   const summary = appointments.length ? `${count(appointments.length, "appointment")}, by each facility's own clocks` : "No appointments";

@@ -125,7 +125,7 @@ function openHolding(facility, first) {
           heading(`Held by ${holding.holder}`, `${where({ ...holding, facility: facility.id })}, for ${length(holding.minutes)}`),
           holding.load ? [h("p", h("b", holding.load)), detailsOf(holding)] : h("p.quiet", "Its load is sealed to its holder and the facility's owner."),
           holding.stranded && h("p.note.bad", `The facility's plan no longer allows this: ${holding.stranded}.`),
-          holding.disputed && h("p.note.bad", "It is unknown whether this is true: another holding claims some of this time, or it changed while it was listed."),
+          holding.disputed && h("p.note.bad", "Another appointment was booked for some of this time before the upgrade. One of the two must be moved."),
         )
       : fill(box, heading("No longer held", `${first.holder} has moved or cancelled it.`));
   const isSame = (each) => each.holder === first.holder && (first.id ? each.id === first.id : each.door === first.door && each.start === first.start);

@@ -14,7 +14,6 @@ use harborline_client::{Broker, Client};
 use proofs::{BrokerId, Height};
 use proofs::claims::{Amendment, Area, Change, Claims, Entry, Fact, Kind, Lane, Minute, Name, Page, Publication, Resource, Span, Tag, Take, Target, Wish};
 use proofs::codec::List;
-use proofs::registry::{Card, Order};
 use protocol::Message;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -263,22 +262,11 @@ async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_chan
     }
 }
 
-/// A request key needs the sealing key that a broker's desk has, and genesis names another.
-async fn announce_sealing_key(federation: &Federation, number: u32) {
-    let (secret, broker) = (root_of(number), BrokerId(number));
-    let (name, announced) = SealingKey::of_root(&secret.seed()).announcement(&format!("b{number}"));
-    let card = Card::sign((federation.genesis.id(), broker), &secret, "root".parse().unwrap(), None, None);
-    let root = federation.client().0.broker(secret);
-    root.order(broker, Order::Enrol { card, may_write: true }).await.unwrap();
-    root.request().put(&[(name, Some(announced))]).await.unwrap();
-}
-
 /// Moves a long appointment, and holds the move's transaction back until `meanwhile` is done. The move must then be refused
 /// and write no claim, and a repeat must end the same.
 async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(&mut Dock, &str)) -> Error {
     let mut dock = Dock::open().await;
     dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
-    announce_sealing_key(&dock.federation, 1).await;
     let before = dock.book(1, ("B".into(), 35, 480)).await.unwrap();
     let (client, wire) = dock.federation.client();
     let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));

@@ -78,7 +78,7 @@ fn genesis(epoch_blocks: u64, held: &[&str], ghosts: u32) -> Genesis {
     let broker = |number| registry::Broker {
         name: format!("b{number}").parse().unwrap(),
         root: secret("root", number).peer_key(),
-        sealing: secret("root", number).peer_key(),
+        sealing: freight::SealingKey::of_root(&secret("root", number).seed()).public(),
         stake: u32::from(number < PEERS || number == PEERS && ghosts > 0),
         witness: Some(Voter::of(&witness(number))),
     };

@@ -66,7 +66,7 @@ async fn all_that_an_owner_does_reaches_the_holders_list_feed_and_history_and_ra
     dock.amend(0, 1, vec![Change::Of(target, Edit::Release(Some(area(1, 120, 30))))]).await.unwrap();
     expect(ChangeKind::Stranded, State::Booked, 60, Some("taken back")).await;
     dock.amend(0, 1, vec![Change::Evict]).await.unwrap();
-    expect(ChangeKind::Evicted, State::Evicted, 60, None).await;
+    expect(ChangeKind::Evicted, State::Evicted, 60, Some("taken door B back")).await;
 
     // A later eviction hides the earlier one from the page, and changes nothing that the holder is told.
     dock.amend(0, 1, vec![Change::Evict]).await.unwrap();

@@ -82,8 +82,9 @@ fn rubbish_takes_no_held_door_and_fails_no_honest_request() {
     owner.expect(200, "PUT /v1/facilities/F", plan(&["B"]));
     owner.expect(200, "PUT /v1/facilities/F?strand=true", plan(&["C"]));
 
-    has(&acme.post(&space, json!({"pallets": 4, "load": "L4"})), json!({"result": "taken"}));
-    has(&acme.post(&space, json!({"pallets": 3, "load": "L4"})), json!({"result": "booked"}));
+    // Position 7 counts too, since the run may have had it when it was taken.
+    has(&acme.post(&space, json!({"pallets": 3, "load": "L4"})), json!({"result": "taken"}));
+    has(&acme.post(&space, json!({"pallets": 2, "load": "L4"})), json!({"result": "booked"}));
     has(&acme.get(&format!("/v1/trailers/T/{DAY}")), json!({"pallets": 6, "free": 0}));
     assert_eq!(
         columns(&acme.get(&format!("/v1/trailers?day={DAY}"))["trailers"], &["trailer"]),

@@ -278,7 +278,6 @@ fn an_edit_that_is_sent_again_names_what_it_stranded_though_a_later_plan_allows_
 }
 
 #[test]
-#[should_panic(expected = "the repeat names other appointments")]
 fn an_edit_that_is_sent_again_names_the_same_appointments_though_one_has_been_cancelled() {
     let federation = Federation::start("--peers 1");
     let acme = &federation.peers[0];
