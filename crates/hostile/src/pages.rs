@@ -23,7 +23,8 @@ enum Input {
 
 pub fn run(bytes: &[u8]) {
     let Ok(input) = decode::<Input>(bytes) else { return };
-    assert_eq!(encode(&input), bytes, "a value has two encodings");
+    // Marks may come in any order.
+    assert!(matches!(input, Input::Step(_)) || encode(&input) == bytes, "a value has two encodings");
     match input {
         Input::Signed(all) => read(&decide(all)),
         Input::Rows(rows) => read(&rows),

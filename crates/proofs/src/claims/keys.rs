@@ -30,6 +30,12 @@ pub fn is_reserved(name: &[u8]) -> bool {
     name.starts_with(b"~")
 }
 
+/// Whether this [reserved](is_reserved) name may be that of a claim, an amendment or a copy, or of a folder with any.
+pub fn may_hold_entries(name: &[u8]) -> bool {
+    let last = Key::split_bytes(name).1;
+    !last.starts_with(PLAN.as_bytes()) && last != DEED.as_bytes()
+}
+
 /// Whether version 1 kept freight under this key. No one writes those under version 2.
 pub fn is_frozen(key: &[u8]) -> bool {
     let slash = key.iter().position(|byte| *byte == b'/').unwrap_or(key.len());

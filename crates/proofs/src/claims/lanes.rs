@@ -69,6 +69,33 @@ fn numbers(mut chunks: &[u8]) -> impl Iterator<Item = u16> + Clone {
     })
 }
 
+/// Whether `lane` belongs in the chunk that runs from `first` to `last`.
+fn continues(first: u16, last: u16, lane: u16) -> bool {
+    lane > last && lane - last <= GAP_MAX && (lane - first - 1) / 8 < u8::MAX.into()
+}
+
+/// How many lanes `chunks` spell, if they are the one encoding of a list. A peer chooses them, so this takes a step for
+/// each byte, and not for each lane.
+fn count_canonical(mut chunks: &[u8]) -> Option<u16> {
+    let (mut seen, mut count, mut first, mut last) = ([0; Lane::COUNT / 8 + 1], 0, 0, u16::MAX);
+    let mut see = |base: u16, byte: u8| {
+        let pair = seen.get_mut(usize::from(base / 8)..)?.first_chunk_mut()?;
+        let (old, new) = (u16::from_le_bytes(*pair), u16::from(byte) << (base % 8));
+        (*pair, count) = ((old | new).to_le_bytes(), count + byte.count_ones() as usize);
+        Lane::new(base + byte.ilog2() as u16).filter(|_| old & new == 0).map(Lane::number)
+    };
+    while let Some((&[low, high, len], rest)) = chunks.split_first_chunk() {
+        first = Some(u16::from_le_bytes([low, high])).filter(|lane| !continues(first, last, *lane))?;
+        (last, chunks) = (see(first, 1)?, rest);
+        let bits = chunks.split_off(..len.into()).filter(|bits| bits.last() != Some(&0))?;
+        for (byte, base) in bits.iter().zip((first + 1..).step_by(8)).filter(|(byte, _)| **byte != 0) {
+            last =
+                see(base, *byte).filter(|_| continues(first, last, base + byte.trailing_zeros() as u16))?;
+        }
+    }
+    (chunks.is_empty() && count <= Lanes::COUNT_MAX).then_some(count as u16)
+}
+
 impl Lanes {
     pub const COUNT_MAX: usize = 1024;
 
@@ -97,7 +124,7 @@ impl FromIterator<Lane> for Lanes {
         let (mut bits_at, mut first, mut last) = (0, 0, u16::MAX);
         lanes.into_iter().filter(|lane| seen.insert(*lane)).take(Self::COUNT_MAX).for_each(|Lane(lane)| {
             let step = usize::from(lane.wrapping_sub(first + 1));
-            if lane > last && lane - last <= GAP_MAX && step / 8 < u8::MAX.into() {
+            if continues(first, last, lane) {
                 while chunks.len() <= bits_at + step / 8 {
                     chunks.push(0);
                     chunks[bits_at - 1] += 1;
@@ -170,10 +197,9 @@ impl BorshDeserialize for Lanes {
         if len > Self::COUNT_MAX * usize::from(GAP_MAX / 8) {
             return Err(invalid("too many lanes"));
         }
-        let mut chunks = SmallVec::<[u8; 64]>::from_elem(0, len);
+        let mut chunks = SmallVec::from_elem(0, len);
         reader.read_exact(&mut chunks)?;
-        let lanes = Self::from_iter(numbers(&chunks).take(Self::COUNT_MAX).filter_map(Lane::new));
-        if lanes.chunks[..] == chunks[..] { Ok(lanes) } else { Err(invalid("not a list of lanes")) }
+        Ok(Self { count: count_canonical(&chunks).ok_or_else(|| invalid("not a list of lanes"))?, chunks })
     }
 }
 
@@ -192,6 +218,13 @@ mod tests {
             let expected = Vec::from_iter(walk.filter(|lane| seen.insert(*lane)).take(Lanes::COUNT_MAX));
             prop_assert_eq!((lanes.len(), Vec::from_iter(lanes.iter())), (expected.len(), expected));
             prop_assert_eq!(decode::<Lanes>(&encode(&lanes)).unwrap(), lanes);
+        }
+
+        #[test]
+        fn only_the_one_encoding_of_a_list_is_decoded(some in prop::collection::vec(prop_oneof![0..90u16, 2030..2048u16], 0..9)) {
+            for lanes in fixtures::damaged(&Lanes::from_iter(some.into_iter().map(Lane))) {
+                prop_assert_eq!(Lanes::from_iter(lanes.iter()), lanes);
+            }
         }
     }
 

@@ -21,7 +21,7 @@ pub use self::area::{Area, Minute, PAGE_MINUTES, Page, Span};
 pub use self::ask::{Asked, Attempt};
 pub use self::entry::{Entry, Fact, Position, Stamp};
 pub use self::keys::{
-    Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved,
+    Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved, may_hold_entries,
 };
 pub use self::lanes::{Lane, Lanes};
 pub use self::naming::{Deed, LaneNames, Listing};

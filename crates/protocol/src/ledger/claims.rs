@@ -38,7 +38,9 @@ struct Since<'a> {
 }
 
 fn page_mark(resource: &Resource, page: Page) -> Mark {
-    Mark::of_id(&Hash::of("page", &(resource, page)).0)
+    let Resource { name: Name { kind, label }, owner } = resource;
+    let numbers = [*kind as u32, owner.0, page.day()].map(u32::to_le_bytes);
+    Mark::of_id(&Hash::of_bytes("page", &[numbers.as_flattened(), label.as_str().as_bytes()]).0)
 }
 
 fn target_mark(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Mark {

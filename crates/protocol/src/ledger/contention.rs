@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::Key;
-use proofs::claims::is_reserved;
+use proofs::claims::{Commit, is_reserved, may_hold_entries};
 use proofs::transaction::{LentPart, Transaction};
 
 /// Takes in a payload's transactions, each with its place there.
@@ -19,10 +19,37 @@ pub struct Contention<'a> {
     firsts: HashMap<u32, u16>,
     /// The folders that were read.
     listed: HashSet<&'a [u8]>,
-    /// The keys and folders that were named, of those that seats write for claims.
-    pub reserved: HashSet<&'a [u8]>,
+    pub reserved: Reserved<'a>,
     /// By place.
     contended: Vec<bool>,
+}
+
+/// The keys and folders that were named, of those that seats write for claims.
+#[derive(Default)]
+pub struct Reserved<'a> {
+    names: HashSet<&'a [u8]>,
+    /// Whether a take or an amendment could write one. Nearly all are plans.
+    has_pages: bool,
+}
+
+impl<'a> Reserved<'a> {
+    fn insert(&mut self, name: &'a [u8]) {
+        self.names.insert(name);
+        self.has_pages |= may_hold_entries(name);
+    }
+
+    /// Those that `commit` writes, or writes in.
+    pub fn written_by(&self, commit: Commit) -> Vec<&'a [u8]> {
+        let mut written = Vec::new();
+        if self.has_pages || !commit.claims.plans.is_empty() || !commit.claims.deeds.is_empty() {
+            commit.rows(|key, _| {
+                written.extend(
+                    [key, Key::split_bytes(key).0].into_iter().filter_map(|it| self.names.get(it).copied()),
+                );
+            });
+        }
+        written
+    }
 }
 
 impl<'a> Contention<'a> {
@@ -32,7 +59,7 @@ impl<'a> Contention<'a> {
             key: RandomState::default(),
             firsts: HashMap::with_capacity(3 * count),
             listed: HashSet::default(),
-            reserved: HashSet::default(),
+            reserved: Reserved::default(),
             contended: vec![false; count],
         }
     }

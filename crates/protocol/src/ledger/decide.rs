@@ -27,7 +27,7 @@ use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Round, Time, Wri
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
-use super::contention::Contention;
+use super::contention::{Contention, Reserved};
 use super::marks::{Mark, Marker, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
@@ -70,8 +70,7 @@ struct Docket<'a> {
     answers: Vec<Option<Height>>,
     /// The verdicts of the actions.
     enacted: Vec<Verdict>,
-    /// The keys and folders that were read, of those that seats write for claims.
-    reserved: HashSet<&'a [u8]>,
+    reserved: Reserved<'a>,
     stamp: Stamp,
     /// Claims that read before this height are too old, since the window has no footprints of version 1's bookings.
     floor: Height,
@@ -293,11 +292,11 @@ impl State {
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
     ///
-    /// Also returns the window's answers, and the [reserved](Contention::reserved) names.
+    /// Also returns the window's answers, and the reserved names.
     fn candidates<'a>(
         &self,
         payload: &'a Payload,
-    ) -> (Vec<Candidate<'a>>, Vec<Option<Height>>, HashSet<&'a [u8]>) {
+    ) -> (Vec<Candidate<'a>>, Vec<Option<Height>>, Reserved<'a>) {
         let count = payload.transactions.len();
         let (mut candidates, mut answers) = (Vec::with_capacity(count), Vec::with_capacity(3 * count));
         let (mut places, mut contention) = (0.., Contention::new(count));
@@ -443,17 +442,16 @@ impl<'a> Draft<'a> {
         table: &Table,
         writes: impl Iterator<Item = LentWrite<'a>> + Clone,
         commit: Commit,
-        read: &HashSet<&'a [u8]>,
+        read: &Reserved<'a>,
     ) -> bool {
-        let (mut costs, mut spoiled) = (Vec::new(), Vec::new());
-        commit.rows(|key, _| {
-            costs.extend(self.room.as_ref().map(|_| Cost::of(table, key)));
-            spoiled.extend(
-                [key, Key::split_bytes(key).0].into_iter().filter_map(|name| read.get(name).copied()),
-            );
-        });
+        let mut costs = Vec::new();
+        if self.room.is_some() {
+            commit.rows(|key, _| costs.push(Cost::of(table, key)));
+        }
         let fits = self.write(table, commit.signer, writes, &costs);
-        self.written.extend(spoiled.into_iter().filter(|_| fits));
+        if fits {
+            self.written.extend(read.written_by(commit));
+        }
         fits
     }
 

@@ -315,6 +315,8 @@ fn the_worst_claims_keep_the_window_under_its_cap() {
         }];
     for claims in worst {
         let mut log = Log::new(found(&[(1, 1); 32], Settings::default()));
+        // After quiet blocks, the index of marks is sized for one block and not for 64.
+        log.idle(3);
         let fit = BLOCK_WEIGHT_MAX / weight(&log.claim(1, claims(9999)).sign());
         let block = Vec::from_iter((0..fit as u32).map(|nth| log.claim(nth % 32, claims(nth)).sign()));
         assert!(log.add(&block).iter().all(is_claimed));

@@ -14,6 +14,7 @@ use protocol::liar::Habits;
 
 use super::*;
 use crate::Fault;
+use crate::plan::WRITERS;
 use crate::schemes::Rogue;
 
 fn any_wish(sim: &Sim) -> Wish {
@@ -40,10 +41,11 @@ async fn read(office: &Office, folder: proofs::Folder) -> Option<(View, Height)>
 /// Books or cancels once. Each booking that was `sent` and has committed must stand, or show who ended it.
 async fn trade(
     office: &Office,
+    broker: usize,
     sent: &mut Vec<(TransactionId, Tag)>,
     cancelled: &mut BTreeSet<Tag>,
 ) -> Option<()> {
-    let (sim, us) = (&office.sim, BrokerId(office.number as u32));
+    let (sim, us) = (&office.sim, BrokerId(broker as u32));
     let (own, (view, height)) =
         (read(office, Copies(us).folder()).await?, read(office, dock().folder()).await?);
     for (view, height) in [(&own.0, own.1), (&view, height)] {
@@ -61,19 +63,14 @@ async fn trade(
     view.claims().iter().for_each(|claim| sim.count(format!("claims seen: {:?}", claim.state)));
     if let Some(claim) = view.standing().find(|claim| claim.holder == us).filter(|_| sim.chance(0.4)) {
         cancelled.insert(claim.tag);
-        return send(
-            sim,
-            office.number,
-            height,
-            amending([amendment(us.0, claim.target, Edit::Release(None))]),
-        )
-        .map(drop);
+        return send(sim, broker, height, amending([amendment(us.0, claim.target, Edit::Release(None))]))
+            .map(drop);
     }
     let Asked { wishes, guards, .. } =
         Asked::new(&dock(), &[any_wish(sim), any_wish(sim)], &[view], Attempt::First);
     let tag = Tag(std::array::from_fn(|_| sim.within(1..=u8::MAX)));
     let claims = Claims { guards: List::first_of(guards), ..taking([Take { tag, ..take(wishes) }]) };
-    sent.push((send(sim, office.number, height, claims)?, tag));
+    sent.push((send(sim, broker, height, claims)?, tag));
     Some(())
 }
 
@@ -103,11 +100,11 @@ fn honest_claims_stand_through_faults_and_a_lying_owner() {
                 sim.rest_ms(1..=600).await;
                 sim.oracle().saved < Height(sim.plan.blocks)
             };
+            let office = &Office::open(sim, WRITERS, Rc::default(), PATIENCE);
             let broker = async |number| {
-                let (office, (mut sent, mut cancelled)) =
-                    (Office::open(sim, number, Rc::default(), PATIENCE), Default::default());
+                let (mut sent, mut cancelled) = Default::default();
                 while goes_on().await {
-                    trade(&office, &mut sent, &mut cancelled).await;
+                    trade(office, number, &mut sent, &mut cancelled).await;
                 }
             };
             let owner = async {
