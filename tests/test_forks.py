@@ -57,7 +57,7 @@ def test_a_rival_cannot_read_what_forked_workers_have_sealed(federation, dock):
 def book(broker, _, wish):
     id = broker.freight.book("{dock}", f"{day}T{{wish[0]}}:00:00Z", 60, wish[1]).id
     height = broker.height()
-    return harborline.connect("p2").get(f"@b0/.freight/loads/{{id}}", min_height=height).value.hex()
+    return harborline.connect("p2").get(f"@b0/.requests/{{id[:2]}}/{{id[2:]}}", min_height=height).value.hex()
 print(json.dumps(in_workers(book, (15, "{known}")) + in_workers(book, (18, "{secret}"))))
 """,
     )

@@ -85,3 +85,17 @@ def test_a_read_that_names_a_height_goes_on_in_a_stall(federation, brokers):
     with federation.pausing(2, 3):
         assert since.appointment(booked.id) == booked
         assert [each.load for each in since.day("S", DAY)] == ["L9"]
+
+
+def test_a_repeat_says_so_and_what_has_become_of_its_booking(brokers):
+    acme = brokers[1].freight
+    acme.put_facility("R", **PLAN, closures=[{"start": at(6), "end": at(7)}])
+    with pytest.raises(harborline.Refused, match="would drop"):
+        acme.put_facility("R", **PLAN)
+    first = acme.book("R", at(8), 30, "L1", request_key="repeated")
+    found = acme.book("r", at(8), 30, "L1")
+    assert (found, found.repeat, found.current, first.repeat) == (first, True, None, False)
+    acme.cancel(first.id)
+    again = acme.book("r", "2100-01-04T02:00:00-06:00", 30, "L1", request_key="repeated")
+    assert (again, again.repeat, again.current) == (first, True, acme.appointment(first.id))
+    assert again.current.state == "cancelled"

@@ -211,9 +211,12 @@ impl Request<'_> {
 }
 
 impl Client {
-    /// The row that first gave a value to the marker whose row is now `newest`. It takes that row's block.
-    pub async fn first_marker(&self, newest: &Row) -> Result<Option<Row>, Error> {
+    /// The row that first gave a value to the key whose row is now `newest`. Unless that is `newest` itself, it takes a block.
+    pub async fn first_row(&self, newest: &Row) -> Result<Option<Row>, Error> {
         let history = self.history(&newest.key, newest.position.height).await?;
+        if newest.value.is_some() && history.is_whole() && history.heights().first() == Some(&newest.position.height) {
+            return Ok(Some(newest.clone()));
+        }
         Ok(self.first_value(&newest.key, &history).await?.map(|(row, _)| row))
     }
 
@@ -387,6 +390,11 @@ impl Marker {
             if let Some(row) = if place == 0 { tx.row(&marker.key) } else { tx.closed_marker(&marker.key) } {
                 endings.extend(Box::pin(marker.ending(broker, row, evidence)).await?);
             }
+        }
+        // Rubbish that a stolen key has left in another place does not disown a result.
+        let is_result = |ended: &Ended<T>| matches!(ended, Ended::Earlier(..));
+        if endings.iter().any(is_result) {
+            endings.retain(is_result);
         }
         if endings.len() > 1 {
             return Err(unknown("this request key has two records, as a stolen key or two spellings can have left"));

@@ -134,7 +134,7 @@ impl Freight {
         let space = self.space_at(&survey, &candidates, &[]).await?;
         let claims = Arc::new(self.take_door(tx, &survey, space, &candidates, id).await?);
         tx.claim(claims.clone());
-        let stored = self.record(tx, ask, id, load, &claims).await?;
+        let stored = self.record(tx, ask, id, load, (&survey.site.title, &claims)).await?;
         let placing = Placing::new(id, &candidates, claims, 0);
         Ok(Decision { value: Booking::New(placing.into()), stored })
     }

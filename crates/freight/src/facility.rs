@@ -95,7 +95,7 @@ impl PlanChanges {
         })
     }
 
-    fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
+    pub(crate) fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
         let mut new = self.applied(id, old)?.tidied(old.map_or(&[], |old| &old.doors))?;
         let name = |door: &String| Name::new("door", door).ok();
         let stays = |closure: &&Closure| {

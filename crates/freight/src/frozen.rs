@@ -302,9 +302,16 @@ impl Freight {
         Ok(cells.iter().filter(|cells| cells.holder == self.broker_id()).map(|cells| cells.tag).collect())
     }
 
-    /// The pallets of a run as claims, one for each booking. Position 1 is lane 0.
+    /// The pallets of a run as claims, one for each booking. Position 1 is lane 0. They outlast a run that was deleted
+    /// with its deed.
     pub(crate) async fn pallets(&self, snapshot: &Snapshot, title: &Title, page: Page) -> Result<Vec<Old>, Error> {
-        let keys = if title.is_old { pallet_keys(&title.id, page) } else { Vec::new() };
+        let has_any = async {
+            let pallets = folder(format!("{}/", run_key(&title.id, page)));
+            let first = self.client().page(&pallets, None, At::AtLeast(self.client().tip().height), 1).await?;
+            Ok::<_, Error>(!first.rows.is_empty() || first.next.is_some())
+        };
+        let is_old = title.is_old || self.era(snapshot) == Era::Frozen && Box::pin(has_any).await?;
+        let keys = if is_old { pallet_keys(&title.id, page) } else { Vec::new() };
         let mut bookings = BTreeMap::<_, Vec<_>>::new();
         for (row, lane) in snapshot.rows(&keys).await?.into_iter().zip(Lane::all()) {
             let Some(row) = row else { continue };

@@ -15,6 +15,8 @@ use crate::site::Site;
 pub struct Known {
     /// By name, and for a trailer by the page of its run. A deed is permanent.
     pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
+    /// Version 1's deeds whose writer is the first that they had.
+    pub first_deeds: Cache<proofs::Key, (), 8192>,
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them.

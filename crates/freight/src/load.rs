@@ -121,7 +121,7 @@ impl Freight {
         let Some(newest) = record.row() else { return Ok(None) };
         match Booked::parse(newest) {
             None if newest.position.height > Height(0) => {
-                Ok(Box::pin(self.client().first_marker(newest)).await?.as_ref().and_then(Booked::parse))
+                Ok(Box::pin(self.client().first_row(newest)).await?.as_ref().and_then(Booked::parse))
             }
             booked => Ok(booked),
         }

@@ -84,7 +84,7 @@ impl Freight {
             let is_owned = title.is_some();
             let filed = all.iter().map(|(_, filed)| filed).filter(|filed| is_owned || filed.old.is_some());
             let pages = BTreeSet::from_iter(filed.flat_map(|filed| &filed.pages).map(|page| [*page; 2]));
-            wanted.push((title.unwrap_or(Title { id, resource, is_old: false, old_plan: None, is_contested: false }), Vec::from_iter(pages)));
+            wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), Vec::from_iter(pages)));
         }
 
         let (mut stories, generation) = (Vec::new(), self.client().genesis().federation().generation.0);

@@ -17,7 +17,7 @@ use crate::{Error, Freight};
 pub struct Title {
     pub id: Name,
     pub resource: Resource,
-    /// Whether version 1 gave the facility or the run to this owner. Only then do its old cells or pallets count.
+    /// Whether version 1 gave the facility or the run to this owner. Only then do its old cells count.
     pub is_old: bool,
     /// The plan or the run that this owner had under version 1.
     pub old_plan: Option<Row>,
@@ -31,6 +31,11 @@ impl Title {
     pub fn keys(id: &Name, run: Option<Page>) -> [Key; 3] {
         let old = run.map_or_else(|| frozen::plan_key(id), |page| frozen::run_key(id, page));
         [name_of(id, run).deed_key(), old.clone(), frozen::deed_key(&old)]
+    }
+
+    /// Stands in where no one owns the name yet.
+    pub fn unrecorded(id: Name, resource: Resource) -> Self {
+        Self { id, resource, is_old: false, old_plan: None, is_contested: false }
     }
 
     /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.

@@ -205,6 +205,10 @@ impl Freight {
     /// There is none if no one owns the trailer or the run.
     pub(crate) async fn run_survey(&self, snapshot: &Snapshot, which: &Which) -> Result<Option<RunSurvey>, Error> {
         let Some(title) = self.title(snapshot, &which.trailer, Some(which.page)).await? else { return Ok(None) };
+        Ok(Some(self.run_survey_under(snapshot, which, title).await?))
+    }
+
+    pub(crate) async fn run_survey_under(&self, snapshot: &Snapshot, which: &Which, title: Title) -> Result<RunSurvey, Error> {
         let (resource, page) = (&title.resource, which.page);
         let ranges = [KeyRange::only(&resource.plan_key(Some(page))), counted(resource, [page; 2], 0, Sieve::counted)];
         let (rows, old) = try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
@@ -212,7 +216,7 @@ impl Freight {
         let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), old.len()).await?;
         let (sheet, header) = (sheets(resource.owner, [page], &[rows], old).remove(0), header_of(snapshot));
         let run = plan.as_ref().and_then(Run::parse).filter(|run| run.trailer == which.trailer);
-        Ok(Some(RunSurvey { title, plan, run, view: sheet.at(header.time), sheet, header }))
+        Ok(RunSurvey { title, plan, run, view: sheet.at(header.time), sheet, header })
     }
 
     /// The surveyed run, or why it cannot be booked.

@@ -19,6 +19,7 @@ use crate::freight::to_value;
 use crate::frozen::Era;
 use crate::load::Load;
 use crate::name::Id;
+use crate::owner::Title;
 use crate::repeat::{BY_CLAIMS, Dated};
 use crate::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
 use crate::taking::{amend, list};
@@ -111,24 +112,26 @@ impl Freight {
         replaces: Replaces,
     ) -> Result<Decision<Resized>, Error> {
         let (snapshot, resource) = (&tx.snapshot(), self.own_resource(&which.trailer, Kind::Trailer));
-        let (survey, mut claims) = (self.run_survey(snapshot, which).await?, Claims::default());
-        match &survey {
-            Some(survey) => self.check_owner(which.title(), survey.title.resource.owner).await?,
+        let (title, mut claims) = (self.title(snapshot, &which.trailer, Some(which.page)).await?, Claims::default());
+        match &title {
+            Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
                 self.check_old_runs(snapshot, which).await?;
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
         self.check_to_come(which)?;
-        let old = survey.as_ref().and_then(|survey| survey.run.as_ref());
+        let title = title.unwrap_or_else(|| Title::unrecorded(which.trailer.clone(), resource.clone()));
+        let survey = self.run_survey_under(snapshot, which, title).await?;
+        let old = survey.run.as_ref();
         let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
-        replaces.check(survey.as_ref().and_then(|survey| survey.plan.as_ref()).map(version), &which.title())?;
+        replaces.check(survey.plan.as_ref().map(version), &which.title())?;
 
-        if let Some(survey) = survey.as_ref().filter(|_| old.is_none_or(|old| pallets < old.pallets)) {
-            let (count, title) = (sold(&self.without_expelled(survey, survey.view.clone()).await?), which.title());
+        let (count, title) = (sold(&self.without_expelled(&survey, survey.view.clone()).await?), which.title());
             if count > pallets.into() {
                 return Err(Error::Conflict(format!("{count} pallets are sold on {title}. Have some given back first")));
-            }
+        }
+        if old.is_none_or(|old| pallets < old.pallets) {
             claims.guards = list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         }
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
@@ -258,7 +261,7 @@ impl Freight {
         };
         let claims = Arc::new(claims);
         tx.claim(claims.clone());
-        Ok(Decision { value: id, stored: self.record(tx, ask, id, load, &claims).await? })
+        Ok(Decision { value: id, stored: self.record(tx, ask, id, load, (&survey.title, &claims)).await? })
     }
 
     /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.

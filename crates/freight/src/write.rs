@@ -89,9 +89,10 @@ impl<'a> Ask<'a> {
         self.key.as_ref().map(RequestKey::as_str)
     }
 
-    /// The ending of a repeat whose stored result the claims do not bear out. Only a stolen key stores one.
+    /// The ending of a repeat whose stored result the claims do not bear out. A stolen key has planted it, or has hidden
+    /// the booking that it tells of.
     pub fn planted(&self) -> Error {
-        client::Error::key_reused(self.key(), FirstUse::NotSaved).into()
+        client::Error::key_reused(self.key(), FirstUse::Unknown).into()
     }
 
     /// The ending of a repeat that met `trouble` while it looked up its stored result.

@@ -463,3 +463,26 @@ async fn no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows() {
         follow_story(seed, 120).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_no_show_cannot_erase_itself() {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    dock.desks[0].put_trailer("T", DAY, 4, Replaces::Any, None).await.unwrap();
+    let id = dock.book(1, ("A".into(), 60, 60)).await.unwrap().id;
+    let pallets = freight::SpaceRequest { pallets: 4, load: "L".into(), details: None };
+    let space = dock.desks[1].book_space("T", DAY, &pallets, None).await.unwrap().value.id.unwrap();
+    let shown = dock.shown().await;
+
+    dock.wait_until(120).await;
+    let to = MoveRequest { start: time(600), door: None, minutes: None, replaces: None };
+    for [on, off] in [[None; 2], [Some("on"), Some("off")]] {
+        let acme = &dock.desks[1];
+        for refusal in [acme.move_to(&id, &to, on).await.unwrap_err(), acme.cancel(&id, None, off).await.unwrap_err()] {
+            assert!(matches!(&refusal, Error::Conflict(why) if why.contains("has ended")), "{refusal}");
+        }
+    }
+    dock.wait_until(36 * 60).await;
+    assert!(matches!(dock.desks[1].release_space("T", DAY, &space, None).await, Err(Error::Invalid(_))));
+    assert_eq!((dock.shown().await, dock.desks[0].trailer("T", DAY).await.unwrap().free), (shown, 0));
+}

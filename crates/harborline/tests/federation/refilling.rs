@@ -276,7 +276,6 @@ fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
     }
     federation.out("trailer put T 2100-01-04 --pallets 4");
     federation.out("trailer put T 2100-01-04 --pallets 6");
-    federation.peers[0].put(json!({"facility/h": null, "facility/h/plan": null}));
     lose_old_blocks(&mut federation);
     book_at(&federation, "G").says(0, "");
     book_at(&federation, "F").says(0, "");
@@ -290,16 +289,12 @@ fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
 
 #[test]
 fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
-    let old = Federation::start("--peers 2 --shards 2");
-    put_facility(&old, "F");
-    put_facility(&old, "G");
-    old.out("trailer put T 2100-01-04 --pallets 4");
-    old.peers[0].put(json!({"facility/f/plan/deed": null, "space/2100-01-04/t/deed": null}));
-    old.settle();
-    old.out("export snapshot");
-    let mut new =
-        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
-    drop(old);
+    let plan = json!({"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A"], "hours": {}});
+    let rows = json!({
+        "facility/f/plan": {"id": "F", "plan": plan}, "facility/g/plan": {"id": "G", "plan": plan},
+        "facility/g/plan/deed": {}, "space/2100-01-04/t": {"trailer": "T", "positions": [1, 2, 3, 4]},
+    });
+    let mut new = Federation::with_rows("--peers 2 --shards 2", &[("b0", rows)]);
     put_facility(&new, "F --name Second");
     put_facility(&new, "G --name Second");
     new.out("trailer put T 2100-01-04 --pallets 6");
@@ -310,12 +305,11 @@ fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
 }
 
 #[test]
-#[should_panic(expected = "no peer holds")]
-fn a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone() {
+fn a_facility_whose_deed_a_thief_went_for_can_be_booked_though_the_old_blocks_are_gone() {
     let mut federation = Federation::start("--peers 2 --shards 2");
     put_facility(&federation, "F --name First");
     put_facility(&federation, "F --name Second");
-    federation.peers[0].put(json!({"facility/f/plan/deed": null}));
+    federation.run("delete ~facility/f/deed").says(5, "may not write");
     lose_old_blocks(&mut federation);
     book_at(&federation, "F").says(0, "");
 }

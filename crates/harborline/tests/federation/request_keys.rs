@@ -66,7 +66,8 @@ fn a_saved_request_is_not_disowned_because_its_peer_or_its_token_has_been_revoke
 
 #[test]
 fn a_saved_request_is_not_disowned_because_the_token_of_its_repeat_may_not_write_its_keys() {
-    let federation = Federation::start("--peers 1");
+    // Only version 1 has keys that an admin's token may write and a clerk's may not.
+    let federation = &crate::upgrade::fixture::Version1::open().federation;
     let (ann, clerk) = (&federation.peers[0], federation.token("clerk", "book"));
     let body = json!({"any_of": [[SLOT]], "value": "L1", "also": {"facility/f": "x"}}).to_string();
     has(&ann.ask("POST /v1/bookings", &[KEYED], &body).1, json!({"result": "booked"}));

@@ -2,7 +2,6 @@
 
 mod claims;
 mod couriers;
-mod deeds;
 mod false_folds;
 mod hogs;
 mod markers;

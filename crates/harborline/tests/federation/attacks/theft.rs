@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use super::{anyone, seed};
+use crate::freight::{id_for, record_key};
 use crate::harness::{Federation, PATIENCE, Peer, SLOT, eventually, harborline, has, run, signal};
 
 const DAY: &str = "2100-01-04";
@@ -219,11 +220,11 @@ fn a_token_can_neither_redirect_the_loads_at_its_brokers_facility_nor_touch_a_re
             .into(),
         ..owner.clone()
     };
-    let (place, key) = ("facility/ord-9/plan", SealingKey::from_seed(rand::random()));
+    let (place, key) = ("~facility/ord-9/B1/plan", SealingKey::from_seed(rand::random()));
     let mut plan: Value =
         serde_json::from_str(thief.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap()).unwrap();
     plan["seal_to"] = key.public().to_string().into();
-    thief.put(json!({place: plan.to_string()}));
+    has(&thief.post("/v1/transactions", json!({"writes": {place: plan.to_string()}})), json!({"outcome": "denied"}));
     let marker = "@b1/.requests/00/00";
     for (request, body) in [
         ("POST /v1/transactions", json!({"writes": {marker: null}})),
@@ -504,10 +505,28 @@ fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() 
     let wish = freight::AppointmentRequest::new("ORD-9", &format!("{DAY}T09:00:00Z"), 30, "L2");
     let id = appoint(acme, "L1")["appointment"]["id"].as_str().unwrap().to_owned();
     let place = format!("@b0/.freight/appointments/{id}");
-    let record = acme.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap().replace("T08:", "T09:");
-    let record: Value = serde_json::from_str(&record).unwrap();
+    let record = json!({
+        "id": id, "facility": "ORD-9", "door": "1", "start": format!("{DAY}T09:00:00+00:00"), "minutes": 30,
+        "cell_minutes": 15, "state": "booked", "sequence": 0,
+    });
     plant("book", serde_json::to_string(&("book", &wish)).unwrap(), json!({"Ok": record}));
     plant("cancel", json!(["cancel", place]).to_string(), json!(false));
+    // The same in the present format, where a booking's result is the record of the true one.
+    Runtime::new().unwrap().block_on(async {
+        let thief = connect(&federation).broker(writer(&federation, 0));
+        let real = thief.client().get(&[record_key("b0", &id)], Height(0)).await.unwrap();
+        let nine = json!([wish.start.parse::<jiff::Timestamp>().unwrap().as_second() / 60, 30, null]);
+        let writes = [
+            ("new book", json!(["book", "ord-9", nine, {"details": {}, "load": "L2"}]), real.rows[0].value().unwrap().as_bytes()[16..].to_vec()),
+            ("new move", json!(["move", id, nine, null]), proofs::codec::encode(&"0")),
+            ("new cancel", json!(["cancel", id]), proofs::codec::encode(&"null")),
+        ];
+        let writes = writes.map(|(key, request, result)| {
+            let marker = marker_of(&("offer", sealed(&request.to_string())), &result);
+            (record_key("b0", &id_for(acme.secret("sealing"), key)), proofs::Value::new(marker).ok())
+        });
+        thief.request().put(&writes).await.unwrap();
+    });
     federation.out("revoke b0-writer");
     federation.settle();
 
@@ -516,8 +535,11 @@ fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() 
     let answers = [
         ask("POST /v1/appointments", "book", json!(wish)),
         ask(&format!("DELETE /v1/appointments/{id}"), "cancel", Value::Null),
+        ask("POST /v1/appointments", "new book", json!(wish)),
+        ask(&format!("POST /v1/appointments/{id}/move"), "new move", json!({"start": wish.start, "minutes": 30})),
+        ask(&format!("DELETE /v1/appointments/{id}"), "new cancel", Value::Null),
     ];
-    assert!(answers.iter().all(|(status, _)| *status == 409), "neither was ever done: {answers:?}");
+    assert!(answers.iter().all(|(status, _)| *status == 409), "none was ever done: {answers:?}");
 }
 
 #[test]
@@ -659,142 +681,6 @@ fn markers_that_an_earlier_version_stored_still_give_their_results() {
     );
 }
 
-/// The keys of a facility and a run, other than their deeds.
-fn owned_keys() -> Vec<String> {
-    vec!["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")]
-}
-
-fn deed_keys() -> Vec<String> {
-    vec!["facility/ord-9/plan/deed".into(), format!("space/{DAY}/t/deed")]
-}
-
-fn with_a_facility_and_run() -> Federation {
-    let federation = Federation::start("--peers 2");
-    add_facility_and_run(&federation.peers[0]);
-    federation
-}
-
-fn rows_of(peer: &Peer, keys: &[String]) -> Value {
-    keys.iter().map(|key| (key.clone(), peer.get(&format!("/v1/keys/{key}"))["value"].clone())).collect()
-}
-
-fn deletion_of(keys: &[String]) -> Value {
-    keys.iter().map(|key| (key.clone(), Value::Null)).collect()
-}
-
-/// Those `keys` of b0's facility and run, with their values. A thief has deleted them, and been shut out.
-fn with_a_deleted_facility_and_run(keys: &[String]) -> (Federation, Value) {
-    let federation = with_a_facility_and_run();
-    let rows = rows_of(&federation.peers[0], keys);
-    Runtime::new().unwrap().block_on(async {
-        let writes = Vec::from_iter(keys.iter().map(|key| (key.parse().unwrap(), None)));
-        connect(&federation).broker(writer(&federation, 0)).request().put(&writes).await.unwrap();
-    });
-    federation.out("revoke b0-writer");
-    federation.out("keygen new.root --name b0");
-    federation.out("rekey new.root --broker b0");
-    federation.settle();
-    (federation, rows)
-}
-
-#[test]
-fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
-    only_the_maker_can_make_them_again(&owned_keys());
-}
-
-#[test]
-fn a_stolen_peer_cannot_hand_over_a_facility_by_deleting_its_deed_too() {
-    only_the_maker_can_make_them_again(&[owned_keys(), deed_keys()].concat());
-}
-
-fn only_the_maker_can_make_them_again(deleted: &[String]) {
-    let (federation, _) = with_a_deleted_facility_and_run(deleted);
-    let [acme, rogue] = &federation.peers[..] else { panic!() };
-    let run = format!("/v1/trailers/T/{DAY}");
-    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
-    rogue.refuses(403, &format!("PUT {run}"), json!({"pallets": 4}), "belongs to b0");
-    add_facility(acme);
-    acme.expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
-    appoint(acme, "L1");
-    has(
-        &rogue.post(&format!("{run}/space"), json!({"pallets": 1, "load": "L2"})),
-        json!({"result": "booked"}),
-    );
-    let day = rogue.get(&format!("/v1/facilities/ORD-9/day?day={DAY}"));
-    has(&day["holdings"][0], json!({"holder": "b0", "load": null}));
-}
-
-#[test]
-fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write() {
-    let (federation, rows) = with_a_deleted_facility_and_run(&owned_keys());
-    nothing_is_booked_once_a_rival_writes(&federation, rows);
-}
-
-#[test]
-fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_deed_too() {
-    let (federation, rows) = with_a_deleted_facility_and_run(&[owned_keys(), deed_keys()].concat());
-    nothing_is_booked_once_a_rival_writes(&federation, rows);
-}
-
-#[test]
-fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
-    let old = with_a_facility_and_run();
-    let deeds = rows_of(&old.peers[0], &deed_keys());
-    old.peers[0].put(deletion_of(&deed_keys()));
-    old.settle();
-    old.peers[1].put(deeds);
-    old.settle();
-    old.out("export snapshot");
-    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
-    let rows = rows_of(&new.peers[0], &owned_keys());
-    new.peers[0].put(deletion_of(&owned_keys()));
-    new.settle();
-    nothing_is_booked_once_a_rival_writes(&new, rows);
-}
-
-#[test]
-fn no_load_is_sealed_to_a_rival_by_a_deed_that_is_later_than_the_plan() {
-    let model = with_a_facility_and_run();
-    let [owned, deeds] = [owned_keys(), deed_keys()].map(|keys| rows_of(&model.peers[0], &keys));
-    drop(model);
-    let federation = Federation::start("--peers 2");
-    federation.peers[0].put(owned.clone());
-    federation.peers[1].put(deeds);
-    federation.peers[0].put(deletion_of(&owned_keys()));
-    federation.settle();
-    nothing_is_booked_once_a_rival_writes(&federation, owned);
-}
-
-#[test]
-fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
-    let federation = Federation::start("--peers 2");
-    let [acme, rogue] = &federation.peers[..] else { panic!() };
-    acme.put(json!({"facility/ord-9/plan": "to come"}));
-    rogue.put(json!({"facility/ord-9/plan/deed": "{}"}));
-    acme.put(json!({"facility/ord-9/plan": null}));
-    federation.settle();
-    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
-    add_facility(acme);
-    appoint(acme, "L1");
-}
-
-#[test]
-fn a_facility_that_was_deleted_before_a_restore_is_still_its_makers() {
-    let old = with_a_facility_and_run();
-    let rows = rows_of(&old.peers[0], &owned_keys());
-    old.peers[0].put(deletion_of(&owned_keys()));
-    old.settle();
-    old.out("export snapshot");
-    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
-    drop(old);
-    new.peers[1].refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
-    nothing_is_booked_once_a_rival_writes(&new, rows);
-    new.peers[1].put(deletion_of(&owned_keys()));
-    new.settle();
-    add_facility(&new.peers[0]);
-    appoint(&new.peers[0], "L1");
-}
-
 #[test]
 fn an_import_keeps_its_deeds_in_any_order_unless_another_broker_holds_the_plan() {
     let rows = [
@@ -827,107 +713,6 @@ fn an_import_keeps_its_deeds_in_any_order_unless_another_broker_holds_the_plan()
     roots(&file).says(1, "kept/deed is in the import twice");
 }
 
-/// Each peer in turn makes its writes. The steward's is p2.
-fn in_turn(federation: &Federation, turns: &[(usize, &Value)]) {
-    for (peer, writes) in turns {
-        federation.settle();
-        let (peer, keys) = (&federation.peers[*peer], writes.as_object().unwrap().keys());
-        let seen =
-            peer.transact(&json!(peer.height()), &Vec::from_iter(keys.map(|key| &**key)), (*writes).clone());
-        has(&seen, json!({"outcome": "committed"}));
-    }
-    federation.settle();
-}
-
-fn add_facility_and_run(owner: &Peer) {
-    add_facility(owner);
-    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
-}
-
-#[test]
-fn a_steward_that_evicts_a_rival_takes_nothing_from_the_maker() {
-    for keys in [owned_keys(), [owned_keys(), deed_keys()].concat()] {
-        let federation = Federation::start("--peers 3 --steward 2");
-        add_facility_and_run(&federation.peers[0]);
-        let (rows, deletion) = (rows_of(&federation.peers[0], &keys), deletion_of(&keys));
-        in_turn(&federation, &[(0, &deletion), (1, &rows), (2, &deletion)]);
-        nothing_is_booked_once_a_rival_writes(&federation, rows);
-        in_turn(&federation, &[(2, &deletion)]);
-        add_facility(&federation.peers[0]);
-        appoint(&federation.peers[0], "L1");
-    }
-}
-
-#[test]
-fn a_maker_whose_name_a_steward_has_freed_cannot_take_it_back_from_the_next() {
-    let federation = Federation::start("--peers 3 --steward 2");
-    let [acme, rogue, _] = &federation.peers[..] else { panic!() };
-    add_facility_and_run(rogue);
-    for _ in 0..33 {
-        add_facility(rogue);
-    }
-    federation.settle();
-    let booked = acme.post(&format!("/v1/trailers/T/{DAY}/space"), json!({"pallets": 1, "load": "L0"}));
-    has(&booked, json!({"result": "booked"}));
-    let rows = rows_of(rogue, &owned_keys());
-    in_turn(&federation, &[(2, &deletion_of(&[owned_keys(), deed_keys()].concat()))]);
-    add_facility_and_run(acme);
-    in_turn(&federation, &[(0, &deletion_of(&owned_keys()))]);
-    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
-    nothing_is_booked_once_a_rival_writes(&federation, rows);
-}
-
-/// The steward deletes every key of the facility and the run, and b0 then asks for the facility's name.
-fn the_steward_frees_the_name(federation: &Federation) {
-    in_turn(federation, &[(2, &deletion_of(&[owned_keys(), deed_keys()].concat()))]);
-    let (status, answer) =
-        federation.peers[0].ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string());
-    assert_ne!(status, 403, "the name is not free: {answer}");
-    assert_eq!(status, 200, "{answer}");
-}
-
-#[test]
-fn a_steward_frees_a_name_that_it_made_itself() {
-    let federation = Federation::start("--peers 3 --steward 2");
-    add_facility_and_run(&federation.peers[2]);
-    the_steward_frees_the_name(&federation);
-}
-
-#[test]
-#[should_panic(expected = "the name is not free")]
-fn a_steward_frees_a_name_whose_deed_was_written_over_32_times() {
-    let federation = Federation::start("--peers 3 --steward 2");
-    add_facility_and_run(&federation.peers[1]);
-    for _ in 0..32 {
-        federation.peers[1].put(json!({"facility/ord-9/plan/deed": "{}"}));
-    }
-    the_steward_frees_the_name(&federation);
-}
-
-/// A broker can delete a key that is free, and each deletion is one more block to search for the owner.
-#[test]
-fn no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_booked() {
-    let federation = Federation::start("--peers 2");
-    let [acme, rogue] = &federation.peers[..] else { panic!() };
-    let spoilt = ["facility/ord-7/plan".into(), "facility/ord-8/plan/deed".into()];
-    for _ in 0..31 {
-        rogue.put(deletion_of(&[&spoilt[..], &owned_keys(), &deed_keys()].concat()));
-    }
-    rogue.put(deletion_of(&spoilt));
-    federation.settle();
-    add_facility(acme);
-    appoint(acme, "L1");
-    for id in ["ORD-7", "ORD-8"] {
-        let (status, answer) = acme.ask(&format!("PUT /v1/facilities/{id}"), &[], &cross_dock().to_string());
-        let wish = json!({"facility": id, "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
-        let booked = acme.ask("POST /v1/appointments", &[], &wish.to_string());
-        assert!(
-            status == 409 && answer.to_string().contains("needs another name"),
-            "{status}, and {booked:?}"
-        );
-    }
-}
-
 #[test]
 fn of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed() {
     let federation = Federation::start("--peers 3");
@@ -953,38 +738,6 @@ fn of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed() {
     }
     let listed = federation.peers[0].get(&format!("/v1/trailers?day={DAY}"));
     assert_eq!(listed["trailers"].as_array().unwrap().len(), 3);
-}
-
-fn nothing_is_booked_once_a_rival_writes(federation: &Federation, rows: Value) {
-    let [acme, rogue, ..] = &federation.peers[..] else { panic!() };
-    rogue.put(rows);
-    federation.settle();
-    let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
-    let space = (format!("POST /v1/trailers/T/{DAY}/space"), json!({"pallets": 1, "load": "L1"}));
-    for (request, body) in [("POST /v1/appointments".into(), wish), space] {
-        acme.refuses(409, &request, body, "b1 has taken its name");
-    }
-}
-
-/// Or the rival could show that it wrote the deed first, once a thief had deleted the facility.
-#[test]
-fn no_facility_is_made_under_a_name_whose_deed_a_rival_once_wrote() {
-    let federation = Federation::start("--peers 2");
-    let [acme, rogue] = &federation.peers[..] else { panic!() };
-    for value in [json!("mine"), Value::Null] {
-        rogue.put(json!({"facility/ord-9/plan/deed": value}));
-        federation.settle();
-        acme.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b1");
-    }
-}
-
-#[test]
-#[should_panic(expected = "its name is lost")]
-fn a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write() {
-    let (federation, rows) = with_a_deleted_facility_and_run(&owned_keys());
-    federation.peers[1].put(rows);
-    let (status, _) = federation.peers[0].ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string());
-    assert_eq!(status, 200, "its name is lost");
 }
 
 #[test]
@@ -1013,9 +766,7 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
     let identity = SecretKey::from_seed(stolen.secret("identity"));
     let thief = runtime.block_on(async { connect(&federation).broker(identity.clone()) });
     let write = |key: Key, value| runtime.block_on(thief.request().put(&[(key, value)])).is_ok();
-    let marker = |key: &str| {
-        client::marker_key("b0", &Hash::of("sealed digest", &(sealing, key)).to_string()).unwrap()
-    };
+    let marker = |key: &str| record_key("b0", &id_for(sealing, key));
     let own = SealingKey::from_seed(rand::random());
     let keyring =
         runtime.block_on(Secret::new(&anyone(), Some(own.clone())).keyring(thief.client(), "b0")).unwrap();
@@ -1025,6 +776,8 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
     }
     assert!(write(marker("deleted"), None) && write(marker("guessed"), None));
     assert!(write(marker("overwritten"), Some("rubbish".parse().unwrap())));
+    let former = client::marker_key("b0", &Hash::of("sealed digest", &(sealing, "deleted")).to_string());
+    assert!(write(former.unwrap(), Some("rubbish".parse().unwrap())));
     let held = [
         begin(&token, "/v1/tokens", &json!({"name": "late", "scope": "admin"})),
         begin(&heir, "/v1/transactions", &json!({"writes": {SLOT: null}})),
@@ -1083,12 +836,11 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
 }
 
 #[test]
-fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
-    let federation = Federation::start("--peers 1");
-    let (owner, thief) = (&federation.peers[0], federation.token("stolen", "book"));
-    add_facility(owner);
-    federation.out(&format!("trailer put T {DAY} --pallets 4"));
-    for key in [owned_keys(), deed_keys()].concat() {
+fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival_before_the_switch() {
+    let old = crate::upgrade::fixture::Version1::open();
+    let (owner, thief) = (&old.federation.peers[0], old.federation.token("stolen", "book"));
+    let facility = ["", "/plan", "/plan/deed"].map(|end| format!("facility/ord-17{end}"));
+    for key in facility.into_iter().chain(["", "/deed"].map(|end| format!("space/{DAY}/t7{end}"))) {
         let value = || owner.get(&format!("/v1/keys/{key}"))["value"].clone();
         let held = json!({"keys": [key], "value": value()});
         for (request, body) in [
@@ -1104,6 +856,7 @@ fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
             );
         }
     }
+    old.federation.switch();
     add_facility(&thief);
     appoint(&thief, "L1");
 }

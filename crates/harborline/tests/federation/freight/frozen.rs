@@ -10,7 +10,7 @@ use crate::upgrade::fixture::Version1;
 
 impl Federation {
     /// A federation that begins with some brokers' rows.
-    pub(super) fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
+    pub fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
         let mut lines = String::new();
         for (broker, (key, value)) in rows.iter().flat_map(|(by, rows)| rows.as_object().unwrap().iter().map(move |it| (by, it))) {
             lines += &format!("{}\n", json!({"key": key, "value": as_text(value), "broker": broker}));

@@ -224,6 +224,6 @@ async fn a_new_booking_commits_only_if_its_id_is_unused() {
         }
     }
     for id in [door.value.id, space.value.id.unwrap()] {
-        assert!(read_and_written.contains(&format!("@b1/.freight/loads/{id}")), "{read_and_written:?}");
+        assert!(read_and_written.contains(&super::record_key("b1", &id).to_string()), "{read_and_written:?}");
     }
 }

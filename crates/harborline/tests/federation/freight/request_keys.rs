@@ -103,7 +103,7 @@ fn a_request_that_was_refused_under_its_key_is_not_booked_by_a_late_copy() {
     let (refused, late) = std::thread::scope(|scope| {
         let late = scope.spawn(|| slow.ask("POST /v1/appointments", KEYED, &request));
         let refused = quick.ask("POST /v1/appointments", KEYED, &request);
-        owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        owner.replace_plan("F", plan(&["A"]));
         signal(slow.pid, Signal::CONT);
         (refused, late.join().unwrap())
     });

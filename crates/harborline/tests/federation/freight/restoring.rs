@@ -473,8 +473,8 @@ fn make_things_to_edit(peer: &Peer) -> Json {
 /// The facility's and the run's paths and keys, each with an edit.
 fn things_to_edit() -> [(String, String, Json); 2] {
     [
-        ("/v1/facilities/F".into(), "facility/f/plan".into(), plan(&["A", "B"])),
-        (format!("/v1/trailers/T/{DAY}"), format!("space/{DAY}/t"), json!({"pallets": 3})),
+        ("/v1/facilities/F".into(), "~facility/f/A/plan".into(), plan(&["A", "B"])),
+        (format!("/v1/trailers/T/{DAY}"), format!("~trailer/t/A/planE{:x}", super::owners::page().day()), json!({"pallets": 3})),
     ]
 }
 
@@ -539,17 +539,15 @@ fn an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another() {
 /// Many lost changes bring a sequence that far, and so does a lost log that made the same leap.
 #[test]
 fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_sequence() {
-    let (old, kept) = with_things_to_restore();
+    let (mut old, kept) = with_things_to_restore();
     let (ran, _peers) = restore(&old, &[]);
-    let peer = restored_peer(&old, &ran, "b0");
+    let peer = restored_peer(&old, &{ ran }, "b0");
     let (_, moved) = move_over(&peer, &kept, &json!(null), "12:00");
 
-    // One write stands for all but the last of the lost moves.
-    let key = format!("@b0/.freight/appointments/{}", kept["id"].as_str().unwrap());
-    let stored = old.peers[0].get(&format!("/v1/keys/{key}"));
-    let mut record: Json = stored["value"].as_str().unwrap().parse().unwrap();
-    record["sequence"] = json!(moved["sequence"].as_u64().unwrap() - 1);
-    old.peers[0].put(json!({key: record.to_string()}));
+    // The old log is recovered too, and makes the same leap.
+    old.stop(Signal::TERM);
+    old.run("dev recover").says(0, "resumes it");
+    old.resume();
     let (_, lost) = move_over(&old.peers[0], &kept, &json!(null), "11:00");
     assert_eq!(lost["sequence"], moved["sequence"]);
     refuses_edits_of(&peer, &lost);
@@ -800,8 +798,8 @@ fn keyed_booking(request_key: &str, clock: &str) -> String {
 
 /// With b1's program's key, writes `value` over the marker of freight's `request_key`.
 fn tamper(federation: &Federation, request_key: &str, value: Option<Value>) {
-    let name = Hash::of("sealed digest", &(federation.peers[1].secret("sealing"), request_key));
-    let writes = [(client::marker_key("b1", &name.to_string()).unwrap(), value)];
+    let id = super::id_for(federation.peers[1].secret("sealing"), request_key);
+    let writes = [(super::record_key("b1", &id), value)];
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(federation.client_config()).unwrap();
         federation.program(&client, 1).await.0.request().put(&writes).await.unwrap();

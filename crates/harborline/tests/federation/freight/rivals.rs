@@ -1,13 +1,23 @@
 //! What a rival's own writes can do to another broker's appointments.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use fixtures::may_fail;
-use serde_json::{Map, Value, json};
+use fixtures::claims::taking;
+use proofs::BrokerId;
+use proofs::claims::{Kind, Lane, Minute, Name, Resource, Span, Tag, Take, Wish};
+use proofs::codec::List;
+use serde_json::{Value, json};
 
+use super::owners::page;
 use super::{DAY, always_open, columns, plan, wish, with};
 use crate::harness::{Federation, Peer, eventually, has};
+
+/// A take of `lane` at b0's facility F for one minute.
+fn take(minute: u32, lane: u16) -> Take {
+    let resource = Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(0) };
+    let wish = Wish::new(Span::new(Minute(minute), 1).unwrap(), Lane::new(lane).unwrap().into(), 1);
+    Take { resource, tag: Tag([7; 10]), hold: None, wishes: List::first_of(wish) }
+}
 
 /// A federation in which b1 has door A of F for half an hour from 14:00 UTC, and that appointment's id.
 fn with_an_appointment() -> (Federation, String) {
@@ -18,61 +28,68 @@ fn with_an_appointment() -> (Federation, String) {
 }
 
 #[test]
-fn an_appointment_at_no_door_holds_up_a_slot_length_only_until_its_door_is_left_out() {
+fn an_appointment_keeps_all_of_its_time_whatever_becomes_of_the_slots_and_the_doors() {
     let (federation, id) = with_an_appointment();
-    let put = |doors, slot_minutes: u32| with(plan(doors), json!({"slot_minutes": slot_minutes}));
-    let (owner, request) = (&federation.peers[0], "PUT /v1/facilities/F?strand=true");
-    owner.refuses(409, request, put(&["A"], 20), "b1 has door A");
-    owner.expect(200, request, put(&["B"], 30));
-    owner.expect(200, request, put(&["B"], 20));
-    // Cells of five minutes would leave most of the appointment's time to a rival.
-    owner.refuses(409, request, put(&["A", "B"], 20), "b1 has door A");
+    let (owner, rival) = (&federation.peers[0], &federation.peers[2]);
+    let put = |doors, slot_minutes: u32| {
+        owner.expect(200, "PUT /v1/facilities/F?strand=true", with(plan(doors), json!({"slot_minutes": slot_minutes})))
+    };
+    let book = || rival.post("/v1/appointments", with(wish("F", "08:05", 5, "L2"), json!({"door": "A"})));
+    put(&["A"], 5);
+    has(&book(), json!({"result": "taken", "holders": ["b1"]}));
+    put(&["B"], 20);
+    put(&["B", "A"], 5);
+    has(&book(), json!({"result": "taken", "holders": ["b1"]}));
+
+    // A modified owner gives the door's name another lane.
+    let forged = json!({"id": "F", "plan": with(plan(&["A"]), json!({"slot_minutes": 5}))});
+    let mut claims = super::owners::publishing(Kind::Facility, &forged);
+    let lanes = List::first_of([(Lane::new(9).unwrap(), proofs::claims::Label::new("a").unwrap())]);
+    claims.plans = List::first_of([proofs::claims::Publication { lanes, ..claims.plans[0].clone() }]);
+    federation.sign(0, &claims).unwrap();
+    has(&book(), json!({"result": "taken", "holders": ["b1"]}));
     federation.out(&format!("appointment cancel {id} --broker b1"));
-    owner.expect(200, request, put(&["A", "B"], 20));
+    has(&book(), json!({"result": "booked"}));
 }
 
 #[test]
-fn a_rivals_cell_at_no_door_does_not_fix_the_slot_length_for_good() {
+fn a_rivals_claim_at_no_door_does_not_fix_the_slot_length_for_good() {
     let federation = Federation::start("");
-    let [owner, _, rogue, _] = &federation.peers[..] else { panic!() };
+    let owner = &federation.peers[0];
     owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
-    rogue.put(json!({"facility/f/8999-01-01T00:00Z nowhere": "0".repeat(20)}));
+    federation.sign(2, &taking([take(3_696_000_000, 99)])).unwrap();
     federation.settle();
-    owner.expect(200, "PUT /v1/facilities/F?strand=true", always_open("UTC", 20));
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 20));
 }
 
-/// For each bit of `name`, a name that parts from it there, wherever that is printable.
-fn forks(name: &str) -> impl Iterator<Item = String> {
-    (0..name.len()).flat_map(|at| (0..7).map(move |bit| (at, bit))).filter_map(|(at, bit)| {
-        let first = ((name.as_bytes()[at] >> bit) ^ 1) << bit;
-        let byte = (first..first + (1 << bit)).find(|byte| (b' '..=b'~').contains(byte) && *byte != b'/')?;
-        Some(format!("{}{}~", &name[..at], char::from(byte)))
-    })
-}
-
-/// A federation in which b1 has F's only door for all of the day, and a rival has crowded its cells, and that
+/// A federation in which b1 has F's only door for all of the day, and a rival has crowded that page, and that
 /// appointment's id.
 fn with_a_crowded_appointment() -> (Federation, String) {
     const DOOR: &str = "reefer yard, north side, spot 12";
     let federation = Federation::start("");
-    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
     owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
     let id = acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
-    let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
-    let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
-    for names in Vec::from_iter(names).chunks(1000) {
-        let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
-        let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
-        eventually("it is saved", || (put()["result"] == "done").then_some(()));
-    }
-    // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
-    (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
+    tokio::task::block_in_place(|| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (rogue, _) = federation.program(&client::Client::connect(federation.client_config()).unwrap(), 2).await;
+            let crowd = |nth: u32| {
+                rogue.transact(move |tx| async move {
+                    tx.claim(taking((1..=10).map(|lane| take(page().span().start().0 + 7 * nth, lane))));
+                    Ok(())
+                })
+            };
+            for wave in 0..4 {
+                futures::future::try_join_all((50 * wave..50 * (wave + 1)).map(crowd)).await.unwrap();
+            }
+        });
+    });
     federation.settle();
     (federation, id)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since() {
+async fn a_cancellation_that_was_cut_short_is_whole_and_its_repeat_frees_nothing_that_has_been_booked_since() {
     let (federation, id) = with_a_crowded_appointment();
     let (client, _) = federation.tapped_client(Duration::from_millis(300));
     let (_, freight) = federation.program(&client, 1).await;
@@ -82,7 +99,7 @@ async fn a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_be
     });
     let acme = &federation.peers[1];
     let free = || acme.get(&format!("/v1/facilities/F/free?day={DAY}"))["free"].as_array().unwrap().len();
-    eventually("some cells are free", || (free() > 0).then_some(()));
+    eventually("the door is free", || (free() > 0).then_some(()));
     cancelling.abort();
 
     let book = |peer: usize| {
@@ -137,17 +154,11 @@ fn a_rival_cannot_keep_a_long_appointment_from_being_moved_over_its_old_time_und
 
 #[test]
 fn a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that() {
-    may_fail("larger than 768 KiB", || {
-        let (federation, id) = with_a_crowded_appointment();
-        let move_to = |start: &str| {
-            let start = json!({"start": start}).to_string();
-            federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start).1
-        };
-        has(&move_to("2100-02-01T00:00:00Z"), json!({"result": "booked"}));
-        (0..100).for_each(|_| _ = federation.peers[2].put(json!({"facility/f/tick": "tock"})));
-        let moved = move_to(&format!("{DAY}T00:00:00Z"));
-        assert_eq!(moved["result"], "booked", "{moved}");
-    });
+    let (federation, id) = with_a_crowded_appointment();
+    for start in ["2100-02-01T00:00:00Z".into(), format!("{DAY}T00:00:00Z")] {
+        let moved = federation.peers[1].post(&format!("/v1/appointments/{id}/move"), json!({"start": start}));
+        has(&moved, json!({"result": "booked"}));
+    }
 }
 
 fn assert_vacated(acme: &Peer, id: &str) {

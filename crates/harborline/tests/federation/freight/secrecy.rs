@@ -8,12 +8,12 @@ use client::Client;
 use freight::{AppointmentRequest, Freight, MoveRequest, SealingKey, Secret, SpaceRequest};
 use proofs::codec::encode;
 use proofs::row::Row;
-use proofs::transaction::Write;
+use proofs::transaction::{Offer, Write};
 use proofs::{Hash, SecretKey};
 use protocol::Message;
 use serde_json::{Value, json};
 
-use super::{DAY, at, columns, plan, wish, with};
+use super::{DAY, at, columns, id_for, plan, record_key, wish, with};
 use crate::harness::{Federation, eventually, has};
 
 const LOAD: &str = "quinces-4471";
@@ -165,6 +165,30 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
     });
 }
 
+/// Whether `marker` has the digest, under `sealing`, of a request for an hour at F with this load.
+fn is_marker_of(marker: &Row, sealing: [u8; 32], clock: &str, load: &str) -> bool {
+    let minute = at(clock).parse::<jiff::Timestamp>().unwrap().as_second() / 60;
+    let request = json!(["book", "f", [minute, 60, null], {"details": {}, "load": load}]).to_string();
+    let digest = Hash::of("request", &("offer", Hash::of("sealed digest", &(sealing, request))));
+    marker.value.as_ref().unwrap().as_bytes().starts_with(&digest.0[..16])
+}
+
+/// What b1's stolen key `sealing` opens of the load in `offer`. That opens only under its own key and beside a claim, so b1
+/// commits the offer's record and its take.
+async fn opened_by_a_thief(broker: &client::Broker, sealing: [u8; 32], offer: &Offer) -> Option<String> {
+    let Write { key, value, .. } = offer.writes(0).find(|write| client::is_marker(&write.key)).unwrap();
+    let take = &offer.claims.as_ref().unwrap().takes[0];
+    let body = async |tx: client::Tx| {
+        tx.put(key.clone(), value.clone().unwrap());
+        tx.claim(fixtures::claims::taking([take.clone()]));
+        Ok(())
+    };
+    broker.transact(body).await.unwrap();
+    let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
+    let thief = Freight::open(broker.clone(), stolen).await.unwrap();
+    thief.appointment(&hex::encode(take.tag.0)).await.unwrap().load
+}
+
 /// Books under the request key L4471 after `rekey`, and returns what a thief then has: the old sealing key, and the marker.
 fn after_a_theft() -> ([u8; 32], Row) {
     let federation = Federation::start("--peers 5 --brokers 4 --epoch-blocks 10000");
@@ -180,6 +204,7 @@ fn after_a_theft() -> ([u8; 32], Row) {
     };
     federation.settle();
     let before = book("before", "12:00", "L1").1;
+    assert_eq!(before["appointment"]["id"], id_for(sealing, "before"), "a thief's guesses are blind");
     for words in ["revoke p4 --broker b0", "keygen new.root --name b0", "rekey new.root --broker b0"] {
         federation.out(words);
     }
@@ -190,6 +215,8 @@ fn after_a_theft() -> ([u8; 32], Row) {
     let written = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(federation.client_config()).unwrap();
         federation.program(&client, 2).await;
+        let earlier = client.get(&[record_key("b0", &id_for(sealing, "before"))], proofs::Height(0)).await.unwrap();
+        assert!(is_marker_of(earlier.rows[0].row().unwrap(), sealing, "12:00", "L1"), "a thief's guesses are blind");
         let height = proofs::Height(booked["height"].as_u64().unwrap());
         Vec::from_iter(client.block(height).await.unwrap().1.rows(height))
     });
@@ -207,10 +234,7 @@ fn after_a_theft() -> ([u8; 32], Row) {
 #[test]
 fn a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
     let (sealing, marker) = after_a_theft();
-    let is_the_key = |key: &String| {
-        let name = Hash::of("sealed digest", &(sealing, key)).to_string();
-        marker.key.as_str().ends_with(&Hash::of("request key", &name).to_string()[2..32])
-    };
+    let is_the_key = |key: &String| marker.key == record_key("b0", &id_for(sealing, key));
     assert_eq!(
         (0..10_000).map(|number| format!("L{number}")).find(is_the_key),
         None,
@@ -222,12 +246,7 @@ fn a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
 fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
     let (sealing, marker) = after_a_theft();
     // The request's other fields are public, so this works even if the request key is random, as the console's is.
-    let is_the_load = |load: &String| {
-        let request =
-            serde_json::to_string(&("book", AppointmentRequest::new("F", &at("08:00"), 60, load))).unwrap();
-        let digest = Hash::of("request", &("offer", Hash::of("sealed digest", &(sealing, request))));
-        marker.value.as_ref().unwrap().as_bytes().starts_with(&digest.0[..16])
-    };
+    let is_the_load = |load: &String| is_marker_of(&marker, sealing, "08:00", load);
     assert_eq!(
         (0..10_000).map(|number| format!("L{number}")).find(is_the_load),
         None,
@@ -245,17 +264,23 @@ fn before_a_rekey() -> (Federation, [u8; 32]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a keeper is asked for")]
 async fn a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
     let (federation, sealing) = before_a_rekey();
-    federation.out("rekey new.root --broker b1");
     let (client, sent) = federation.tapped_client(Duration::ZERO);
-    let (_, freight) = federation.program(&client, 1).await;
-    freight.book(&AppointmentRequest::new("F", &at("08:00"), 60, "L4471"), Some("L4471")).await.unwrap();
-    let name = Hash::of("sealed digest", &(sealing, "L4471")).to_string();
-    let guess = &Hash::of("request key", &name).to_string()[2..32];
-    let sent = Vec::from_iter(sent.lock().iter().flat_map(|(_, message)| encode(message)));
-    assert!(!String::from_utf8_lossy(&sent).contains(guess), "a keeper is asked for the old key's marker");
+    let (_, running) = federation.program(&client, 1).await;
+    let is_guessed = async |freight: &Freight, clock, load: &str| {
+        freight.book(&AppointmentRequest::new("F", &at(clock), 60, load), Some(load)).await.unwrap();
+        let name = Hash::of("sealed digest", &(sealing, load)).to_string();
+        let guesses = [client::marker_key("b1", &name).unwrap(), record_key("b1", &id_for(sealing, load))];
+        let sent = Vec::from_iter(sent.lock().iter().flat_map(|(_, message)| encode(message)));
+        guesses.map(|guess| String::from_utf8_lossy(&sent).contains(guess.name()))
+    };
+    assert_eq!(is_guessed(&running, "06:00", "L1").await, [true; 2], "the search is blind");
+    federation.out("rekey new.root --broker b1");
+    let (_, started) = federation.program(&client, 1).await;
+    for (freight, clock, load) in [(&running, "08:00", "L4471"), (&started, "10:00", "L4472")] {
+        assert_eq!(is_guessed(freight, clock, load).await, [false; 2], "a keeper is asked for the old key's marker");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -267,22 +292,11 @@ async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
     let request =
         AppointmentRequest { door: Some("A".into()), ..AppointmentRequest::new("F", &at("08:00"), 60, LOAD) };
     let booking = tokio::spawn(async move { freight.book(&request, Some("in")).await });
-    let is_load = |write: &Write| write.key.as_str().contains("/.freight/loads/");
-    let Write { key, value, .. } = eventually("it is sent", || {
-        withheld
-            .lock()
-            .iter()
-            .flatten()
-            .find_map(|offer| offer.writes(0).find(|write| is_load(write)).cloned())
-    });
+    let offer = eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).cloned());
     federation.out("rekey new.root --broker b1");
     *withheld.lock() = None;
-    let id = booking.await.unwrap().unwrap().value.id;
-
-    // What a batcher was sent opens only under its own key, so the thief is shown it there.
-    broker.request().put(&[(key, value)]).await.unwrap();
-    let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
-    let opened = Freight::open(broker, stolen).await.unwrap().appointment(&id).await.unwrap().load;
+    booking.await.unwrap().unwrap();
+    let opened = opened_by_a_thief(&broker, sealing, &offer).await;
     assert_eq!(opened, None, "the thief opened the load");
 }
 
@@ -323,12 +337,9 @@ async fn a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_thoug
     let are_old = Vec::from_iter(first_sent.iter().map(|offer| offer.read_height < announced));
     assert_eq!(are_old, [false; 4], "a load or its digest was sent under the old key");
 
-    let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
-    let thief = Freight::open(broker.clone(), stolen).await.unwrap();
     for (offer, saved) in first_sent.iter().zip([keyed, unkeyed]) {
-        let load = offer.writes(0).find(|write| write.key.as_str().contains("/.freight/loads/")).unwrap();
-        broker.request().put(&[(load.key.clone(), load.value.clone())]).await.unwrap();
-        assert_eq!(thief.appointment(&saved.unwrap().value.id).await.unwrap().load, None);
+        saved.unwrap();
+        assert_eq!(opened_by_a_thief(&broker, sealing, offer).await, None);
     }
 }
 

@@ -1,60 +1,43 @@
 //! A run's size stays true to what is sold.
 
-use serde_json::json;
+use proofs::claims::Kind;
+use serde_json::{Map, json};
 
+use super::owners::publishing;
 use super::{DAY, columns};
-use crate::harness::Federation;
+use crate::harness::{Federation, has};
 
 #[test]
-fn a_run_that_is_deleted_or_spoilt_and_made_again_keeps_all_that_is_sold() {
+fn a_run_that_its_owner_spoils_or_shrinks_by_hand_keeps_all_that_is_sold() {
     let federation = Federation::start("--peers 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
-    for (trailer, left) in [("deleted", json!(null)), ("spoilt", json!("off"))] {
-        let run = format!("/v1/trailers/{trailer}/{DAY}");
-        let (put, space) = (format!("PUT {run}"), format!("{run}/space"));
-        owner.expect(200, &put, json!({"pallets": 26}));
-        let book =
-            |pallets: u16| acme.post(&space, json!({"pallets": pallets, "load": "L"}))["space"].clone();
-        let (first, second) = (book(14), book(12));
-        acme.expect(200, &format!("DELETE {space}/{}", first["id"].as_str().unwrap()), json!(null));
-        owner.put(json!({format!("space/{DAY}/{trailer}"): left}));
+    let run = format!("/v1/trailers/T/{DAY}");
+    let (put, space) = (format!("PUT {run}"), format!("{run}/space"));
+    owner.expect(200, &put, json!({"pallets": 26}));
+    let book = |pallets: u16| acme.ask(&format!("POST {space}"), &[], &json!({"pallets": pallets, "load": "L"}).to_string()).1;
+    let (first, second) = (book(14), book(12));
+    acme.expect(200, &format!("DELETE {space}/{}", first["space"]["id"].as_str().unwrap()), json!(null));
 
+    for forged in [json!("off"), json!({"trailer": "T", "pallets": 12}), json!({"trailer": "T", "positions": [1, 2, 3]})] {
+        federation.sign(0, &publishing(Kind::Trailer, &forged)).unwrap();
+        assert_ne!(book(1)["result"], "booked", "under {forged}");
         owner.refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
         for shown in [owner.expect(200, &put, json!({"pallets": 14})), acme.get(&run)] {
-            assert_eq!(columns(&shown["bookings"], &["id", "pallets"]), json!([[second["id"], 12]]));
+            assert_eq!(columns(&shown["bookings"], &["id", "pallets"]), json!([[second["space"]["id"], 12]]));
             assert_eq!(shown["free"], 2);
         }
     }
+    let results = std::thread::scope(|scope| [(); 6].map(|()| scope.spawn(|| book(1))).map(|it| it.join().unwrap()));
+    assert_eq!(results.iter().filter(|answer| answer["result"] == "booked").count(), 2, "{results:?}");
 }
 
 #[test]
-fn a_run_whose_name_the_steward_has_freed_keeps_all_that_is_sold() {
-    let federation = Federation::start("--peers 2 --steward 1");
-    let [owner, steward] = &federation.peers[..] else { panic!() };
-    let (put, key) = (format!("PUT /v1/trailers/t7/{DAY}"), format!("space/{DAY}/t7"));
-    let space = format!("/v1/trailers/t7/{DAY}/space");
-    owner.expect(200, &put, json!({"pallets": 26}));
-    let book = |pallets: u16| owner.post(&space, json!({"pallets": pallets, "load": "L"}))["space"].clone();
-    let (first, second) = (book(14), book(12));
-    owner.expect(200, &format!("DELETE {space}/{}", first["id"].as_str().unwrap()), json!(null));
-    federation.settle();
-    steward.put(json!({&key: null, format!("{key}/deed"): null}));
-    federation.settle();
-
-    owner.refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
-    let made = owner.expect(200, &put, json!({"pallets": 14}));
-    assert_eq!(columns(&made["bookings"], &["id", "pallets"]), json!([[second["id"], 12]]));
-}
-
-#[test]
-fn a_run_that_was_deleted_with_its_deed_before_a_restore_keeps_all_that_is_sold() {
-    let old = Federation::start("--peers 1 --shards 2");
-    let (put, key) = (format!("PUT /v1/trailers/t7/{DAY}"), format!("space/{DAY}/t7"));
-    old.peers[0].expect(200, &put, json!({"pallets": 26}));
-    old.peers[0].post(&format!("/v1/trailers/t7/{DAY}/space"), json!({"pallets": 12, "load": "L"}));
-    old.peers[0].put(json!({&key: null, format!("{key}/deed"): null}));
-    old.out("export snapshot");
-
-    let new = Federation::start(&format!("--peers 1 --shards 2 --import {}", old.path("snapshot").display()));
-    new.peers[0].refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
+fn a_run_that_was_deleted_under_version_1_keeps_all_that_is_sold() {
+    let sold = Map::from_iter((15..=26).map(|nth| (format!("space/{DAY}/t7/{nth:04}"), json!("1".repeat(20)))));
+    for left in [json!({format!("space/{DAY}/t7/deed"): {}}), json!({})] {
+        let federation = Federation::with_rows("--peers 2 --shards 2", &[("b0", left), ("b1", sold.clone().into())]);
+        let (owner, put) = (&federation.peers[0], format!("PUT /v1/trailers/t7/{DAY}"));
+        owner.refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
+        has(&owner.expect(200, &put, json!({"pallets": 14})), json!({"free": 2}));
+    }
 }

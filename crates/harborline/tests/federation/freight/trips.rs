@@ -18,7 +18,8 @@ const DELAY: Duration = Duration::from_millis(100);
 /// A slow peer, or a block that ends between two reads, can add a trip to any one try.
 const TRIES: usize = 5;
 
-/// The fewest round trips that a try took, up to and including its submission.
+/// The fewest round trips that a try took, up to and including its submission. A proof of freshness is not
+/// counted.
 async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
     let mut fewest = usize::MAX;
     for attempt in 0..TRIES {
@@ -34,7 +35,10 @@ async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
                 Message::Ask {
                     question: question @ (Question::Keeper(_) | Question::Registry(_)), ..
                 } => (asked.insert(encode(question)), false),
-                message => (false, matches!(message, Message::Submit { .. })),
+                Message::Submit { transactions, .. } => {
+                    (false, transactions.iter().any(|each| each.transaction.name_count() > 0))
+                }
+                _ => (false, false),
             };
             if (is_new || is_last) && began.is_none_or(|began| *time - began >= DELAY) {
                 (trips, began) = (trips + 1, Some(*time));
@@ -51,8 +55,7 @@ async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
 #[tokio::test]
 async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     let federation = Federation::start("");
-    // With more doors than one offer takes, no two of a booking's reads are the same question.
-    let doors = ["1", "2", "3", "4", "5", "6", "7", "8", "9"];
+    let doors = ["1-60"];
     for facility in 0..TRIES {
         federation.peers[0].expect(200, &format!("PUT /v1/facilities/F{facility}"), plan(&doors));
     }
@@ -64,7 +67,7 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     };
     let appointment = async |attempt: usize| {
         freight
-            .book(&AppointmentRequest::new(&format!("F{attempt}"), &at("08:00"), 90, "L"), None)
+            .book(&AppointmentRequest::new(&format!("F{attempt}"), &at("08:00"), 90, "L"), Some(&rand::random::<u64>().to_string()))
             .await
             .unwrap();
     };
@@ -77,4 +80,15 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     );
     assert!(open >= 2, "a key takes a read and a submission");
     assert!(at_new_facility <= held + 1 && at_known_facility <= open + 1);
+
+    let sent = sent.lock();
+    let submitted = sent.iter().flat_map(|(_, message)| match message {
+        Message::Submit { transactions, .. } => &transactions[..],
+        _ => &[],
+    });
+    let booking = submitted.map(|each| &each.transaction).find(|it| it.name_count() > 0).unwrap();
+    let (offer, bytes) = (booking.offer(), encode(booking).len());
+    println!("any of 60 doors takes {bytes} bytes");
+    assert_eq!((offer.claims.as_ref().unwrap().takes.len(), offer.common.writes.len(), offer.holders.len()), (1, 1, 0));
+    assert!(bytes < 1000, "{bytes}");
 }

@@ -1,6 +1,7 @@
 //! What the last release stored is all there under this one, before the switch and after it.
 
 pub mod fixture;
+mod freight;
 
 use std::io::{Read, Write};
 use std::time::Duration;
