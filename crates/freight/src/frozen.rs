@@ -274,7 +274,7 @@ impl Freight {
     /// The cells of a facility, in the pages from one to another.
     pub(crate) async fn cells(&self, snapshot: &Snapshot, title: &Title, pages: [Page; 2]) -> Result<Arc<[Cells]>, Error> {
         let is_frozen = self.era(snapshot) == Era::Frozen;
-        let place = (is_frozen && pages[0] == pages[1]).then(|| (title.resource.name.clone(), pages[0]));
+        let place = is_frozen.then(|| (title.resource.name.clone(), pages));
         if let Some(known) = place.as_ref().and_then(|place| self.known().cells.get(place)) {
             return Ok(known);
         }

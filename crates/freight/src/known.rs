@@ -20,7 +20,9 @@ pub struct Known {
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them.
-    pub cells: Cache<(claims::Name, Page), Arc<[Cells]>, 2048>,
+    pub cells: Cache<(claims::Name, [Page; 2]), Arc<[Cells]>, 2048>,
+    /// The text of small loads, by a hash of their keys and ciphertexts.
+    pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
 }
 
 /// When its newer half has `HALF` entries, it drops the older half.

@@ -95,13 +95,23 @@ impl Load {
     }
 }
 
-/// Each load takes a key exchange. So many are opened on a few other threads, where they hold up no booking.
-async fn open_each(keyring: Arc<Keyring>, sealed: &[Option<(Key, Value)>]) -> Vec<Option<Load>> {
+/// Each load takes a key exchange. So small ones are remembered, and many are opened on a few other threads, where they
+/// hold up no booking.
+async fn open_each(freight: Freight, keyring: Arc<Keyring>, sealed: &[Option<(Key, Value)>]) -> Vec<Option<Load>> {
     const INLINE_MAX: usize = 64;
+    const REMEMBERED_BYTES_MAX: usize = 1024;
     const THREADS: usize = 4;
     let open = move |each: &Option<(Key, Value)>| {
         let (place, sealed) = each.as_ref()?;
-        Load::parse(&keyring.open(place, sealed)?)
+        let (known, digest) = (&freight.known().loads, proofs::Hash::of("opened load", &(place, sealed)));
+        if let Some(text) = known.get(&digest) {
+            return Load::parse(&text);
+        }
+        let text = keyring.open(place, sealed)?;
+        if text.len() <= REMEMBERED_BYTES_MAX {
+            known.put(digest, text.trim_ascii_end().into());
+        }
+        Load::parse(&text)
     };
     if sealed.iter().flatten().count() <= INLINE_MAX {
         return sealed.iter().map(open).collect();
@@ -144,11 +154,11 @@ impl Freight {
 
     /// Opens each sealed load, which comes with the key that it is bound to.
     pub(crate) async fn open_loads(&self, sealed: Vec<Option<(Key, Value)>>) -> Result<Vec<Option<Load>>, Error> {
-        let loads = open_each(self.keyring(), &sealed).await;
+        let loads = open_each(self.clone(), self.keyring(), &sealed).await;
         if loads.iter().flatten().count() == sealed.iter().flatten().count() {
             return Ok(loads);
         }
-        Ok(open_each(self.refresh_keyring().await?, &sealed).await)
+        Ok(open_each(self.clone(), self.refresh_keyring().await?, &sealed).await)
     }
 
     /// Each sealed load, with the key that it is bound to. Version 1 gave a load a row of its own.
