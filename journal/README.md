@@ -44,6 +44,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [quiet-peers](quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
+| [freight-on-claims](freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs
@@ -211,6 +212,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A request outlived its token](begun-before-revocation.md)
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
+- [Repeated requests that got wrong answers](repeated-requests.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
 - [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)

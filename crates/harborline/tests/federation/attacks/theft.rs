@@ -701,8 +701,9 @@ fn an_import_keeps_its_deeds_in_any_order_unless_another_broker_holds_the_plan()
         "space/2100-01-04/kept/deed": "own", "space/2100-01-04/deed/deed": "{}",
         "space/2100-01-04/rivals/deed": "{}", "facility/deed/plan/deed": "alone",
     });
-    let keys = Vec::from_iter(wanted.as_object().unwrap().keys().cloned());
-    assert_eq!(rows_of(&federation.peers[0], &keys), wanted);
+    for (key, value) in wanted.as_object().unwrap() {
+        has(&federation.peers[0].get(&format!("/v1/keys/{key}")), json!({"value": value}));
+    }
 
     federation.out("export snapshot");
     let roots = |file: &Path| run(&mut harborline(&format!("roots --shards 4 --import {}", file.display())));

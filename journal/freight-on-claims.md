@@ -1,0 +1,52 @@
+# Freight's writes on claims
+
+## The problem
+
+Seats knew nothing of doors, so freight spelled a reservation out as one held key for each quarter of an hour. Five wrong answers had that one cause.
+An owner's plain `put` of a plan with other slots booked a door twice. A rival could own a trailer's name on another day. A plan that was deleted and made again
+stranded appointments unchecked, and no stranding reached a feed. An expelled broker kept its doors and took bookings. A refused move had rewritten cells.
+A request for any of 60 doors was a transaction of 18,089 bytes.
+
+## The record
+
+An appointment needs a marker for its request key, a sealed load, and a way from its id to its claims.
+
+| option | rows a booking writes besides its claim and copy | why not |
+| --- | --- | --- |
+| a marker, a load and a record, as before | 3 | two more rows and folders on the main path |
+| one record that each move rewrites | 1 | only a marker's first value counts, so every repeat after a move would need an old block, and an export would mark the key lost |
+| **one record that never changes, and a list of pages that only moves write** | 1 | chosen |
+
+The id is the first 80 bits of a keyed hash of the request key, since the guides promise 20 digits. The seats choose the door, so the record cannot hold it.
+A repeat replays the appointment's first revision from the page. That also shows a planted marker to be false, and gives the appointment's present state for nothing.
+A thief that deletes a marker now deletes a load too, so readers fetch a spoilt record's first value from its block.
+
+## Any door
+
+One wish with every door is smallest, but the seats then pass over a door without knowing that it was preferred. The answer could be door 3, when door 1 had been freed and door 2 taken
+since the read, and so be the first free door at no moment. One wish for each door grows with the doors. Three wishes do it at a fixed size: the busy doors before the first free one, that door, and the rest.
+
+## Pallets
+
+A run stores only its size. The first design kept a set of positions, which an owner can replace. Now every live lane counts as sold, and a client wishes for the lowest free lanes, as many as are left.
+The sold lanes together with the wished ones are always exactly the size: a take does not change that set, and a release only swaps its lane for a lower one. So racers that read at different heights cannot oversell.
+
+## Edits
+
+Notes to stranded holders commit with the plan, up to 512, and the rest follow before the answer. They are unguarded, or one holder could block an edit by amending its claim.
+The list of what an edit stranded is not stored. Pages never change, so it is replayed to the edit's position.
+An edit reads every page to come inside its transaction. If a first read outside takes over eight blocks, the transaction reads only the affected pages and those that have changed since.
+
+A change of time zone keeps instants and moves local times. Putting the booked offset in each claim fails for a move to the same instant, which takes nothing.
+So the plan keeps its last eight earlier clocks, each with the time until which it held.
+
+## One loop
+
+Three nested loops retried a write: for conflicts, for storing a refusal, and for a marker whose name had changed. The marker is now named inside each attempt, and one loop does the rest.
+A booking proves freshness before it reads, where it used to read, seal and sign, and then throw that away.
+
+## What is left
+
+- The search for owners is gone, but for one check: a deed of version 1 that was written twice costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.
+- Version 1 gave a trailer no owner, so a new deed looks only at old runs within 31 days of today and of the new run.
+- A booking reads its own sealing key one round before its record. See [repeats](repeated-requests.md).
