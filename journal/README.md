@@ -44,6 +44,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [quiet-peers](quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
+| [upgrades](upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs

@@ -242,6 +242,7 @@ fn about_the_registry() -> Vec<Message> {
     let cosign = |broker| Action::Cosign(closing.id.height, voting(&format!("b{broker}")).sign(&digest));
     acts.extend((0..3).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker))));
     log.add(&acts[5..]);
+    acts.insert(6, log.act("b1.0", Action::Ready(proofs::Protocol::NEWEST.next())));
     let route = log.tip.registry.route(Height(0)).map(|route| Box::new((route, closing.leaf.clone())));
     let answer =
         Answer::Landmark { route, members: List::first_of(log.genesis.registry().keepers(Shard(0))) };
@@ -249,7 +250,7 @@ fn about_the_registry() -> Vec<Message> {
         Message::Answer { id: AskId(4), advance: None, answer },
         Message::Filled(List::first_of([Shard(0)])),
     ];
-    acts[..6].iter().map(|act| Message::Relay(act.transaction().clone())).chain(others).collect()
+    acts[..7].iter().map(|act| Message::Relay(act.transaction().clone())).chain(others).collect()
 }
 
 /// Real messages of nearly every kind.

@@ -286,17 +286,27 @@ impl Genesis {
     /// Reads only the front of a genesis file, whose size does not depend on the number of peers. Its registry
     /// shows the brokers and the namespaces. That is enough for anyone but the members of the first pool.
     pub fn from_front(reader: &mut impl Read) -> Result<Self, BadGenesis> {
+        Self::read_front(reader, false)
+    }
+
+    /// The same for a file that may be too old to run, and serves only to check an export. Older files are laid out
+    /// alike, and one that is not fails to hash to the identity that it ends with.
+    pub fn from_front_of_any_age(reader: &mut impl Read) -> Result<Self, BadGenesis> {
+        Self::read_front(reader, true)
+    }
+
+    fn read_front(reader: &mut impl Read, may_be_too_old: bool) -> Result<Self, BadGenesis> {
         let [(_, oldest), .., (_, newest)] = version::GENESIS;
         let version = match <([u8; MAGIC.len()], u8)>::deserialize_reader(reader) {
             Ok((MAGIC, found)) if found > newest => return Err(BadGenesis::TooNew(found)),
-            Ok((MAGIC, found)) if found < oldest => return Err(BadGenesis::TooOld(found)),
+            Ok((MAGIC, found)) if found < oldest && !may_be_too_old => return Err(BadGenesis::TooOld(found)),
             Ok((MAGIC, found)) => found,
             _ => return Err(BadGenesis::NotGenesis),
         };
         let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
         let (founding, roster, id) = front.map_err(|error| codec::Malformed(error.to_string()))?;
         let genesis = Self::with(founding, roster);
-        if genesis.id() != id || genesis.founding.file_version() != Some(version) {
+        if genesis.id() != id || (version >= oldest && genesis.founding.file_version() != Some(version)) {
             return Err(changed());
         }
         // A table with rows hidden has the same root, and a smaller total of stake.

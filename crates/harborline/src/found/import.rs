@@ -62,14 +62,8 @@ impl Origin {
     }
 }
 
-/// An export is also the way from a release whose federations this one cannot run. Their genesis files are laid out
-/// alike, and one that is not fails to hash to the identity that it ends with.
+/// An export is also the way from a release whose federations this one cannot run.
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
-    const NAME: &[u8] = b"harborline\0";
-    const VERSION: u8 = 9;
-    let mut file = home::read(path)?;
-    if let Some(version) = file.starts_with(NAME).then(|| file.get_mut(NAME.len())).flatten() {
-        *version = VERSION.max(*version);
-    }
-    Genesis::from_front(&mut &file[..]).with_context(|| format!("cannot use {}", path.display()))
+    let file = home::read(path)?;
+    Genesis::from_front_of_any_age(&mut &file[..]).with_context(|| format!("cannot use {}", path.display()))
 }
