@@ -3,6 +3,7 @@
 mod archive;
 mod batches;
 mod certificates;
+mod claims;
 mod custody;
 mod draw;
 mod outcomes;

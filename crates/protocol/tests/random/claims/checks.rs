@@ -71,6 +71,8 @@ impl World {
         let ignored = self.ignored();
         for entry in &entries {
             assert!(self.keys.insert(entry.key(&dock())), "a lost row's name was used again");
+            let party = if entry.party() == Party::Owner { dock().owner } else { entry.holder };
+            assert_eq!(party.0, sent.signer, "a stranger wrote in a page");
             if ignored.contains(entry) {
                 assert!(!sent.is_honest, "readers ignore what an honest client was told is saved");
                 self.count("a row that does not count");

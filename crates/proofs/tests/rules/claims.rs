@@ -1,0 +1,103 @@
+//! What a reader makes of a page's rows, and how those rows sort.
+
+use fixtures::claims::{area, dock, page};
+use harborline_proofs::claims::{
+    Edit, Entry, Fact, Limits, Old, Party, Position, RowName, Sheet, Shown, State, Tag, Target,
+};
+use harborline_proofs::{BrokerId, Height, Time};
+
+const HOLDER: BrokerId = BrokerId(1);
+
+fn position(height: u64) -> Position {
+    Position { height: Height(height), ..Position::default() }
+}
+
+fn entry((height, fact): (u64, Fact)) -> Entry {
+    Entry { page: page(0), holder: HOLDER, position: position(height), time: Time(height), fact }
+}
+
+fn claim(lane: u16) -> Fact {
+    Fact::Claim { tag: Tag::default(), hold: None, area: area(0..60, [lane]) }
+}
+
+fn release(target: Target) -> Fact {
+    Fact::Amendment { by: Party::Holder, target, edit: Edit::Release(None) }
+}
+
+fn old(number: u8, lane: u16) -> Old {
+    Old { holder: HOLDER, tag: Tag([number; 10]), area: area(0..15, [lane]) }
+}
+
+/// One row a block, of which two count.
+fn sheet(facts: &[Fact], old: &[Old]) -> Sheet {
+    let (limits, entries) =
+        (Limits { counted_rows: 2, window_rows: 1 }, (1..).zip(facts.to_vec()).map(entry));
+    Sheet::within(limits, dock().owner, page(0), entries, old.to_vec())
+}
+
+fn states(sheet: &Sheet) -> Vec<State> {
+    sheet.at(Time(99)).claims().iter().map(|claim| claim.state).collect()
+}
+
+#[test]
+fn a_bulk_eviction_starts_a_flooders_count_again() {
+    let facts = [claim(0), claim(1), claim(2), Fact::Eviction, claim(3)];
+    let flooded = sheet(&facts[..3], &[]);
+    assert_eq!((states(&flooded), flooded.flooders()), (vec![State::Standing; 2], [HOLDER].into()));
+    assert!(!flooded.has_room(HOLDER, Party::Holder) && flooded.has_room(HOLDER, Party::Owner));
+    assert!(sheet(&facts[..4], &[]).has_room(HOLDER, Party::Holder));
+    assert_eq!(states(&sheet(&facts, &[])), [State::Evicted, State::Evicted, State::Standing]);
+}
+
+#[test]
+fn every_booking_of_version_1_can_be_released_however_many_its_holder_has() {
+    let all = [0, 1, 2, 3].map(|number| old(number, number.into()));
+    assert_eq!(
+        states(&sheet(&all.clone().map(|it| release(Target::Old(it.tag))), &all)),
+        [State::Released; 4]
+    );
+}
+
+#[test]
+fn cells_of_version_1_that_overlap_are_both_disputed_until_one_is_released() {
+    let both = [old(1, 0), old(2, 0)];
+    assert_eq!(states(&sheet(&[claim(0)], &both)), [State::Disputed, State::Disputed, State::Queued]);
+    assert_eq!(
+        states(&sheet(&[release(Target::Old(both[0].tag))], &both)),
+        [State::Released, State::Standing]
+    );
+}
+
+#[test]
+fn a_queued_claim_stands_only_from_the_end_of_the_one_before_it() {
+    let (first, second) = (Target::Old(old(1, 0).tag), Target::Claim(position(1)));
+    let facts = [claim(0), release(first), Fact::Eviction];
+    let stood = |rows: usize, target, shown| {
+        let tenure = sheet(&facts[..rows], &[old(1, 0)]).tenure(HOLDER, target, Time(99), shown)?;
+        Some((tenure.from.time.0, tenure.until.map(|end| end.time.0)))
+    };
+    assert_eq!(
+        [1, 2, 3].map(|rows| stood(rows, second, Shown::All)),
+        [None, Some((2, None)), Some((2, Some(3)))]
+    );
+    assert_eq!(
+        [Shown::All, Shown::SinceEvictions].map(|shown| stood(3, first, shown)),
+        [Some((0, Some(2))), None]
+    );
+}
+
+#[test]
+fn a_holders_rows_sort_by_position_after_its_evictions_which_sort_newest_first() {
+    let heights = [0, 1, 9, 10, 15, 16, 255, 256, 1 << 40, u64::MAX];
+    let evictions = heights.into_iter().rev().map(|height| (height, Fact::Eviction));
+    let entries = Vec::from_iter(evictions.chain(heights.map(|height| (height, claim(0)))).map(entry));
+    assert!(entries.is_sorted_by_key(|entry| entry.key(&dock())));
+    for entry in entries {
+        let key = entry.copy_key(&dock());
+        let name = RowName::parse(key.name()).unwrap();
+        assert_eq!(
+            (name.section, name.position, &*name.to_string()),
+            (entry.section(), entry.position, key.name())
+        );
+    }
+}
