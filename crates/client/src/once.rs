@@ -143,6 +143,7 @@ impl Request<'_> {
         let (broker, is_abort_final, body) = (self.broker, !self.retries, &Mutex::new(body));
         let (broker_name, namer) = (&broker.client.broker_name(broker.id().await?).await?, self.namer);
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
+            let earlier = async {
             let markers = match namer {
                 Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
                     Marker::new(place.key, &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))))
@@ -152,11 +153,10 @@ impl Request<'_> {
                     Vec::from_iter(name.spellings()).into_iter().rev().map(marker).collect::<Result<_, Error>>()?
                 }
             };
-            let marker = &markers[0];
-            let earlier = async {
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.fetch(if last.is_none() { keys } else { &[] }.iter().chain(&places)).await?;
-                Marker::ending_among(&markers, &tx, broker, evidence).await
+                let ending = Marker::ending_among(&markers, &tx, broker, evidence).await?;
+                Ok::<_, Error>((markers, ending))
             };
             // A body may write before it first awaits, so it is not even called until it is wanted.
             let mut results = pin!(maybe_done(async {
@@ -170,9 +170,10 @@ impl Request<'_> {
                 }
                 pending::<std::convert::Infallible>().await
             };
-            let earlier = match select(pin!(earlier), pin!(ahead)).await {
+            let (markers, earlier) = match select(pin!(earlier), pin!(ahead)).await {
                 Either::Left((earlier, _)) => earlier?,
             };
+            let marker = &markers[0];
             if let Some(ended) = earlier {
                 tx.withdraw_writes();
                 return Ok(ended);

@@ -23,6 +23,8 @@ use crate::zone::ZoneRules;
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, clocks, frozen};
 
 const DEFAULT_SLOT_MINUTES: u32 = 30;
+/// A plan must fit in a value, so it keeps the spelling of only so many doors that it has dropped.
+const FORMER_DOORS_MAX: usize = 64;
 
 /// What an edit does about appointments that its new plan does not allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -253,7 +255,10 @@ impl Freight {
                 earlier_clocks.push(old, time);
             }
         }
+        let dropped = old.into_iter().flat_map(Published::doors_ever).filter(|door| !new.doors.contains(door));
+        let dropped = dropped.filter(|door| door.to_string() != door.folded());
         let stored = StoredPlan {
+            former_doors: dropped.take(FORMER_DOORS_MAX).map(Name::to_string).collect(),
             zone_rules: new.zone_rules.clone(),
             earlier_clocks: earlier_clocks.clone(),
             ..StoredPlan::new(id.to_string(), new.plan.clone())

@@ -74,6 +74,9 @@ pub struct StoredPlan {
     pub zone_rules: Option<ZoneRules>,
     #[serde(default, skip_serializing_if = "EarlierClocks::is_empty")]
     pub earlier_clocks: EarlierClocks,
+    /// How earlier plans spelled the doors that this one lacks, last dropped first. A lane's name has no capitals.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_doors: Vec<String>,
 }
 
 /// What is stored for the list of all facilities.
@@ -89,6 +92,7 @@ pub struct StoredEntry {
 pub struct Published {
     pub schedule: Arc<Schedule>,
     pub earlier_clocks: Arc<EarlierClocks>,
+    former_doors: Arc<[Name]>,
     pub row: Row,
 }
 
@@ -105,8 +109,8 @@ pub struct Site {
 
 impl StoredPlan {
     pub fn new(id: String, plan: Plan) -> Self {
-        let (recuts, zone_rules, earlier_clocks) = Default::default();
-        Self { id, plan, recuts, zone_rules, earlier_clocks }
+        let (recuts, zone_rules, earlier_clocks, former_doors) = Default::default();
+        Self { id, plan, recuts, zone_rules, earlier_clocks, former_doors }
     }
 
     /// There is none unless it makes sense as a plan of the facility `id`.
@@ -123,7 +127,13 @@ impl Published {
     pub fn parse(id: &Name, row: Row) -> Option<Self> {
         let mut stored: StoredPlan = from_row(&row)?;
         let earlier_clocks = Arc::new(std::mem::take(&mut stored.earlier_clocks));
-        Some(Self { schedule: Arc::new(stored.schedule(id)?), earlier_clocks, row })
+        let former_doors = stored.former_doors.iter().filter_map(|door| Name::new("door", door).ok()).collect();
+        Some(Self { schedule: Arc::new(stored.schedule(id)?), earlier_clocks, former_doors, row })
+    }
+
+    /// The plan's doors, and then those that earlier plans had.
+    pub fn doors_ever(&self) -> impl Iterator<Item = &Name> {
+        self.schedule.doors.iter().chain(self.former_doors.iter())
     }
 
     pub fn terms(&self) -> Terms {
@@ -158,7 +168,7 @@ impl Site {
 
     /// `door` as the owner spells it, if the plan still has it.
     pub fn spelled(&self, door: Name) -> Name {
-        let mut doors = self.published.iter().flat_map(|published| &published.schedule.doors);
+        let mut doors = self.published.iter().flat_map(Published::doors_ever);
         doors.find(|listed| **listed == door).cloned().unwrap_or(door)
     }
 }

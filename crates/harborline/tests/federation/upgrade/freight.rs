@@ -48,7 +48,7 @@ fn freight_is_written_only_after_the_switch_and_what_was_booked_before_can_be_mo
     for (status, answer) in writes.iter().enumerate().map(send) {
         assert!(status == 200 && [json!("booked"), json!("done"), Value::Null].contains(&answer["result"]), "{answer}");
     }
-    has(&acme.get(&first), json!({"start": later, "sequence": 1, "load": "before-recovery", "stranded": null}));
+    has(&acme.get(&first), json!({"start": later, "change": "moved", "load": "before-recovery", "stranded": null}));
     has(&late.post("/v1/appointments", over(&old, "rival")), json!({"result": "taken", "holders": ["b2"]}));
     let held = json!([
         ["before-recovery", "1", 90], ["moved", "1", 60], ["over after-rekey", "2", 30], ["over before-recovery", "1", 30],
