@@ -5,7 +5,7 @@
 Seats knew nothing of doors, so freight spelled a reservation out as one held key for each quarter of an hour. Five wrong answers had that one cause.
 An owner's plain `put` of a plan with other slots booked a door twice. A rival could own a trailer's name on another day. A plan that was deleted and made again
 stranded appointments unchecked, and no stranding reached a feed. An expelled broker kept its doors and took bookings. A refused move had rewritten cells.
-A request for any of 60 doors was a transaction of 18,089 bytes.
+A request for any of 60 doors was a transaction of 18,089 bytes. On claims it is 790, with a request key and a short load.
 
 ## The record
 

@@ -254,9 +254,7 @@ def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
     page = desk("b0")
     go(page, "Our day")
     button(page, re.compile("L-lost")).click()
-    for minute in ["00", "15"]:
-        federation.run("delete", f"facility/{facility}/{DAY}T14:{minute}Z 1")
-    federation.book("b1", facility, at("08:00"), "L2", door="1")
+    federation.run("facility", "put", facility, "--doors", "2,3", "--strand", "--broker", "b3")
     expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
 
 

@@ -295,7 +295,7 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(request, federation,
     ann, facility, ended = brokers[0], f"signalled {kind}".replace(" ", "-"), threading.Event()
     federation.add_facility("b1", facility)
     place, heard = ann.place(), []
-    follower = ann.watch("@b0/.freight/appointments/", after=place) if kind == "watch" else ann.freight.changes(after=place)
+    follower = ann.watch("@b0/signalled/", after=place) if kind == "watch" else ann.freight.changes(after=place)
 
     def interrupt(_, frame):
         if frame.f_code is type(follower).next.__code__:
@@ -310,6 +310,9 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(request, federation,
         heard.extend(each.key.split("/")[-1] if kind == "watch" else each.appointment.id for each in changes)
 
     def book(load):
+        if kind == "watch":
+            federation.run("put", f"@b0/signalled/{load}", load)
+            return load
         return federation.book("b0", facility, "2100-01-04T08:00:00-06:00", load)
 
     request.addfinalizer(partial(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt)))

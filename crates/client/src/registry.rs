@@ -175,6 +175,11 @@ impl Broker {
         Ok(self.writer().await?.broker)
     }
 
+    /// Whether this key may write, as far as this client knows. A kiosk's may not.
+    pub async fn may_write(&self) -> Result<bool, Error> {
+        Ok(self.client.known_registry(Topic::Peer(self.key)).await?.writer(&self.key).is_some())
+    }
+
     async fn writer(&self) -> Result<Writer, Error> {
         let find = |registry: &Registry| {
             registry.find(&self.key).map(|(peer, it)| Writer { broker: it.broker, peer })

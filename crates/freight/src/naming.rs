@@ -56,7 +56,11 @@ impl Freight {
         if keyring.find(announced).is_none() || since > Some(keyring.height) {
             keyring = self.refresh_keyring().await?;
         }
-        keyring.find(announced).ok_or_else(|| Error::Conflict(LACKS_KEY.into()))
+        match keyring.find(announced) {
+            Some(present) => Ok(present),
+            None if Box::pin(self.broker().may_write()).await? => Err(Error::Conflict(LACKS_KEY.into())),
+            None => Err(client::Error::SignerDenied.into()),
+        }
     }
 
     async fn announcement(&self, tx: &Tx) -> Result<Option<Position>, Error> {

@@ -61,8 +61,12 @@ fn freight_is_written_only_after_the_switch_and_what_was_booked_before_can_be_mo
     let again = old.repeat("after-rekey").1;
     has(&again["appointment"], old.answer("after-rekey")["appointment"].clone());
     has(&again["current"], json!({"state": "cancelled"}));
-    has(&old.repeat("plan").1, old.answer("plan").clone());
-    has(&old.repeat("run").1, old.answer("run").clone());
+    // A recovery since then has made their versions digests.
+    for key in ["plan", "run"] {
+        let mut first = old.answer(key).clone();
+        first.as_object_mut().unwrap().remove("version");
+        has(&old.repeat(key).1, first);
+    }
 }
 
 #[test]
