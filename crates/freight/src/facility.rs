@@ -72,7 +72,12 @@ struct Edit<'a> {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Edited {
-    Saved(Box<StoredPlan>, Dated),
+    Saved {
+        plan: Box<StoredPlan>,
+        dated: Dated,
+        /// Whether its own transaction had every note that was due.
+        has_told_all: bool,
+    },
     /// Version 1 kept only the facility's id.
     Old(String),
 }
@@ -164,7 +169,7 @@ impl Freight {
         let suspects = &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), frozen::plan_key(edit.id)];
         let saved_by = |edited| match edited {
-            Edited::Saved(stored, dated) => Some((self.terms(edit.id, *stored)?, Some(dated))),
+            Edited::Saved { plan, dated, .. } => Some((self.terms(edit.id, *plan)?, Some(dated))),
             Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),
         };
         let is_saved = |stored: &Vec<u8>, writes: &[Row]| {
@@ -180,6 +185,9 @@ impl Freight {
         let (since, Position { height, .. }) = (self.at_least(position.height), position);
         let version = self.version_of(height, &terms.schedule.plan);
         let mut facility = Facility::new(&terms, self.broker_name().into(), version);
+        if edit.stranding == Stranding::Refuse && matches!(saved.value, Edited::Saved { has_told_all: true, .. }) {
+            return Ok(saved.with(facility));
+        }
         let survey = since.survey_since(edit.id, suspects, &terms, dated).await;
         let survey = survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
         let told = since.tell_holders(&survey).await;
@@ -203,7 +211,7 @@ impl Freight {
         edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
         let (stored, new) = self.next_plan(edit, old, Time(dated.time))?;
 
-        let mut claims = Claims::default();
+        let (mut claims, mut has_told_all) = (Claims::default(), true);
         if site.is_some() {
             let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
             let has_new_clocks = old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
@@ -216,10 +224,13 @@ impl Freight {
                 }
             }
             // Every booking depends on the plan. So of this edit and a booking that race, the later sees the earlier.
-            if must_not_strand || has_new_clocks {
+            let excludes_races = must_not_strand || has_new_clocks;
+            if excludes_races {
                 tx.depend_on(&resource.folder());
             }
-            claims.amendments = List::first_of(self.notes_due(&survey, &new).await?.into_iter().take(NOTES_AT_ONCE));
+            let notes = self.notes_due(&survey, &new).await?;
+            has_told_all = notes.len() <= NOTES_AT_ONCE && (excludes_races || !may_strand);
+            claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
             claims.deeds = List::first_of([resource.name.clone()]);
         }
@@ -233,7 +244,7 @@ impl Freight {
         let (plan, listing) = (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
         claims.plans = list([Publication { name: resource.name, page: None, plan, listing, lanes }])?;
         tx.claim(claims);
-        let edited = Edited::Saved(stored.into(), dated);
+        let edited = Edited::Saved { plan: stored.into(), dated, has_told_all };
         Ok(Decision::storing(edited.clone(), &edited))
     }
 

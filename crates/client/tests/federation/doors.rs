@@ -116,7 +116,8 @@ impl Dock {
     }
 
     pub async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
-        let request = AppointmentRequest::new("F", &time(start), minutes, "L");
+        // With an earlier call's load, this would find that call's appointment.
+        let request = AppointmentRequest::new("F", &time(start), minutes, &format!("L{}", self.federation.time().0));
         Ok(self.desks[broker].book(&AppointmentRequest { door: Some(door), ..request }, None).await?.value)
     }
 
