@@ -11,6 +11,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
 | [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
+| [claims](claims.md) | Reservations that seats decide without rows |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [storage](storage.md) | A keeper's rows on disk |
