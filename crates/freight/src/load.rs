@@ -97,7 +97,11 @@ impl Load {
 
 /// Each load takes a key exchange. So small ones are remembered, and many are opened on a few other threads, where they
 /// hold up no booking.
-async fn open_each(freight: Freight, keyring: Arc<Keyring>, sealed: &[Option<(Key, Value)>]) -> Vec<Option<Load>> {
+async fn open_each(
+    freight: Freight,
+    keyring: Arc<Keyring>,
+    sealed: &[Option<(Key, Value)>],
+) -> Vec<Option<Load>> {
     const INLINE_MAX: usize = 64;
     const REMEMBERED_BYTES_MAX: usize = 1024;
     const THREADS: usize = 4;
@@ -153,7 +157,10 @@ impl Freight {
     }
 
     /// Opens each sealed load, which comes with the key that it is bound to.
-    pub(crate) async fn open_loads(&self, sealed: Vec<Option<(Key, Value)>>) -> Result<Vec<Option<Load>>, Error> {
+    pub(crate) async fn open_loads(
+        &self,
+        sealed: Vec<Option<(Key, Value)>>,
+    ) -> Result<Vec<Option<Load>>, Error> {
         let loads = open_each(self.clone(), self.keyring(), &sealed).await;
         if loads.iter().flatten().count() == sealed.iter().flatten().count() {
             return Ok(loads);
@@ -178,7 +185,8 @@ impl Freight {
             if booked.is_none() && record.row().is_some() {
                 let deadline = *search_ends.get_or_insert_with(|| Instant::now() + SEARCH_TIME_MAX);
                 if Instant::now() < deadline {
-                    booked = timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
+                    booked =
+                        timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
                 }
             }
             let old = old.value().map(|value| (old.key().clone(), value.clone()));
