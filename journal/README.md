@@ -12,6 +12,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
 | [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
+| [claims](claims.md) | Reservations that seats decide without rows |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [storage](storage.md) | A keeper's rows on disk |
@@ -45,6 +46,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [quiet-peers](quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
+| [freight-on-claims](freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [upgrades](upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs
@@ -192,6 +195,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)
 - [Rows that `book-csv` dropped](dropped-rows.md)
+- [Input that was silently misread](typed-input.md)
+- [Firms with different time zone rules](time-zone-rules.md)
 - [Freight's input at its edges](freight-at-its-edges.md)
 - [Appointments that were stranded, and not named](stranded-unnamed.md)
 - [Appointments after a change of time zone or slot length](changed-clocks-and-slots.md)
@@ -210,6 +215,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A request outlived its token](begun-before-revocation.md)
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
+- [Repeated requests that got wrong answers](repeated-requests.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
 - [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from datetime import date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
 
@@ -31,8 +31,7 @@ class Holding:
     stranded: str | None
     """Why the facility's present plan no longer allows it."""
     disputed: bool = False
-    """Whether another holding claims some of this time, and it cannot be told which is true.
-    Also if its length is unknown, since it changed during a slow listing."""
+    """Whether protocol version 1 let another appointment be booked over some of this time."""
 
 
 @dataclass(frozen=True)
@@ -69,14 +68,20 @@ class Appointment:
     minutes: int
     load: str | None
     details: Details | None
-    state: Literal["booked", "cancelled"]
+    state: Literal["booked", "held", "requested", "queued", "lapsed", "cancelled", "evicted"]
     sequence: int
-    """0 when it is booked, and one more with each move and with its cancellation.
+    """0 when it is booked, and one more with each change by its holder or by its facility's owner.
     Its first change after a recovery or a restore leaps further."""
     version: int
     """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
-    """In a listing or a look-up, why the facility's present plan no longer allows it."""
+    """Why it must be moved: the facility's plan no longer allows it, or it has lost some of its time."""
+    change: Literal["booked", "moved", "cancelled", "stranded", "restored", "evicted"] = "booked"
+    """The change that left it as it is."""
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Appointment | None" = field(default=None, compare=False)
+    """For a repeat, the appointment as it is now, if it has since been moved, cancelled or stranded."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +101,10 @@ class Space:
     pallets: int
     load: str | None
     details: Details | None
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Space | None" = field(default=None, compare=False)
+    """For a repeat, the space as it is now, if it has since been given back. It then has no pallets."""
 
 
 @dataclass(frozen=True)
@@ -298,15 +307,15 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     if "start" in made:
         made["start"] = datetime.fromisoformat(made["start"])
-    if kind is Holding:
-        made.setdefault("disputed", False)
+    if made.get("current"):
+        made["current"] = _make(kind, made["current"])
     if kind is Facility:
         made["stranded"] = [_make(Holding, each) for each in made.get("stranded", ())]
     if kind is TrailerRun:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
     if kind is Revision:
         made["appointment"] = _make(Appointment, made["appointment"])
-    return kind(**{field.name: made[field.name] for field in fields(kind)})  # type: ignore[arg-type]
+    return kind(**{each.name: made[each.name] for each in fields(kind) if each.name in made})  # type: ignore[arg-type]
 
 
 def _one(kind: type[T], answer: str) -> T:

@@ -16,12 +16,14 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::ask::HEDGES_MAX;
+use crate::expelled::Memberships;
 use crate::fresh::Freshness;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
 use crate::registry::Known;
 use crate::remote::Rooms;
+use crate::scan::ScanCache;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
 use crate::submit::Outbox;
@@ -76,6 +78,8 @@ pub struct Core {
     pub remotes: Remotes,
     pub rooms: Rooms,
     pub keepers: Keepers,
+    pub scans: ScanCache,
+    pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
@@ -161,6 +165,8 @@ impl Client {
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            scans: ScanCache::default(),
+            memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),

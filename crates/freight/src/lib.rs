@@ -1,8 +1,8 @@
 //! Facilities, appointments and trailer space, built on the client's public interface alone.
 //!
-//! Seats know nothing of freight. Every guarantee here follows from one rule of theirs: in a held namespace, only
-//! the broker that holds a key may change it. So each quarter of an hour at a door is one key, and so is each pallet
-//! position on a trailer. A modified client can hold such keys, and can do nothing else to another broker's.
+//! A facility or a trailer is a resource of [`proofs::claims`], whose lanes are its doors or its pallet positions. An
+//! appointment is one claim, and one record with its sealed load in its broker's own namespace. A modified client can
+//! queue a claim behind another broker's, and can do nothing to that broker's claim.
 //!
 //! ```no_run
 //! # use harborline_freight as freight;
@@ -20,44 +20,74 @@
 //! # }
 //! ```
 
+mod agenda;
 mod appointment;
 mod board;
+mod booked;
 mod booking;
 mod changes;
+mod clocks;
+mod convert;
 #[doc(hidden)]
 pub mod decoders;
+mod doors;
 mod error;
 mod facility;
+mod follow;
 mod freight;
+mod frozen;
 mod holding;
 mod keyring;
 mod keys;
+mod known;
 mod load;
+mod lookup;
+mod moving;
 mod name;
+mod naming;
+mod notice;
 mod number;
-mod overlaps;
+mod old_receipt;
 mod owner;
 mod plan;
 mod receipt;
+mod repeat;
+mod run;
 mod sealing;
+mod site;
+mod story;
+mod stranding;
+mod survey;
+mod taking;
 mod time;
 mod trailer;
+pub mod typed;
 mod version;
+mod week;
+mod write;
+mod zone;
 
 pub use appointment::{Appointment, AppointmentHistory, Appointments, Revision, State};
-pub use board::{DoorSlot, FacilityDay, FreeDoors};
-pub use booking::{AppointmentRequest, MoveRequest};
+pub use board::{DoorSlot, FacilityDay, FacilityWatch, FreeDoors};
+pub use booking::AppointmentRequest;
 pub use changes::{AppointmentChange, AppointmentChanges, ChangeFeed, ChangeKind};
 pub use error::{Error, Taken};
-pub use facility::{Facilities, Facility, FacilityEntry, Stranding};
-pub use freight::{Freight, Saved};
+pub use facility::{PlanChanges, Stranding};
+pub use freight::Freight;
 pub use holding::Holding;
 pub use keyring::{Keyring, Secret};
 pub use keys::{NAMESPACES, confers_ownership, plan_key};
 pub use load::Details;
+pub use moving::MoveRequest;
+pub use number::whole_or_none;
+pub use old_receipt::{appointments_in, receipt};
 pub use owner::deed_for;
 pub use plan::{Closure, Hours, Plan};
-pub use receipt::{Shown, appointments_in, receipt};
+pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};
+pub use run::{Space, TrailerEntry, TrailerRun, TrailerRuns};
 pub use sealing::SealingKey;
-pub use trailer::{Capacity, Space, SpaceRequest, TrailerEntry, TrailerRun, TrailerRuns};
+pub use site::{Facilities, Facility, FacilityEntry};
+pub use trailer::{Capacity, SpaceRequest};
 pub use version::Replaces;
+pub use write::Saved;
+pub use zone::zone_rules_release;

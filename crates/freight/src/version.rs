@@ -2,7 +2,7 @@
 //!
 //! An edit's transaction depends on the row that it read the version from, so no change can slip in between.
 //!
-//! An appointment's version is a digest of its record. In a first log its `sequence` does as well, and the version of a
+//! An appointment's version is a digest of its revision. In a first log its `sequence` does as well, and the version of a
 //! plan or a run is the height at which it was last written.
 //!
 //! A recovery or a restore may lose a revision that was read, and gives its height and its sequence to another. A
@@ -15,22 +15,19 @@ use std::str::FromStr;
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 
-use crate::appointment::Record;
 use crate::error::quoted;
 use crate::freight::json;
+use crate::story::Placed;
 use crate::{Error, Freight};
 
 /// A digest is above every height and sequence, and below 2^53, so JavaScript can hold it.
 const DIGEST_MIN: u64 = 1 << 52;
-/// A sequence leaps by 1 to `LEAPS` of these. A calendar takes sequences up to 2^31, which is over 200 of the longest.
-const LEAP: u32 = 1000;
-const LEAPS: u64 = 10_000;
 
 /// What an edit expects to find. As text it is `any`, `none` or a number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub enum Replaces {
-    /// Whatever is there. This suits a caller that owns the whole plan, and not one that changes what it has read.
+    /// Whatever is there. A whole plan that is saved so must keep every closure that is still to come.
     #[default]
     Any,
     /// The edit makes something new.
@@ -50,9 +47,9 @@ impl Freight {
         if self.client().genesis().follows_another() { digest(&(written.0, content)) } else { written.0 }
     }
 
-    /// Refuses a move or a cancellation unless the version or the sequence that it has `read` is surely that of `record`.
-    pub(crate) fn check_revision(&self, record: &Record, read: Option<u64>) -> Result<(), Error> {
-        let (Some(read), what) = (read, format!("appointment {}", record.id)) else { return Ok(()) };
+    /// Refuses a move or a cancellation unless the version or the sequence that it has `read` is surely that of `placed`.
+    pub(crate) fn check_revision(&self, placed: &Placed, read: Option<u64>) -> Result<(), Error> {
+        let (Some(read), what) = (read, format!("appointment {}", placed.id)) else { return Ok(()) };
         let is_sequence = read < DIGEST_MIN;
         if is_sequence && self.client().genesis().follows_another() {
             return Err(Error::Conflict(format!(
@@ -60,17 +57,8 @@ impl Freight {
                  again, and give its `version` as what your change replaces"
             )));
         }
-        let found = if is_sequence { record.sequence.into() } else { digest(record) };
+        let found = if is_sequence { placed.sequence.into() } else { placed.version };
         Replaces::Version(read).check(Some(found), &what)
-    }
-
-    /// The sequence that follows one that was `written` at that height. In a later log the first change leaps, since a
-    /// calendar ignores a change whose sequence is no higher than a lost one's.
-    pub(crate) fn sequence_after(&self, sequence: u32, written: Height) -> u32 {
-        let genesis = self.client().genesis();
-        let leaps = !genesis.is_first(genesis.id()) && written <= genesis.federation().settings.origin;
-        let leap = LEAP * (1 + genesis.id().0.number() % LEAPS) as u32;
-        sequence.saturating_add(if leaps { leap } else { 1 })
     }
 }
 

@@ -24,3 +24,5 @@ mod roll;
 mod sheets;
 mod staleness;
 mod torture;
+mod typed;
+mod upgrade;

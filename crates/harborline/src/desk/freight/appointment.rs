@@ -6,12 +6,11 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use freight::{
-    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
-    MoveRequest,
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, MoveRequest, State,
 };
 use proofs::Time;
 
-use super::{Sealed, listing, load_in_words, target, when};
+use super::{Sealed, listing, listing_on, load_in_words, target, when};
 use crate::desk::{How, HowFresh, HowOnce, Remote};
 use crate::gateway::shapes::Problem;
 
@@ -24,7 +23,7 @@ pub enum Command {
     )]
     Book {
         facility: String,
-        /// A day and a time by the facility's clocks, or an RFC 3339 time
+        /// A day, and a time by the facility's clocks as in 8:00 or 2:00 PM, or an RFC 3339 time
         start: String,
         #[arg(long)]
         minutes: u32,
@@ -76,7 +75,7 @@ pub enum Command {
         #[command(flatten)]
         how: HowFresh,
     },
-    /// Show when an appointment was booked, moved and cancelled, with proof that nothing is left out
+    /// Show every change to an appointment, with proof that nothing is left out
     History {
         id: String,
         #[command(flatten)]
@@ -141,9 +140,9 @@ pub fn run(command: Command) -> ExitCode {
             how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
         Command::List { day, how } => how.run(|gateway| {
-            let all: Appointments =
-                gateway.get("/v1/appointments", &[("day", Some(when::day_here(&day)?))])?;
-            how.show(&all, listing(all.appointments.iter().map(in_words), all.height))
+            let day = when::day_here(&day)?;
+            let all: Appointments = gateway.get("/v1/appointments", &[("day", Some(day.clone()))])?;
+            how.show(&all, listing_on(&day, all.appointments.iter().map(in_words), all.height))
         }),
         Command::Show { id, how } => how.run(|gateway| {
             let appointment = get(gateway, &id)?;
@@ -201,10 +200,9 @@ fn watch(gateway: &Remote, from: Option<String>, how: &How) -> Result<ExitCode> 
 
 fn in_words(appointment: &Appointment) -> String {
     let Appointment { id, facility, door, start, minutes, load, details, stranded, .. } = appointment;
-    let state = match appointment.last_change() {
-        ChangeKind::Booked => "booked",
-        ChangeKind::Moved => "moved",
-        ChangeKind::Cancelled => "cancelled",
+    let state = match (appointment.state, appointment.change) {
+        (State::Booked | State::Cancelled | State::Evicted, change) => change.to_string(),
+        (state, _) => state.to_string(),
     };
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
     let load = load_in_words(load.as_deref(), details.as_ref());
