@@ -19,7 +19,7 @@ use proofs::row::Row;
 use proofs::transaction::BadTransaction;
 use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::{At, Broker, Client, Done, Error, Request, Tx};
+use crate::{At, Broker, Client, Done, Error, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
@@ -100,7 +100,7 @@ impl Request<'_> {
             }
         };
         let Done { value, receipt, position, .. } = match self.key {
-            Some(name) => Box::pin(self.settle(name, forms, keys, evidence, body))
+            Some(name) => Box::pin(self.settle(&RequestKey::parse(name)?, forms, keys, evidence, body))
                 .await
                 .map_err(|error| error.under_key(Some(name)))?,
             None => self.run(unnamed).await?,
@@ -117,7 +117,7 @@ impl Request<'_> {
     /// Finds the ending that the marker holds, or puts one there. An error is why this call could do neither.
     async fn settle<T, F>(
         &mut self,
-        name: &str,
+        name: &RequestKey<'_>,
         forms: &[impl BorshSerialize + Sync],
         keys: &[Key],
         evidence: &Evidence<'_, T>,
@@ -128,19 +128,26 @@ impl Request<'_> {
         F: Future<Output = Result<Vec<T>, Error>>,
     {
         let (broker, is_abort_final, body) = (self.broker, !self.retries, &Mutex::new(body));
-        let marker = &Marker::new(&broker.client.broker_name(broker.id().await?).await?, name, forms)?;
+        let firm = broker.client.broker_name(broker.id().await?).await?;
+        let names = Vec::from_iter(self.former_key.into_iter().chain(name.spellings()));
+        let markers =
+            &names.iter().map(|name| Marker::new(&firm, name, forms)).collect::<Result<Vec<_>, _>>()?;
+        let marker = markers.last().expect("a request key has a spelling");
+        let marker_keys = &Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
         let (guard, mut refused, mut refusals) = (self.guard, None::<Refusal>, 0);
         loop {
             let last = refused.as_ref();
             let attempt = |tx: Tx| async move {
-                tx.fetch(keys.iter().filter(|_| last.is_none()).chain([&marker.key])).await?;
+                tx.fetch(keys.iter().filter(|_| last.is_none()).chain(marker_keys)).await?;
                 if let Some(guard) = guard {
                     guard(tx.clone()).await?;
                 }
-                if let Some(row) = tx.row(&marker.key)
-                    && let Some(ended) = Box::pin(marker.ending(broker, row, evidence)).await?
-                {
-                    return Ok(ended);
+                for marker in markers {
+                    if let Some(row) = tx.row(&marker.key)
+                        && let Some(ended) = Box::pin(marker.ending(broker, row, evidence)).await?
+                    {
+                        return Ok(ended);
+                    }
                 }
                 if let Some(refusal) = last
                     && (is_abort_final || refusal.stands(&tx, broker).await?)

@@ -37,6 +37,7 @@ type Guard<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<(), Error>> + Sync);
 pub struct Request<'a> {
     pub(crate) broker: &'a Broker,
     pub(crate) key: Option<&'a str>,
+    pub(crate) former_key: Option<&'a str>,
     pub(crate) guard: Option<Guard<'a>>,
     pub(crate) makes_offers: bool,
     pub(crate) retries: bool,
@@ -84,6 +85,7 @@ impl Broker {
         Request {
             broker: self,
             key: None,
+            former_key: None,
             guard: None,
             makes_offers: true,
             retries: true,
@@ -114,6 +116,11 @@ impl<'a> Request<'a> {
     /// in the broker's own namespace, under `.requests/`.
     pub fn key(self, key: &'a str) -> Self {
         Self { key: Some(key), ..self }
+    }
+
+    /// A name under which an earlier release may have stored this request's ending. Nothing new is stored there.
+    pub fn formerly(self, key: &'a str) -> Self {
+        Self { former_key: Some(key), ..self }
     }
 
     /// Under a request key, no result or refusal is stored or believed unless `guard` passes, in the same transaction.

@@ -146,7 +146,7 @@ impl Placed {
             id: Id::parse(&record.id).filter(|_| is_sound)?,
             facility: Name::new("facility", &record.facility).ok()?,
             door: Name::new("door", &record.door).ok()?,
-            span: Span::new(Minute::parse(&record.start).ok()?, record.minutes),
+            span: Span::new(Minute::stored(&record.start)?, record.minutes),
             day: parse_day(record.start.get(..10)?).ok()?,
             written: Height(0),
             record,

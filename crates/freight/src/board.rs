@@ -55,6 +55,7 @@ impl Freight {
         let (published, cells, height) = self.survey(facility, |schedule| Ok(around(schedule))).await?;
         let (schedule, is_owner) = (&published.schedule, self.wrote(&published.row));
         let (whole, around) = (Span::of_day(date, &schedule.zone), around(schedule));
+        schedule.check_rules(whole)?;
         let planned = published.row.position.height;
         let stretches = Box::pin(self.stretches_as_booked(schedule, planned, &cells, height)).await?;
 
@@ -84,7 +85,7 @@ impl Freight {
             self.writer_of(&published.row).await?,
             self.version_of(published.row.position.height, &schedule.plan),
         );
-        Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
+        Ok(FacilityDay { height: height.0, facility, day: date.to_string(), slots, closed, holdings })
     }
 
     /// Follows every change to the plan or the doors of `facility` after `from`.
@@ -118,6 +119,7 @@ impl Freight {
         let (published, cells, height) = self.survey(facility, reach).await?;
         let (schedule, now) = (&published.schedule, self.now());
         let (whole, minutes) = (Span::of_day(date, &schedule.zone), length(schedule));
+        schedule.check_rules(whole)?;
         let mut held = HashMap::<_, Vec<_>>::new();
         for stretch in stretches(schedule, &cells) {
             if moving.is_none() || stretch.id != moving || stretch.holder != self.broker_id() {

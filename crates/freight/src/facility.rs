@@ -17,6 +17,7 @@ use crate::holding::{SlowScan, Stretch, stretches};
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{DAY_MINUTES, Minute, Span};
+use crate::zone::ZoneRules;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, State, keys};
 
 /// A plan keeps every change of a cell's length, and must fit in a value.
@@ -73,6 +74,8 @@ struct StoredPlan {
     /// The schedule's `recuts`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     recuts: Vec<String>,
+    #[serde(default)]
+    zone_rules: Option<ZoneRules>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +97,8 @@ impl Published {
         let stored: StoredPlan = from_row(&row)?;
         let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
         let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
-        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::parse(recut).ok());
+        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::stored(recut));
+        schedule.zone_rules = stored.zone_rules;
         schedule.recuts = recuts.collect::<Option<_>>()?;
         Some(Self { schedule: Arc::new(schedule), row })
     }
@@ -118,6 +122,7 @@ impl Freight {
         stranding: Stranding,
         request_key: Option<&str>,
     ) -> Result<Saved<Facility>, Error> {
+        let plan = &self.tidy_plan(id, plan, request_key).await?;
         let id = &Name::new("facility", id)?;
         let checked = Schedule::new(id.clone(), plan.clone())?;
         let places = &[keys::plan(id), keys::facility_entry(id)];
@@ -144,7 +149,11 @@ impl Freight {
                 self.check_edit(&tx, old, row.position.height, &new, stranding, slow).await?;
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
-            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
+            let zone_rules = Some(ZoneRules::of(&new.zone, self.now()));
+            tx.put(
+                places[0].clone(),
+                to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts, zone_rules })?,
+            );
             let line = to_value(&StoredEntry { id: id.clone(), name, time_zone })?;
             if rows[1].as_ref().and_then(|row| row.value.as_ref()) != Some(&line) {
                 tx.put(places[1].clone(), line);

@@ -135,11 +135,11 @@ impl Freight {
         Ok(keyring)
     }
 
-    /// Which sealing key names the marker of `request_key`.
+    /// Which sealing key names the marker of the request key that has these `spellings`.
     ///
     /// A new marker is named by the key that is announced, which the thief of an earlier one lacks. No other is begun
     /// while that is so. The transaction need not name the others, and its block would show them.
-    async fn naming_key(&self, tx: &Tx, request_key: &str) -> Result<SealingKey, Error> {
+    async fn naming_key(&self, tx: &Tx, spellings: &[&str]) -> Result<SealingKey, Error> {
         let announced = self.recipient(tx, self.broker_id()).await?;
         let since =
             tx.rows(&[keys::seal_to(self.broker_name())]).await?.remove(0).map(|row| row.position.height);
@@ -152,21 +152,26 @@ impl Freight {
         if keyring.keys().len() == 1 {
             return Ok(present);
         }
-        let place = |key: &SealingKey| client::marker_key(self.broker_name(), &key.marker_name(request_key));
-        let places = keyring.keys().iter().map(place).collect::<Result<Vec<_>, _>>()?;
+        let mut places = Vec::new();
+        for key in keyring.keys() {
+            for text in spellings {
+                places.push(client::marker_key(self.broker_name(), &key.marker_name(text))?);
+            }
+        }
         let read =
             self.client().get_at(&places, tx.height().expect("the announcement has been read")).await?;
         let mut used = Vec::new();
-        for (key, marker) in keyring.keys().iter().zip(&read.rows) {
+        for (nth, marker) in read.rows.iter().enumerate() {
             if let Some(row) = marker.row()
                 && Box::pin(self.shared.broker.is_used(row.clone())).await?
             {
-                used.push(key);
+                used.push(nth / spellings.len());
             }
         }
+        used.dedup();
         match used[..] {
             [] => Ok(present),
-            [key] => Ok(key.clone()),
+            [nth] => Ok(keyring.keys()[nth].clone()),
             _ => {
                 Err(client::Error::unsettled("a stolen key has left a second record of this request key")
                     .into())
@@ -312,6 +317,8 @@ impl Freight {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
+        let parsed = request_key.map(client::RequestKey::parse).transpose()?;
+        let spellings = &Vec::from_iter(parsed.iter().flat_map(client::RequestKey::spellings));
         let (request, announcement) = (json(request), request_key.map(|_| keys::seal_to(self.broker_name())));
         let prefetch = &Vec::from_iter(prefetch.iter().cloned().chain(announcement));
         let (body, refused, renamed) = (&body, &Mutex::new(None), &Mutex::new(None));
@@ -341,10 +348,11 @@ impl Freight {
                 0 => key.digest(&request),
                 nth => self.keyring().keys().get(nth).unwrap_or(&key).digest(&request),
             };
-            let (name, named_by) = (request_key.map(|text| key.marker_name(text)), key.public());
+            let mut names = Vec::from_iter(spellings.iter().map(|text| key.marker_name(text)));
+            let (name, named_by) = (names.pop(), key.public());
             let guard = |tx: Tx| -> BoxFuture<Result<(), client::Error>> {
                 Box::pin(async move {
-                    match self.naming_key(&tx, request_key.unwrap_or_default()).await {
+                    match self.naming_key(&tx, spellings).await {
                         Ok(naming) if naming.public() == named_by => Ok(()),
                         Ok(other) => {
                             *renamed.lock() = Some(other);
@@ -356,6 +364,7 @@ impl Freight {
                 })
             };
             let request = name.iter().fold(self.shared.broker.request(), |request, name| request.key(name));
+            let request = names.iter().fold(request, |request, name| request.formerly(name));
             let request = request.guard(&guard).min_height(self.floor);
             let done = request.offer::<String, _>(&digest, prefetch, &evidence, attempt).await;
             if let Some(other) = renamed.lock().take() {

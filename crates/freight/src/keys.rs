@@ -55,7 +55,7 @@ pub fn before_cells(facility: &Name, start: Minute) -> Key {
 /// The door and the time that `key` stands for, if `key` is exactly what [`cell`] would make of them.
 pub fn parse_cell(facility: &Name, key: &Key) -> Option<(Name, Minute)> {
     let (start, door) = key.name().split_once(' ')?;
-    let (door, start) = (Name::new("door", door).ok()?, Minute::parse(start).ok()?);
+    let (door, start) = (Name::new("door", door).ok()?, Minute::stored(start)?);
     (cell(facility, &door, start) == *key).then_some((door, start))
 }
 
