@@ -140,13 +140,15 @@ def work_a_day(federation, page, size):
 
     go("Facilities")
     button(page, "Add a facility").click()
-    for name, text in {"Id": "ORD-17", "Name": "O'Hare cross-dock", "Doors": "1, 2, 3A, 3B", "Time zone": "America/Chicago"}.items():
+    for name, text in {"Id": "ORD-17", "Name": "O'Hare cross-dock", "Doors": "1-2, 3A, 3B", "Time zone": "America/Chicago"}.items():
         field(page, name).fill(text)
-    field(page, "Monday").fill("06:00-12:00, 12:30-18:00")
+    field(page, "Monday").fill("6:00-12:00, 12:30 to 6 PM")
+    field(page, "Sunday").fill("Closed")
     look("1-facility")
     button(page, "Save").click()
     expect(view).to_contain_text("ORD-17: O'Hare cross-dock")
     expect(panel).to_contain_text("06:00-12:00, 12:30-18:00")
+    expect(panel).to_contain_text("1, 2, 3A, 3B")
 
     federation.add_facility("b1", "MDW-2", name="Midway cold store")
     for broker, clock, door, minutes, load in [

@@ -53,7 +53,7 @@ pub struct HowOnce {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    let split = |keys: &String| keys.split(',').map(str::to_owned).collect();
+    let split = |keys: &String| keys.split(',').map(|key| key.trim().to_owned()).collect();
     let slot = |key: &Key, and: &[Key]| [key].into_iter().chain(and).map(Key::to_string).collect();
     let held = |key, and, value: &Value| shapes::Held { keys: slot(key, and), value: value.into() };
     let put = |key: &Key, value: Option<&Value>| {

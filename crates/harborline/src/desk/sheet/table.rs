@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use encoding_rs::Encoding;
 use proofs::{Key, Value};
+use unicode_normalization::UnicodeNormalization;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
@@ -70,10 +71,10 @@ pub fn read(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<SheetRow>> 
         if record.iter().all(str::is_empty) {
             continue;
         }
-        let key = record.get(columns.key).unwrap_or_default().to_owned();
+        let key = String::from_iter(record.get(columns.key).unwrap_or_default().nfc());
         let twin =
             Some(*first_with_key.entry(key.clone()).or_insert(number)).filter(|first| *first != number);
-        rows.push(SheetRow { number, key, booking: columns.booking(&record, twin) });
+        rows.push(SheetRow { number, booking: columns.booking(&record, &key, twin), key });
     }
     Ok(rows)
 }
@@ -178,17 +179,17 @@ impl Columns {
     }
 
     /// `twin` is an earlier row with the same key.
-    fn booking(&self, record: &StringRecord, twin: Option<usize>) -> Result<(Key, Value)> {
+    fn booking(&self, record: &StringRecord, key: &str, twin: Option<usize>) -> Result<(Key, Value)> {
         ensure!(
             record.len() == self.count,
             "it has {} fields, and the header has {}",
             record.len(),
             self.count
         );
-        if let Some(twin) = twin.filter(|_| !record[self.key].is_empty()) {
+        if let Some(twin) = twin.filter(|_| !key.is_empty()) {
             bail!("row {twin} has the same key");
         }
-        let key = Key::new(&record[self.key])?;
+        let key = Key::new(key)?;
         client::check_bookable(&key)?;
         ensure!(!record[self.value].is_empty(), "its value is empty: name the load");
         Ok((key, record[self.value].parse()?))
@@ -224,6 +225,11 @@ mod tests {
         {
             assert_eq!(shown(sheet), "2 d/1=L4");
         }
+    }
+
+    #[test]
+    fn an_accent_that_is_saved_apart_from_its_letter_makes_no_other_key() {
+        assert_eq!(shown("key,value\nd/e\u{301},L1\nd/é,L2"), "2 d/é=L1; 3 invalid: row 2 has the same key");
     }
 
     #[test]
