@@ -210,6 +210,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+- [An invitation or a revoked peer opened later loads](sealing-key-in-invitations.md)
+- [Tokens and keys that rested on one disk or one port](secrets-on-one-disk.md)
 - [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [Peers that were named by each other's numbers could not be revoked](peers-named-by-numbers.md)

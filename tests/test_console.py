@@ -422,7 +422,8 @@ def test_a_kiosk_and_one_who_may_only_read_are_offered_no_write(federation, visi
     federation.ask("b0", f"POST /v1/trailers/T-1/{DAY}/space", {"pallets": 1, "load": "L1"})
     with running("join", federation.run("invite", "--kiosk"), "--dir", tmp_path / "kiosk", "--name", "kiosk") as kiosk:
         assert any(line.startswith("serving") for line in kiosk.stdout)
-        for link in [federation.run("console", "--dir", tmp_path / "kiosk"), federation.run("token", "create", "wall", "--scope", "read", "--link")]:
+        federation.run("token", "create", "wall", "--scope", "read")
+        for link in [federation.run("console", "--dir", tmp_path / "kiosk"), federation.run("console", "--as", "wall")]:
             page = visit(f"{link}&facility={facility}&day={DAY}")
             expect(page.locator("#who")).to_contain_text("read only")
             for view, opened, shown in [("Doors", "^08:00, door 1", "History"), ("Trailers", "^T-1", "Yours: 1 pallet"), ("Facilities", "^owned", "Slots")]:
@@ -496,8 +497,8 @@ def test_a_tab_that_is_out_of_sight_asks_for_nothing_and_learns_what_it_missed(f
 def test_the_token_is_asked_for_and_is_kept_from_the_address_bar_and_from_other_users(federation, visit, tmp_path):
     own, rival = federation.peers[:2]
     page = visit(own["http"])
-    for peer, shown in [(rival, "not this peer's token"), (own, "b0 on p0")]:
-        page.get_by_label("Token").fill(peer["token"])
+    for peer, shown in [(rival, "You are not signed in"), (own, "b0 on p0")]:
+        page.get_by_label("Token").fill(federation.run("console", "--broker", peer["broker"]).rpartition("=")[2])
         page.keyboard.press("Enter")
         expect(page.get_by_text(shown)).to_be_visible()
     button(page, "Sign out").click()

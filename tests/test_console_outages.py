@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 from urllib.request import Request
 
 import pytest
-from conftest import Federation, KnownIssue, fetch, known_issue, running
+from conftest import Federation, fetch, running
 from console import LAG_MS, hold
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, result, size, visit  # noqa: F401
@@ -162,21 +162,27 @@ def test_what_a_browser_keeps_on_loopback_is_of_no_use_once_the_peer_has_restart
             ask_with(kept)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_signing_in_while_another_user_has_the_port_does_not_give_that_user_the_token(tmp_path, visit):
     federation = Federation(tmp_path / ".harborline")
     with running("dev", "--peers", "1", "--dir", federation.folder) as dev:
         assert any(line.startswith("ready") for line in dev.stdout)
         peer = federation.peers[0]
-        page = visit(federation.run("console").split("#")[0])
+        address, code = federation.run("console").split("#code=")
+        page = visit(address)
         page.get_by_label("Token").fill(peer["token"])
     with socket.create_server(("127.0.0.1", urlsplit(peer["http"]).port)) as port:
         port.settimeout(PATIENCE_MS / 1000)
+        page.get_by_label("Token").press("Enter")
+        expect(page.locator("#trouble")).to_contain_text("it was not sent")
+        page.get_by_label("Token").fill(code)
         page.get_by_label("Token").press("Enter")
         heard = b""
         while b"/console/session" not in heard:
             with port.accept()[0] as call, suppress(TimeoutError):
                 call.settimeout(LAG_MS / 1000)
-                heard = call.recv(65536)
-    with known_issue():
-        assert peer["token"].encode() not in heard, "the token was sent to the port"
+                heard += call.recv(65536)
+    assert peer["token"].encode() not in heard, "the token was sent to the port"
+    with running("dev", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        with pytest.raises(HTTPError, match="401"):
+            fetch(Request(peer["http"] + "/console/session", headers={"Authorization": f"Bearer {code}"}, method="POST"))

@@ -421,3 +421,20 @@ def test_a_ticket_from_before_a_recovery_is_settled(tmp_path):
         assert any(line.startswith("ready") for line in dev.stdout)
         assert "Saved" in federation.run("outcome", booked["ticket"])
         assert harborline.connect(tmp_path / "p0", patience=10).outcome(booked["ticket"]).height == booked["height"]
+
+
+def test_a_read_gives_its_blocks_date_and_a_fresh_one_fails_in_a_stall(federation, dock, day):
+    broker = harborline.connect(federation.folder / "p0", patience=8)
+    federation.add_facility("b0", dock)
+    height = broker.book(day + "0800", "L1").receipt.height
+    rows = broker.list(day, min_height=height, fresh=True)
+    assert rows.height > height
+    assert round(rows.block_time.timestamp() * 1000) == federation.ask("b0", f"GET /v1/blocks/{rows.height}")["time"]
+    assert broker.freight.at_least(height, fresh=True).facility(dock).block_time > rows.block_time
+    with federation.pausing(2, 3):
+        assert broker.get(day + "0800", min_height=height).block_time >= rows.block_time
+        assert broker.get_all([day + "0900"], min_height=height).block_time >= rows.block_time
+        assert broker.freight.at_least(height).facilities().block_time >= rows.block_time
+        for read in [partial(broker.get, day + "0800", min_height=height, fresh=True), broker.freight.at_least(height, fresh=True).facilities]:
+            with pytest.raises(harborline.HarborlineError):
+                read()

@@ -122,14 +122,20 @@ class Checker:
     # Heights and blocks
 
     def check_heights(self):
+        # A record of a release that gave no dates has none at all, and is held to the limit of a minute instead.
+        has_dates = any(call["route"] == "keys" and ("block_time" in call["answer"] or "fresh" in call["query"]) for call in self.answered)
         for call in self.answered:
             route, query, height = call["route"], call["query"], call["answer"].get("height")
             if route not in ("keys", "folders", "history") and not (route == "status" and call["answer"]["serving"]):
                 continue
             if height != query.get("height", height) or height < query.get("min_height", 0):
                 self.broken("P12/not-as-asked", f"{call['path']} was answered at {height}", call)
+            is_dated = height in self.blocks and call["answer"].get("block_time") == self.blocks[height]["time"]
+            if route != "status" and height in self.blocks and has_dates and not is_dated:
+                self.broken("P95/wrong-date", f"{call['path']} gave {call['answer'].get('block_time')} as the date of block {height}", call)
             if "height" in query:
                 continue
+            may_be_stale = query.get("min_height") and query.get("fresh") != "true"
             start = self.start_before(call)
             here, own = self.gateway[call["peer"]], self.client[call["client"]]
             if height < self.anyone.by(start["at"]) and start["at"] < call["began"]:
@@ -140,9 +146,9 @@ class Checker:
                 self.broken(f"P12/one-gateway-{route}", f"{call['peer']} gave {here.by(call['began'])} and then {height}", here.source(call["began"]), call)
             elif height < own.by(call["began"]) and call["client"] != "read-back":
                 self.broken("P12/between-gateways", f"{call['client']} was given {own.by(call['began'])} and then {height}", own.source(call["began"]), call)
-            elif height < self.anyone.by(call["began"]) and not query.get("min_height"):
+            elif height < self.anyone.by(call["began"]) and not may_be_stale:
                 self.broken("P32/not-fresh", f"{call['path']} was answered at {height}, after {self.anyone.by(call['began'])} was certified", self.anyone.source(call["began"]), call)
-            if route != "status" and height in self.blocks and call["began"] - self.blocks[height]["time"] / 1000 > 61:
+            if route != "status" and height in self.blocks and call["began"] - self.blocks[height]["time"] / 1000 > 61 and not (may_be_stale and is_dated):
                 self.broken(f"P32/over-a-minute-old-{route}", f"{call['path']} was answered from a block {call['began'] - self.blocks[height]['time'] / 1000:.0f} s old", call)
 
     def check_blocks(self):

@@ -76,6 +76,8 @@ class Client:
     def read(self, route, name, gateway=None, **query):
         if self.careful and "height" not in query and route != "history":
             query["min_height"] = self.height
+            if self.height % 4 == 0:
+                query["fresh"] = "true"
         words = "&".join(f"{word}={quote(str(value))}" for word, value in query.items())
         call = self.call(f"/v1/{route}/{name}" + ("?" + words) * bool(words), gateway=gateway)
         return call["answer"] if call["status"] == 200 else None

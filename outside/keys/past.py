@@ -148,7 +148,7 @@ def take_apart(call):
     path, _, query = call["path"].partition("?")
     _, _, call["route"], *name = path.split("/", 3)
     call["name"] = "".join(name)
-    call["query"] = {word: text if word == "after" and call["route"] == "folders" else int(text) for word, text in parse_qsl(query)}
+    call["query"] = {word: text if word == "fresh" or word == "after" and call["route"] == "folders" else int(text) for word, text in parse_qsl(query)}
 
 
 def requests_of(calls):

@@ -303,6 +303,19 @@ def a_read_misses_what_another_gateway_confirmed(record):
     record.entries.insert(record.entries.index(read), read | {"path": "/v1/status", "at": read["began"] - 0.001, "answer": status})
 
 
+@plant("P32/not-fresh")
+def a_read_that_asked_to_be_fresh_is_not(record):
+    read = record.call("keys", lambda call: call["n"] > record.end and "?" not in call["path"])
+    read["path"] += "?min_height=1&fresh=true"
+    later = {"path": "/v1/status", "at": read["began"] - 0.001, "answer": {"height": read["answer"]["height"] + 1, "serving": False}}
+    record.entries.insert(record.entries.index(read), read | later)
+
+
+@plant("P95/wrong-date")
+def a_read_gives_another_date_than_its_blocks(record):
+    record.call("keys")["answer"]["block_time"] = 1
+
+
 @plant("P35/moved-what-was-gone")
 def a_move_of_nothing_books(record):
     is_held = lambda call: any(w["id"] == call["answer"]["id"] and w["value"] is None for w in record.history(call["body"]["from"]["keys"][0]))

@@ -1,4 +1,4 @@
-//! The README's known issues and the expected failures name each other.
+//! The expected failures are the tests that the README's known issues and the threat model's stated limits name.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 
 /// What an issue's last cell starts with if no test shows it.
 const NO_TEST: &str = "No test";
+
+/// Each list's page and heading.
+const LISTS: [(&str, &str); 2] = [("README.md", "Known issues"), ("docs/threats.md", "Stated limits")];
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -42,8 +45,8 @@ fn expected_failures(source: &str) -> Vec<String> {
 }
 
 /// The tests in the last column of the section's tables.
-fn listed_tests(readme: &str) -> Vec<String> {
-    let section = readme.split_once("\n## Known issues\n").expect("the README has the section").1;
+fn listed_tests(page: &str, heading: &str) -> Vec<String> {
+    let section = page.split_once(&format!("\n## {heading}\n")).expect("the page has the section").1;
     let lines = Vec::from_iter(section.lines().take_while(|line| !line.starts_with("## ")));
     let is_rule = |at: usize| lines.get(at).is_some_and(|line| line.starts_with("| ---"));
     let rows = (0..lines.len()).filter(|at| lines[*at].starts_with('|') && !is_rule(*at) && !is_rule(at + 1));
@@ -67,10 +70,14 @@ fn every_known_issue_names_expected_failures_and_every_expected_failure_is_named
         ["checkers", "clients", "crates", "tests", "xtask"].map(|dir| sources(&root().join(dir))).concat();
     let texts = files.iter().map(|path| fs::read_to_string(path).unwrap());
     let marked = BTreeSet::from_iter(texts.flat_map(|source| expected_failures(&source)));
-    let listed = BTreeSet::from_iter(listed_tests(&fs::read_to_string(root().join("README.md")).unwrap()));
+    let [issues, limits] = LISTS.map(|(page, heading)| {
+        BTreeSet::from_iter(listed_tests(&fs::read_to_string(root().join(page)).unwrap(), heading))
+    });
+    assert!(issues.is_disjoint(&limits), "both a known issue and a stated limit: {:#?}", &issues & &limits);
+    let listed = &issues | &limits;
     assert!(
         marked == listed,
-        "expected to fail, and not in the README's known issues: {:#?}\nlisted there, and not expected to fail: {:#?}",
+        "expected to fail, and neither a known issue nor a stated limit: {:#?}\nlisted there, and not expected to fail: {:#?}",
         &marked - &listed,
         &listed - &marked
     );
@@ -99,5 +106,6 @@ fn each_kind_of_mark_is_found_and_nothing_else() {
 #[test]
 fn only_the_last_column_of_the_known_issues_is_read() {
     let table = "| seen | test |\n| --- | --- |\n| `rekey` fails | `one`, `two` |\n| slow | No test yet |\n";
-    assert_eq!(listed_tests(&format!("\n## Known issues\n{table}\n## Next\n| a | `b` |\n")), ["one", "two"]);
+    let page = format!("\n## Known issues\n{table}\n## Next\n| a | `b` |\n");
+    assert_eq!(listed_tests(&page, "Known issues"), ["one", "two"]);
 }

@@ -2,13 +2,30 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
 
+class Dated:
+    block_time: datetime | None = None
+    """In what a read returns, the date of the block that was read, by the log's clock."""
+
+
+class Listed(list[T], Dated):
+    """A list that a read returns."""
+
+
+def dated(answer: T, unix_ms: int | None) -> T:
+    """Gives `answer` its `block_time`, which takes no part in comparing answers."""
+    if unix_ms is not None:
+        object.__setattr__(answer, "block_time", datetime.fromtimestamp(unix_ms / 1000, UTC))
+    return answer
+
+
 @dataclass(frozen=True)
-class Row:
+class Row(Dated):
     key: str
     value: bytes | None
     """None only in a watch, where it means that the key was deleted."""
@@ -23,7 +40,7 @@ class Row:
 
 
 @dataclass(frozen=True)
-class Rows:
+class Rows(Dated):
     """A folder's rows or a watch's changes, with none left out up to `height`."""
 
     height: int

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from . import _core
-from .answers import Booking, Done, Receipt, Row, Rows
+from .answers import Booking, Done, Receipt, Row, Rows, dated
 from .errors import HarborlineError, Taken
 from .freight import Freight
 
@@ -132,17 +132,25 @@ class Broker:
         """That block's place: its height, and which log it is of. A watch or a feed can start there."""
         return self._core.place()
 
-    def get(self, key: str, *, min_height: int = 0) -> Row | None:
+    def get(self, key: str, *, min_height: int = 0, fresh: bool = False) -> Row | None:
         """The key's newest value. That it has none is proved too.
 
         It reflects every write that was confirmed before this call, which takes a block to prove. With a
         `min_height` it is of that height or a later one, and is answered at once, also while the log is stalled.
+        Its `block_time` then says how old it is. With `fresh` too, it is proved fresh all the same.
         """
-        return next(iter(_rows(self._core.get([key], min_height, False))), None)
+        return next(iter(self.get_all([key], min_height=min_height, fresh=fresh)), None)
 
-    def list(self, folder: str, *, min_height: int = 0) -> Rows:
+    def get_all(self, keys: Iterable[str], *, min_height: int = 0, fresh: bool = False) -> Rows:
+        """Those of `keys` that have a value, as of one block. The answer has its `block_time` even if none has."""
+        return _rows(self._core.get(tuple(keys), self._least(min_height, fresh), False))
+
+    def list(self, folder: str, *, min_height: int = 0, fresh: bool = False) -> Rows:
         """Every key directly in `folder`, in order."""
-        return _rows(self._core.list(folder, min_height))
+        return _rows(self._core.list(folder, self._least(min_height, fresh)))
+
+    def _least(self, min_height: int, fresh: bool) -> int:
+        return self._core.fresh_from(min_height) if fresh else min_height
 
     def watch(self, path: str, *, after: str | int | None = None) -> Watch:
         """Follows a key, or the keys directly in a folder with its final slash, from just after a place or from now.
@@ -230,5 +238,5 @@ def _bytes(value: Value) -> bytes:
 
 
 def _rows(proved: "_core._Rows") -> Rows:
-    height, place, rows = proved
-    return Rows(height, tuple(Row(*row) for row in rows), place)
+    height, place, rows, unix_ms = proved
+    return dated(Rows(height, tuple(dated(Row(*row), unix_ms) for row in rows), place), unix_ms)

@@ -7,6 +7,7 @@ from datetime import date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
 
 from . import _core
+from .answers import Dated, Listed, dated
 
 T = TypeVar("T")
 Time = datetime | str
@@ -44,7 +45,7 @@ class FacilityEntry:
 
 
 @dataclass(frozen=True)
-class Facility(FacilityEntry):
+class Facility(FacilityEntry, Dated):
     slot_minutes: int
     doors: Sequence[str]
     hours: Mapping[str, Sequence[str]]
@@ -61,7 +62,7 @@ class DoorSlot:
 
 
 @dataclass(frozen=True)
-class Appointment:
+class Appointment(Dated):
     id: str
     facility: str
     door: str
@@ -106,7 +107,7 @@ class TrailerEntry:
 
 
 @dataclass(frozen=True)
-class TrailerRun(TrailerEntry):
+class TrailerRun(TrailerEntry, Dated):
     day: str
     free: int
     bookings: Sequence[Space]
@@ -130,7 +131,7 @@ class ChangeFeed:
         """The height of `place`."""
         return int(self._place.partition("@")[0])
 
-    def next(self, timeout: float | None = None) -> list[Revision]:
+    def next(self, timeout: float | None = None) -> Listed[Revision]:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
         place, changes = self._core.next(self._place, None if timeout is None else timedelta(seconds=timeout))
         revisions = None if changes is None else _all(Revision, changes, "changes")
@@ -143,7 +144,7 @@ class ChangeFeed:
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> list[Revision]:
+    def __next__(self) -> Listed[Revision]:
         return self.next()
 
 
@@ -153,9 +154,12 @@ class Freight:
     def __init__(self, core: _core.Freight) -> None:
         self._core = core
 
-    def at_least(self, min_height: int) -> Self:
-        """The same freight, whose reads are of `min_height` or later. They are not proved fresh, and go on in a stall."""
-        return type(self)(self._core.at_least(min_height))
+    def at_least(self, min_height: int, *, fresh: bool = False) -> Self:
+        """The same freight, whose reads are of `min_height` or later.
+
+        Unless they are `fresh`, they go on in a stall, and each answer's `block_time` says how old it is.
+        """
+        return type(self)(self._core.at_least(min_height, fresh))
 
     def put_facility(
         self,
@@ -183,14 +187,14 @@ class Freight:
     def facility(self, id: str) -> Facility:
         return _one(Facility, self._core.facility(id))
 
-    def facilities(self) -> list[FacilityEntry]:
+    def facilities(self) -> Listed[FacilityEntry]:
         return _all(FacilityEntry, self._core.facilities(), "facilities")
 
-    def day(self, facility: str, day: Day) -> list[Holding]:
+    def day(self, facility: str, day: Day) -> Listed[Holding]:
         """Who holds the facility's doors on that day, in order of start."""
         return _all(Holding, self._core.day(facility, str(day)), "holdings")
 
-    def free(self, facility: str, day: Day, minutes: int | None = None) -> list[DoorSlot]:
+    def free(self, facility: str, day: Day, minutes: int | None = None) -> Listed[DoorSlot]:
         """Where an appointment of `minutes`, or of one slot, could start. Earliest first."""
         return _all(DoorSlot, self._core.free(facility, str(day), minutes), "free")
 
@@ -234,11 +238,11 @@ class Freight:
     def appointment(self, id: str) -> Appointment:
         return _one(Appointment, self._core.appointment(id))
 
-    def appointments(self, day: Day) -> list[Appointment]:
+    def appointments(self, day: Day) -> Listed[Appointment]:
         """This broker's appointments that start on that day, at every facility."""
         return _all(Appointment, self._core.appointments(str(day)), "appointments")
 
-    def history(self, id: str) -> list[Revision]:
+    def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
         return _all(Revision, self._core.history(id), "revisions")
 
@@ -262,7 +266,7 @@ class Freight:
     def trailer(self, trailer: str, day: Day) -> TrailerRun:
         return _one(TrailerRun, self._core.trailer(trailer, str(day)))
 
-    def trailers(self, day: Day) -> list[TrailerEntry]:
+    def trailers(self, day: Day) -> Listed[TrailerEntry]:
         return _all(TrailerEntry, self._core.trailers(str(day)), "trailers")
 
     def book_space(
@@ -310,8 +314,10 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
 
 
 def _one(kind: type[T], answer: str) -> T:
-    return _make(kind, json.loads(answer))
+    found = json.loads(answer)
+    return dated(_make(kind, found), found.get("block_time"))
 
 
-def _all(kind: type[T], answer: str, part: str) -> list[T]:
-    return [_make(kind, each) for each in json.loads(answer)[part]]
+def _all(kind: type[T], answer: str, part: str) -> Listed[T]:
+    found = json.loads(answer)
+    return dated(Listed(_make(kind, each) for each in found[part]), found.get("block_time"))

@@ -23,6 +23,7 @@ pub struct Freight {
     /// By the first call that needs it, since what a failure means depends on whether that call has a request key.
     opened: Arc<OnceCell<freight::Freight>>,
     min_height: Height,
+    is_fresh: bool,
 }
 
 #[pyclass]
@@ -46,14 +47,20 @@ fn json(value: impl Serialize) -> String {
 
 impl Freight {
     pub fn new(waiter: Waiter, broker: Broker, secret: Secret) -> Self {
-        Self { waiter, broker, secret, opened: Arc::default(), min_height: Height(0) }
+        Self { waiter, broker, secret, opened: Arc::default(), min_height: Height(0), is_fresh: false }
     }
 
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
         let open =
             || freight::Freight::open_at_least(self.broker.clone(), self.secret.clone(), self.min_height);
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
-        Ok(opened.map_err(|trouble| raise_freight(trouble.under_key(request_key)))?.at_least(self.min_height))
+        let raise = |trouble: Error| raise_freight(trouble.under_key(request_key));
+        let (opened, mut least) = (opened.map_err(raise)?, self.min_height);
+        if self.is_fresh && least > Height(0) {
+            let proved = self.waiter.wait(py, self.broker.client().fresh_from(least))?;
+            least = proved.map_err(|trouble| raise(trouble.into()))?;
+        }
+        Ok(opened.at_least(least))
     }
 
     fn read<T: Serialize + Send>(
@@ -61,7 +68,16 @@ impl Freight {
         py: Python,
         read: impl Future<Output = Result<T, Error>> + Send,
     ) -> PyResult<String> {
-        self.waiter.wait(py, read)?.map(json).map_err(raise_freight)
+        let client = self.broker.client();
+        let dated = async {
+            let floor = (self.min_height > Height(0)).then(|| client.tip().height.max(self.min_height));
+            let mut answer = serde_json::json!(read.await?);
+            // An answer that names no block may be stale, so it gets the earliest date that it can be of.
+            let height = answer["height"].as_u64().map(Height).or(floor).unwrap_or(client.tip().height);
+            answer["block_time"] = client.block_time(height).await?.0.into();
+            Ok(answer)
+        };
+        self.waiter.wait(py, dated)?.map(json).map_err(raise_freight)
     }
 
     fn write<T: Serialize + Send>(
@@ -69,15 +85,22 @@ impl Freight {
         py: Python,
         write: impl Future<Output = Result<Saved<T>, Error>> + Send,
     ) -> PyResult<String> {
-        self.read(py, async { Ok(write.await?.value) })
+        self.waiter.wait(py, write)?.map(|saved| json(saved.value)).map_err(raise_freight)
     }
 }
 
 #[pymethods]
 impl Freight {
-    fn at_least(&self, height: u64) -> Self {
+    fn at_least(&self, height: u64, fresh: bool) -> Self {
         let (broker, secret, opened) = (self.broker.clone(), self.secret.clone(), self.opened.clone());
-        Self { waiter: self.waiter, broker, secret, opened, min_height: self.min_height.max(Height(height)) }
+        Self {
+            waiter: self.waiter,
+            broker,
+            secret,
+            opened,
+            min_height: self.min_height.max(Height(height)),
+            is_fresh: self.is_fresh || fresh,
+        }
     }
 
     fn put_facility(

@@ -22,8 +22,8 @@ use crate::waiter::Waiter;
 
 /// A key, its value, the broker that wrote it, and the height at which it did.
 type Row = (String, Option<Vec<u8>>, String, u64);
-/// A height, its place, and rows that were proved there.
-type Rows = (u64, String, Vec<Row>);
+/// A height, its place, rows that were proved there, and that block's date in Unix milliseconds.
+type Rows = (u64, String, Vec<Row>, u64);
 /// A height, the place in that block, and whether an earlier call had saved it.
 type Saved = (u64, u32, bool);
 
@@ -91,6 +91,10 @@ impl Connection {
 
     fn height(&self, py: Python) -> PyResult<u64> {
         Ok(self.waiter.call(py, self.broker.client().latest())?.height.0)
+    }
+
+    fn fresh_from(&self, py: Python, min_height: u64) -> PyResult<u64> {
+        Ok(self.waiter.call(py, self.broker.client().fresh_from(Height(min_height)))?.0)
     }
 
     fn place(&self, py: Python) -> PyResult<String> {
@@ -221,7 +225,7 @@ impl Watch {
     /// Returns nothing if `timeout` passes first. Changes are given again until their place is the one `reached`.
     fn next(&mut self, py: Python, reached: &str, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
         let Self { waiter, client, watch, pending, naming, given } = self;
-        given.take_if(|(_, place, _)| place == reached);
+        given.take_if(|(_, place, ..)| place == reached);
         if given.is_some() {
             return Ok(given.clone());
         }
@@ -248,7 +252,7 @@ async fn name_writers(client: &Client, place: Place, rows: Vec<proofs::row::Row>
         let writer = client.broker_name(row.writer.broker).await?.to_string();
         named.push((row.key.to_string(), row.value.as_ref().map(bytes), writer, row.position.height.0));
     }
-    Ok((place.height().0, place.to_string(), named))
+    Ok((place.height().0, place.to_string(), named, client.block_time(place.height()).await?.0))
 }
 
 fn saved<T>(done: &Done<T>) -> Option<Saved> {

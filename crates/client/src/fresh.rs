@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, SecretKey};
+use proofs::{Hash, Height, SecretKey, Time};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -41,6 +41,17 @@ impl Client {
     pub async fn fresh_height(&self) -> Result<Height, Error> {
         let height = self.core.fresh_height(self.core.deadline()).await?;
         self.core.report(self.tip()).await.map(|_| height)
+    }
+
+    /// The `min_height` for a read that must be proved fresh, and also be no lower than a height seen elsewhere.
+    pub async fn fresh_from(&self, min_height: Height) -> Result<Height, Error> {
+        let fresh = self.fresh_height().await?;
+        self.reach(min_height).await.map(|()| fresh.max(min_height))
+    }
+
+    /// The date of the block at an answer's `height`. A read that names a `min_height` may be of any age.
+    pub async fn block_time(&self, height: Height) -> Result<Time, Error> {
+        Ok(self.core.header(height, self.core.deadline()).await?.time)
     }
 
     /// Brings the client up to a height that the caller has seen elsewhere. The client may only be cut off, so it says

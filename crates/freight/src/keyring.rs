@@ -1,11 +1,12 @@
 //! A broker's sealing keys, and how each of its peers comes by them.
 //!
-//! Each root key that the broker has had yields one sealing key. Founding and invitations hand a peer the key of
-//! the day. Every other key reaches a peer as a *grant*: a row in the broker's namespace that holds the whole
-//! keyring, sealed to a key that the peer has. Another row says which key loads are sealed to from now on.
-//! Only the root key can write those rows, so no token and no peer decides who reads a load.
+//! Each root key that the broker has had yields one sealing key, and each revocation adds a random one. A founder
+//! starts with the key of the day, and an invited peer is handed it by a sibling. Every other key reaches a peer as a
+//! *grant*: a row in the broker's namespace that holds the whole keyring, sealed to a key that the peer has. Another
+//! row says which key loads are sealed to from now on. Only the root key can write those rows.
 
 use client::{Client, Tx};
+use proofs::registry::Topic;
 use proofs::{BrokerId, Hash, Height, Key, PeerKey, SecretKey, Value};
 
 use crate::error::require;
@@ -44,8 +45,14 @@ impl Secret {
         }
         self.sealing.iter().for_each(|key| keyring.add(key.clone()));
         if keyring.keys.is_empty() {
-            let why = "this key has not been given its broker's sealing key. Have the broker enrol a new one";
-            return Err(Error::Conflict(why.into()));
+            let own = self.identity.public();
+            let registry = client.known_registry(Topic::Peer(own)).await?;
+            if registry.writer(&own).is_some() {
+                let why = "this peer has not been given its broker's sealing key: run `harborline grant`";
+                return Err(Error::Conflict(why.into()));
+            }
+            // A kiosk sees who has which door, and opens no load.
+            keyring.add(self.identity.clone());
         }
         Ok(keyring)
     }
@@ -71,7 +78,12 @@ impl Keyring {
         Ok((place, sealed))
     }
 
-    pub(crate) fn keys(&self) -> &[SealingKey] {
+    /// Where the grant to `to` lies.
+    pub fn place(broker: &str, to: PeerKey) -> Key {
+        keys::grant(broker, to)
+    }
+
+    pub fn keys(&self) -> &[SealingKey] {
         &self.keys
     }
 

@@ -6,11 +6,12 @@ const SILENCE_MS_MAX = 40_000;
 
 export const token = {
   get: () => localStorage.getItem("token"),
-  /** Another user can take a stopped peer's port on loopback. So there the page keeps only a session, which ends with the peer. */
+  /** The page keeps only a session, for which it trades a sign-in code or a token. */
   async trade(bearer) {
-    const session = await (await send("/console/session", { bearer })).json();
-    localStorage.setItem("token", session ?? bearer);
+    localStorage.setItem("token", await (await send("/console/session", { method: "POST", bearer })).json());
   },
+  /** Says whether the peer has ended that session. */
+  end: (bearer) => send("/console/session", { method: "DELETE", bearer, signal: AbortSignal.timeout(5000), keepalive: true }).then(() => true, () => false),
   forget: () => localStorage.removeItem("token"),
 };
 

@@ -11,7 +11,7 @@ import { showOperator } from "./operator.js";
 import { closePanel, runPanel } from "./panel.js";
 import { address, place } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
-import { forgetDoubts, pulse, session, signIn } from "./session.js";
+import { explainSignIn, forgetDoubts, pulse, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
 const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities };
@@ -24,8 +24,9 @@ function route() {
   const { signal } = running;
   // A browser sends no one what follows the `#`. From here on it is not in the address bar either.
   const given = new URLSearchParams(location.hash.slice(1));
-  if (given.has("token")) {
-    const text = given.get("token");
+  const text = given.get("code") ?? given.get("token");
+  if (text !== null) {
+    given.delete("code");
     given.delete("token");
     history.replaceState(null, "", `#${given}`);
     return enter(text);
@@ -40,7 +41,8 @@ function route() {
     link.ariaCurrent = link.dataset.view === view ? "page" : null;
   }
   document.querySelector("nav").hidden = $("who").hidden = $("sign-out").hidden = page === "sign-in";
-  if (page === "sign-in" || document.hidden) return;
+  if (page === "sign-in") return explainSignIn();
+  if (document.hidden) return;
 
   if (page === "work") beginView();
   forgetDoubts();
@@ -67,8 +69,9 @@ $("sign-in").addEventListener("submit", (event) => {
   enter(event.target.elements.token.value);
   event.target.reset();
 });
-$("sign-out").addEventListener("click", () => {
-  token.forget();
+$("sign-out").addEventListener("click", async () => {
+  running.abort();
+  await signOut();
   location.reload();
 });
 addEventListener("hashchange", () => {

@@ -16,6 +16,7 @@ let standing = [];
 
 /** Asks how the peer and the log are doing, and shows that. Returns the status, if there is one. */
 export async function pulse(signal) {
+  const bearer = token.get();
   try {
     // A peer that is paused takes the request, and never answers it.
     const soon = AbortSignal.any([signal, AbortSignal.timeout(5000)]);
@@ -36,28 +37,66 @@ export async function pulse(signal) {
     return status;
   } catch (error) {
     if (error.status === 401) {
-      signOut("You are signed out: the token has been revoked, or the peer has restarted.");
+      if (bearer && token.get() === bearer) leave(`You are signed out: ${error.message}.`);
     } else if (!signal.aborted) {
       say("bad", "No answer", `${explain(error)} What you see may be out of date. The console keeps trying.`);
     }
   }
 }
 
-/** Says whether the page can go on as it is. The token is sent once, and never tried again. */
-export async function signIn(text) {
-  const before = token.get();
-  const refused = (error) => signOut(error.status === 401 ? "That is not this peer's token, or it has been revoked." : explain(error));
-  await token.trade(text.trim()).catch(refused);
-  // What the page holds was read, or typed, for whoever had the last token.
-  if (!session.broker || token.get() === before) return true;
+/** A sign-in code works once, and is worth nothing after its peer has stopped. */
+const isCode = (text) => text.startsWith("hlo_");
+
+/** Says whether the page can go on as it is. The code or the token is sent once, and never tried again. */
+export async function signIn(given) {
+  const [before, text] = [token.get(), given.trim()];
+  // Without TLS, another user's program may have taken the port of a peer that is down.
+  if (location.protocol !== "https:" && !isCode(text)) {
+    return refuse("That is no sign-in code, and it was not sent: without TLS the console takes no token. Run `harborline console`, with `--as NAME` for a named token.");
+  }
+  try {
+    await token.trade(text);
+  } catch (error) {
+    if (error.status !== 401) return refuse(explain(error));
+    // A link that is opened a second time finds its browser signed in.
+    if (isCode(text)) return Boolean(before) || refuse(`You are not signed in: ${error.message}.`);
+    return refuse("That is not this peer's token, or it has been revoked.");
+  }
+  localStorage.removeItem("signed out");
+  if (before) await token.end(before);
+  // What the page holds was read, or typed, for whoever had the last session.
+  if (!session.broker) return true;
   location.reload();
 }
 
-function signOut(why) {
+/** Whoever tried to sign in must not go on as the last user. */
+async function refuse(why) {
+  await signOut(why);
+  return !session.broker;
+}
+
+/** Ends the session, on the peer as well as here. */
+export async function signOut(why = "") {
+  const bearer = token.get();
+  token.forget();
+  const hasEnded = !bearer || (await token.end(bearer));
+  leave(hasEnded ? why : `${why} This browser is signed out, but your peer did not confirm that it has ended the session.`.trim());
+}
+
+/** The reason outlasts the reload, and reaches the other tabs. */
+function leave(why) {
+  localStorage.setItem("signed out", why);
   token.forget();
   // Nothing that a revoked token has read stays in the page.
   if (session.broker) location.reload();
-  say("bad", null, why);
+}
+
+/** Says why the page asks for a sign-in again, and which writes were left unconfirmed. */
+export function explainSignIn() {
+  say("bad", null, localStorage.getItem("signed out") ?? "");
+  const writes = Object.keys(localStorage).filter((name) => name.startsWith("pending "));
+  const tell = ({ words }) => h("p.note.wary", h("span", h("b", `Not confirmed: ${words.doing}.`), " It may have been saved, so do not book elsewhere. Sign in again to find out."));
+  fill($("unconfirmed"), ...writes.map((name) => tell(JSON.parse(localStorage.getItem(name)))));
 }
 
 function stalled({ why, waiting_for: names }) {

@@ -1,22 +1,26 @@
-//! Leads a browser to a peer's console. The token rides after the link's `#`, which a browser sends to no one.
+//! Leads a browser to a peer's console. A sign-in code rides after the link's `#`, which a browser sends to no one.
 
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use percent_encoding::utf8_percent_encode;
 
 use crate::desk::{IN_URL, Remote, Whose};
+use crate::gateway::sessions::CODES_PATH;
 use crate::gateway::shapes::Status;
 use crate::home::{self, Home};
 
-/// Print the link to a peer's console, or open it. Whoever has the link can book as that peer's broker
+/// Print a link to a peer's console, or open it. The link signs one browser in, within 15 minutes
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  harborline console --open\n  \
     harborline console --broker b1 --facility ORD-17 --day 2027-01-04")]
 pub struct Args {
-    /// Open it in the default browser, and print no token
+    /// Open it in the default browser, and print no link
     #[arg(long)]
     open: bool,
+    /// Sign in with the rights of the token of this name [default: with every right]
+    #[arg(long = "as", value_name = "NAME")]
+    token: Option<String>,
     /// The facility whose doors to show [default: none, but the firm's own day]
     #[arg(long)]
     facility: Option<String>,
@@ -30,7 +34,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let home = args.whose.home()?;
     let status: Status = Remote::to(&home)?.get("/v1/status", &[])?;
-    let link = link(&home, args.facility.as_deref(), args.day.as_deref())?;
+    let link = link(&home, args.token.as_deref(), args.facility.as_deref(), args.day.as_deref())?;
     if !args.open {
         say!("{link}");
         return Ok(());
@@ -52,9 +56,10 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-pub fn link(home: &Home, facility: Option<&str>, day: Option<&str>) -> Result<String> {
-    let token = home.secrets()?.token;
-    let fields = [("facility", facility), ("day", day), ("token", Some(&token))];
+pub fn link(home: &Home, token: Option<&str>, facility: Option<&str>, day: Option<&str>) -> Result<String> {
+    let code = Remote::to(home)?.send("POST", CODES_PATH, None, &token)?;
+    let code: String = code.map_err(|why| anyhow!("{why}"))?;
+    let fields = [("facility", facility), ("day", day), ("code", Some(&code))];
     let field =
         |(name, value): (&str, Option<&str>)| Some(format!("{name}={}", utf8_percent_encode(value?, IN_URL)));
     let fields: Vec<_> = fields.into_iter().filter_map(field).collect();

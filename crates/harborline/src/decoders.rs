@@ -42,7 +42,7 @@ pub fn sheet(bytes: &[u8]) -> bool {
     crate::desk::sheet::records(bytes).is_ok()
 }
 
-/// An invitation or a card: as text, or as the bytes inside, which are given a right checksum.
+/// An invitation or a card: as text, or as the bytes inside, which are given a right checksum. Also a backup's contents.
 pub fn code(bytes: &[u8]) -> bool {
     fn is<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> bool {
         let inside = decode::<T>(bytes).inspect(|value| {
@@ -51,5 +51,8 @@ pub fn code(bytes: &[u8]) -> bool {
         });
         inside.is_ok() | code::read::<T>(&String::from_utf8_lossy(bytes)).is_ok()
     }
-    is::<Code>(bytes) | is::<Card>(bytes) | is::<Applicant>(bytes)
+    is::<Code>(bytes)
+        | is::<Card>(bytes)
+        | is::<Applicant>(bytes)
+        | crate::care::backup::unpack(bytes).is_ok()
 }

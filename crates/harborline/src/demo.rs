@@ -153,7 +153,7 @@ fn plan() -> Plan {
 async fn tell_consoles(federation: &Federation, dir: &Path, day: &str, stay: bool) -> Result<()> {
     say!("\nTHE CONSOLE\nEach broker's own peer shows it the dock's day, live, in a browser:\n");
     for peer in &federation.peers {
-        let link = || crate::console::link(&Home::at(dir.join(&peer.name)), Some(FACILITY), Some(day));
+        let link = || crate::console::link(&Home::at(dir.join(&peer.name)), None, Some(FACILITY), Some(day));
         say!("  {}: {}", peer.broker, if stay { link()? } else { format!("{}/", peer.http) });
     }
     if stay {

@@ -75,7 +75,7 @@ pub struct Secrets {
     /// Only an older release's folder has this. It is read past, so that the genesis file can say what is wrong.
     #[serde(default, skip_serializing, rename = "witness")]
     pub _witness: serde::de::IgnoredAny,
-    /// What opens its broker's loads. A peer that was enrolled by its card finds that in the log instead.
+    /// What opens its broker's loads. A peer that the root key has granted it to finds it in the log instead.
     pub sealing: Option<Seed>,
     /// What programs must show to the gateway.
     pub token: String,
@@ -137,10 +137,10 @@ impl Home {
     /// Secrets that are there already are kept and returned. They are from a try that was cut short, or a peer's own.
     pub fn begin(&self, new: Secrets, prepare: impl FnOnce(&Secrets) -> Result<()>) -> Result<Secrets> {
         if self.0.join("secrets.toml").exists() {
-            let (held, purpose) =
-                (self.secrets()?, |it: &Secrets| (it.federation, it.sealing.map(|seed| seed.0)));
+            let (held, sealing) = (self.secrets()?, |it: &Secrets| it.sealing.map(|seed| seed.0));
             ensure!(
-                purpose(&held) == purpose(&new),
+                held.federation == new.federation
+                    && (new.sealing.is_none() || sealing(&held) == sealing(&new)),
                 "nothing changed: {} has the secrets of another broker's or federation's peer. Choose another --dir",
                 self.0.display()
             );
@@ -557,6 +557,18 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error)
         let (path, why) = (path.display(), explain(&error));
         anyhow!("{path} is damaged at line {line} ({why}): mend it, or restore a copy")
     })
+}
+
+/// Settings that a peer need not have.
+pub fn read_optional_toml<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    path.exists().then(|| read_toml(path, |error| error.message().into())).transpose()
+}
+
+pub fn remove_if_present(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
 }
 
 /// Writes `value` as [`write_private`] does.

@@ -27,6 +27,7 @@ mod gateway;
 mod home;
 mod office;
 mod past;
+mod peer_rows;
 mod recover;
 mod roll;
 mod serve;

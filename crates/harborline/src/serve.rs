@@ -19,10 +19,11 @@ use tracing_subscriber::prelude::*;
 
 use crate::gateway::Gateway;
 use crate::gateway::https::{Certificate, Https};
+use crate::gateway::socket::Socket;
 use crate::gateway::tokens::Tokens;
 use crate::gateway::webhooks;
 use crate::home::{self, Home, Secrets, Settings};
-use crate::roll::erase;
+use crate::roll::{erase, sibling};
 use crate::signals::Signals;
 
 /// A log that is longer than this is set aside, in place of the one before it.
@@ -118,6 +119,7 @@ async fn serve(
         Some(https) => Some((listen(&https.listen.to_string()).await?, Certificate::open(home, https)?)),
         None => None,
     };
+    let socket = Socket::listen(home)?;
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
     let webhooks = webhooks::open(home.dir().join("webhooks.toml"), &tokens)?;
     let peer = Peer::start(peer::Config {
@@ -150,10 +152,11 @@ async fn serve(
         ..client::Config::new(genesis.clone())
     };
     let unstored = client::Config { header_file: None, ..config.clone() };
+    tokio::spawn(sibling::answer_newcomers(home.clone(), peer.clone(), unstored.clone()));
     let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
-    tokio::spawn(gateway.serve(http, office));
+    tokio::spawn(gateway.serve(http, socket, office));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }

@@ -52,7 +52,7 @@ pub fn invitation_seeds() -> Vec<Vec<u8>> {
     let terms = Terms { broker: BrokerId(1), key, expires: Time(1), may_write: true, may_vote: true };
     let contacts = List::<_, 8>::first_of(fixtures::peer(1, 0).contact());
     let id = log.genesis.id();
-    let code = encode(&(id, terms.sign(id, &secret("b1")), [1_u8; 32], log.tip.id, contacts, [2_u8; 32]));
+    let code = encode(&(id, terms.sign(id, &secret("b1")), [1_u8; 32], log.tip.id, contacts, true));
     let cards = [encode(&fixtures::card(&log.genesis, 1, "ann")), encode(&fixtures::applicant(5, 1))];
     let mut seeds = seeds(decoders::code, cards.into_iter().chain([code]));
     seeds.push("> hl1AAAA_-AAAA=\n> AAAA".into());

@@ -25,12 +25,17 @@ pub fn share(wanted: usize, parts: usize) -> usize {
 
 /// Closes `socket` if it has one of the files that are kept in reserve.
 pub fn spare(socket: TcpStream) -> io::Result<TcpStream> {
-    // A new file gets the lowest free number, so the highest stay free unless a socket keeps one.
     #[cfg(unix)]
-    if std::os::fd::AsRawFd::as_raw_fd(&socket) as usize >= limit() - share(RESERVE, 8) {
+    if !is_spare(&socket) {
         return Err(rustix::io::Errno::MFILE.into());
     }
     Ok(socket)
+}
+
+/// A new file gets the lowest free number, so the highest stay free unless a socket keeps one.
+#[cfg(unix)]
+pub fn is_spare(socket: &impl std::os::fd::AsRawFd) -> bool {
+    (socket.as_raw_fd() as usize) < limit() - share(RESERVE, 8)
 }
 
 /// What to say of `error`, if it is for want of files.

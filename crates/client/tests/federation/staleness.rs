@@ -94,21 +94,20 @@ async fn read_each_way(broker: &Broker, height: Height) -> [Option<Error>; 4] {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an old block was read")]
-async fn a_read_that_names_a_min_height_is_not_answered_from_a_block_that_is_over_a_minute_old() {
+async fn in_a_long_stall_a_read_with_a_min_height_gives_its_date_and_a_fresh_one_fails() {
     let federation = Federation::start().await;
     let ((behind, _), (rival, _)) = (federation.broker(0), federation.broker(1));
     let held_at = put(&rival, A, "L2").await;
     federation.reach(held_at.plus(2)).await;
+    assert!(behind.client().fresh_from(held_at).await.unwrap() > held_at.plus(2));
     // No client can tell this from peers that withhold the newer blocks.
     federation.stall();
     assert_eq!(read_each_way(&behind, held_at).await, [None, None, None, None]);
     sleep(Duration::from_secs(61)).await;
-    let errors = read_each_way(&behind, held_at).await;
-    assert!(
-        errors.iter().all(|error| matches!(error, Some(Error::Stale { .. }))),
-        "an old block was read: {errors:?}"
-    );
+    assert_eq!(read_each_way(&behind, held_at).await, [None, None, None, None]);
+    let header = behind.client().get(&[key(A)], held_at).await.unwrap().header;
+    assert_eq!(behind.client().block_time(header.height).await, Ok(header.time));
+    assert!(matches!(behind.client().fresh_from(held_at).await, Err(Error::Stale { .. })));
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::desk::Remote;
+use crate::gateway::health::REVOKED;
 use crate::gateway::shapes::Status;
 use crate::home::{self, Home};
 
@@ -73,10 +74,13 @@ fn disk(home: &Home) -> Result<String> {
 }
 
 async fn peer(home: &Home) -> Result<String> {
+    let revoked = format!("{REVOKED}, so it can neither read nor book. Ask your broker for an invitation");
+    ensure!(!crate::roll::erase::is_proved_revoked(home).await, revoked);
     let start = format!("it is not running: start it with `harborline peer --dir {}`", home.dir().display());
     let (pid, gateway) = (home::lock_holder(home.dir()).context(start)?, Remote::to(home)?);
     match spawn_blocking(move || gateway.get("/v1/status", &[])).await?? {
         Status { trouble: Some(trouble), .. } => bail!(trouble),
+        Status { revoked: true, .. } => bail!(revoked),
         Status { stuck: Some(stuck), .. } => {
             bail!("it sees no new block: {}. See `harborline status`", stuck.why)
         }

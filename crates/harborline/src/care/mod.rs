@@ -1,5 +1,6 @@
 //! The commands that look after one peer.
 
+pub mod backup;
 mod doctor;
 
 use std::path::{Path, PathBuf};
@@ -20,6 +21,13 @@ pub enum Command {
         #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
         json: bool,
     },
+    /// Keep a peer's keys, settings, tokens and webhooks in a file that only its broker's root key opens
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  harborline backup save office.backup --dir ~/peer\n  \
+        harborline backup restore office.backup --root acme.root --dir ~/peer"
+    )]
+    Backup(backup::Command),
     /// Stop a peer, and wait until it has gone
     #[command(after_help = "Example:\n  harborline stop --dir ~/peer")]
     Stop {
@@ -54,6 +62,7 @@ impl Which {
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Doctor { peer, json } => return Ok(doctor::run(&peer.home()?, json).await),
+        Command::Backup(command) => backup::run(command).await?,
         Command::Stop { peer, force } => {
             let home = peer.home()?;
             if !force {

@@ -11,6 +11,7 @@ mod status;
 use std::io::{BufRead, BufReader, Write, stdout};
 use std::ops::Deref;
 use std::process::ExitCode;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -20,6 +21,7 @@ use serde::Serialize;
 pub use self::command::{Command, EXIT_CODES};
 use self::remote::under_key;
 pub use self::remote::{IN_URL, Remote, Unsettled, Whose};
+use crate::gateway::dates::with_block_time;
 use crate::gateway::history::{History, Written};
 use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
 use crate::terminal::printable;
@@ -31,6 +33,9 @@ pub struct How {
     json: bool,
     #[command(flatten)]
     whose: Whose,
+    /// The date of the block that the command has read.
+    #[arg(skip)]
+    block_time: Arc<OnceLock<u64>>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -38,6 +43,9 @@ pub struct HowFresh {
     /// Read no lower than this height, which works while the log is stalled [default: prove the read fresh]
     #[arg(long)]
     min_height: Option<u64>,
+    /// Prove the read fresh, or fail, even with --min-height
+    #[arg(long)]
+    fresh: bool,
     #[command(flatten)]
     how: How,
 }
@@ -96,7 +104,7 @@ pub fn run(command: Command) -> ExitCode {
                 status::wait_until_well(&how.whose, Duration::from_secs(seconds.into()))
             });
             how.run(|gateway| {
-                let (is_well, code) = (is_well?, status::show(&gateway.get("/v1/status", &[])?, how)?);
+                let (is_well, code) = (is_well?, status::show(gateway.get("/v1/status", &[])?, how)?);
                 Ok(if is_well { code } else { ExitCode::FAILURE })
             })
         }
@@ -135,7 +143,16 @@ impl How {
     }
 
     fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
-        writeln!(stdout(), "{}", printable(&if self.json { serde_json::to_string(json)? } else { words }))?;
+        let time = self.block_time.get().copied();
+        let dated = |json: String| time.and_then(|time| with_block_time(&json, time)).unwrap_or(json);
+        writeln!(
+            stdout(),
+            "{}",
+            printable(&if self.json { dated(serde_json::to_string(json)?) } else { words })
+        )?;
+        if let Some(time) = time.filter(|_| !self.json) {
+            warn!("That is as of the block of {}.", crate::past::date(Time(time)));
+        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -162,7 +179,8 @@ impl How {
 
 impl HowFresh {
     fn run(&self, command: impl FnOnce(&Remote) -> Result<ExitCode>) -> ExitCode {
-        self.end(self.whose.gateway().and_then(|gateway| command(&gateway.at_least(self.min_height))))
+        let gateway = self.whose.gateway().map(|gateway| gateway.dating(self.fresh, self.block_time.clone()));
+        self.end(gateway.and_then(|gateway| command(&gateway.at_least(self.min_height))))
     }
 }
 

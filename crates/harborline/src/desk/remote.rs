@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use ureq::http::{Request, Response, StatusCode};
 use ureq::{Agent, Body};
 
+use crate::gateway::dates;
 use crate::gateway::shapes::{Answer, Ending};
 use crate::home::{self, Home};
 
@@ -37,6 +39,9 @@ pub struct Remote {
     wait: Duration,
     /// Named in every read.
     min_height: Option<u64>,
+    is_fresh: bool,
+    /// Is given the date of the block of the first read, in Unix milliseconds.
+    block_time: Arc<OnceLock<u64>>,
 }
 
 /// A write reached the gateway, or may have, and no answer came back.
@@ -95,11 +100,18 @@ impl Remote {
             authorization: format!("Bearer {}", home.secrets()?.token),
             wait: 2 * settings.patience() + Duration::from_secs(5),
             min_height: None,
+            is_fresh: false,
+            block_time: Arc::default(),
         })
     }
 
     pub fn at_least(self, min_height: Option<u64>) -> Self {
         Self { min_height, ..self }
+    }
+
+    /// Has reads proved fresh if `is_fresh`, and their date left in `block_time`.
+    pub fn dating(self, is_fresh: bool, block_time: Arc<OnceLock<u64>>) -> Self {
+        Self { is_fresh, block_time, ..self }
     }
 
     /// Gives up after a second.
@@ -130,10 +142,23 @@ impl Remote {
     ) -> Result<impl Read + use<>> {
         self.check_listening()?;
         let request = self.agent.get(format!("{}{}", self.url, utf8_percent_encode(path, IN_URL)));
-        let least = [("min_height", self.min_height.map(|height| height.to_string()))];
+        // A later page is read at the first page's height.
+        let is_fresh =
+            self.is_fresh && !query.iter().any(|(name, value)| *name == "height" && value.is_some());
+        let least = [
+            ("min_height", self.min_height.map(|height| height.to_string())),
+            ("fresh", is_fresh.then(|| "true".into())),
+        ];
         let query = query.iter().chain(&least).filter_map(|(name, value)| Some((name, value.as_ref()?)));
         let request = request.query_pairs(query).header("authorization", &self.authorization);
-        accepted(request.config().timeout_global(wait).build().call().map_err(|why| self.unreachable(why))?)
+        let response =
+            request.config().timeout_global(wait).build().call().map_err(|why| self.unreachable(why))?;
+        if let Some(time) =
+            response.headers().get(dates::HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
+        {
+            _ = self.block_time.set(time);
+        }
+        accepted(response)
     }
 
     pub fn write(

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::{How, Whose};
+use crate::gateway::health::REVOKED;
 use crate::gateway::shapes::{self, Status, Stuck};
 
 /// After this, and again each time as long has passed, a wait says what it is waiting for.
@@ -19,12 +20,13 @@ pub fn wait_until_well(whose: &Whose, patience: Duration) -> Result<bool> {
             home.check_has_genesis()?;
         }
         let why = match whose.gateway().and_then(|gateway| gateway.get("/v1/status", &[])) {
-            Ok(Status { serving: true, stuck: None, height, .. })
+            Ok(Status { serving: true, stuck: None, revoked: false, height, .. })
                 if *first.get_or_insert(height) < height =>
             {
                 return Ok(true);
             }
             Ok(Status { trouble: Some(why), .. } | Status { stuck: Some(Stuck { why, .. }), .. }) => why,
+            Ok(Status { revoked: true, .. }) => REVOKED.into(),
             Ok(status) => format!("the peer is catching up, at height {}", status.height),
             Err(error) => format!("{error:#}"),
         };
@@ -37,10 +39,17 @@ pub fn wait_until_well(whose: &Whose, patience: Duration) -> Result<bool> {
     Ok(false)
 }
 
-pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
+pub fn show(mut status: Status, how: &How) -> Result<ExitCode> {
+    if !status.revoked && status.stuck.is_none() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        status.revoked = runtime.block_on(crate::roll::erase::is_proved_revoked(&how.whose.home()?));
+        runtime.shutdown_background();
+    }
+    let status = &status;
     let Status { name, broker, federation, height, root, age_ms, epoch, round, trouble, stuck, .. } = status;
     let serving = match (status.serving, status.mending) {
         _ if trouble.is_some() => "not working",
+        _ if status.revoked => "revoked, or not enrolled yet",
         (true, false) => "serving",
         (true, true) => "serving while it checks its disk",
         (false, _) => "catching up",
@@ -80,5 +89,5 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
             );
         }
     }
-    how.show(status, words)
+    how.show(status, words).map(|code| if status.revoked { ExitCode::FAILURE } else { code })
 }

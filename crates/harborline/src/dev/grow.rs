@@ -51,7 +51,13 @@ pub async fn add(args: &Add) -> Result<()> {
         dir.display()
     );
     let like = list::read(&dir)?.pop().context("this machine has no peer to ask the way")?;
-    let peer = Grower::new(&dir)?.add(&like.home(), None).await?;
+    let grower = Grower::new(&dir)?;
+    let peer = grower.add(&like.home(), None).await?;
+    // The peer starts with its root key's own sealing key, which `revoke` may have replaced.
+    let root = grower.root(peer.home().settings()?.broker)?;
+    if freight::SealingKey::announced(&root.client, root.broker).await? != root.keys.sealing().public() {
+        root.grant(None).await?;
+    }
     say!("{} of {} is serving, at {}", peer.name, peer.broker, peer.http);
     Ok(())
 }
@@ -122,7 +128,8 @@ impl Grower {
         let moved =
             |address: &str| format!("{}:{}", address.rsplit_once(':').unwrap_or_default().0, ports[0]);
         let enrol = async {
-            let code = self.root(broker)?.invite(INVITATION_LASTS, rights).await?;
+            let root = self.root(broker)?;
+            let code = root.invite(INVITATION_LASTS, rights).await?;
             let settings = Settings {
                 name: format!("p{number}"),
                 broker,
@@ -136,9 +143,11 @@ impl Grower {
             loop {
                 match join::redeem(&code, &home, &settings).await {
                     Err(error) if matches!(error.downcast_ref(), Some(Error::Undecided { .. })) => {}
-                    done => return done,
+                    done => break done.map(drop)?,
                 }
             }
+            let sealing = (rights != Rights::Kiosk).then(|| root.keys.sealing().seed());
+            home.set_secrets(&home.secrets()?.with_sealing(sealing))
         };
         fs::write(joining(&home), "")?;
         let enrolled = enrol.await.inspect_err(|_| _ = fs::remove_dir_all(home.dir()));

@@ -24,7 +24,8 @@ const DAYS_AHEAD: i64 = 60;
 /// What a calendar program is given to subscribe to.
 #[derive(Deserialize, IntoParams)]
 pub struct Subscriber {
-    /// In place of the `Authorization` header. A URL ends up in logs, so only a token of scope `read` is taken here.
+    /// In place of the `Authorization` header. A URL ends up in logs, so use a token of scope `calendar`. One of scope
+    /// `read` is taken too.
     pub token: Option<String>,
     /// Only this facility's appointments.
     facility: Option<String>,

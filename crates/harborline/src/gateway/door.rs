@@ -15,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use links::files;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -36,7 +36,7 @@ const STRANGERS_GAP: Duration = Duration::from_millis(5);
 /// Comes with each request, and stands for its connection.
 #[derive(Clone)]
 pub struct Caller {
-    /// Whether it came to the plain listener on loopback, and not over TLS.
+    /// Whether it came from this machine, on loopback or at the socket, and not over TLS.
     pub is_loopback: bool,
     /// The place that a token has given it, and that token's revocation.
     place: watch::Sender<Option<(Share, CancellationToken)>>,
@@ -100,12 +100,30 @@ impl Caller {
     }
 }
 
+/// A call that a listener has accepted.
+pub trait Call: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
+    /// Makes it ready to be answered, unless the peer cannot spare its file.
+    fn take(self) -> Option<Self>;
+}
+
+impl Call for TcpStream {
+    fn take(self) -> Option<Self> {
+        _ = self.set_nodelay(true);
+        files::spare(self).ok()
+    }
+}
+
+impl Call for UnixStream {
+    fn take(self) -> Option<Self> {
+        files::is_spare(&self).then_some(self)
+    }
+}
+
 /// Each listener has its own limits for strangers, so a flood from the network leaves loopback alone.
-pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, router: Router) {
+pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Certificate>, router: Router) {
     let strangers = Arc::<Strangers>::default();
     loop {
-        let Ok(socket) = files::spare(Listener::accept(&mut listener).await.0) else { continue };
-        _ = socket.set_nodelay(true);
+        let Some(socket) = Call::take(listener.accept().await.0) else { continue };
         let is_loopback = certificate.is_none();
         let displaced = strangers.join(is_loopback);
         let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Extension, FromRequest, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Ending;
@@ -24,7 +24,7 @@ use super::door::Caller;
 use super::shapes::Problem;
 use super::shares::Share;
 use super::tokens::{Grant, Scope};
-use super::{DOCUMENT, Shared, console};
+use super::{DOCUMENT, Shared, console, sessions};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
@@ -34,6 +34,9 @@ const BODIES_BYTES_MAX: usize = 512 << 20;
 const PIECE_BYTES: usize = 64 << 10;
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
+
+/// What an operator must be able to watch while the log is stalled.
+const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
 
 const NEEDS_ADMIN: &str = "says who owns a facility or a run. Edit that, or use a token of scope admin";
 
@@ -114,9 +117,17 @@ pub async fn admit(
     let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
     let subscriber = || {
         let Query(Subscriber { token, .. }) = Query::try_from_uri(uri).ok()?;
-        find(&token?).filter(|grant| grant.token.scope == Scope::Read)
+        find(&token?).filter(|grant| matches!(grant.token.scope, Scope::Calendar | Scope::Read))
     };
-    let grant = bearer(headers).and_then(find).or_else(|| (path == calendar::PATH).then(subscriber)?);
+    let (secret, sessions) = (bearer(headers), &gateway.tokens.sessions);
+    let session = secret.and_then(|secret| sessions.find(secret, caller.is_loopback));
+    let grant = secret.and_then(find).or_else(|| match path {
+        calendar::PATH => subscriber(),
+        sessions::PATH if request.method() == Method::POST => {
+            gateway.tokens.with_digest(&sessions.redeem(secret?)?, caller.is_loopback)
+        }
+        _ => None,
+    });
     let has_place = caller.let_in(grant.as_ref(), &gateway.connections).await;
 
     // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has
@@ -131,16 +142,27 @@ pub async fn admit(
     if header(ORIGIN).is_some_and(|origin| origin.strip_prefix(scheme) != Some(host)) {
         return forbid("another site's page may not use this gateway: send the request from a program");
     }
-    if path == DOCUMENT || console::has(path) {
+    if path == DOCUMENT || console::has(path) || path == sessions::PATH && request.method() == Method::DELETE
+    {
         return Ok(in_json(next.run(request).await).await);
     }
     let Some(grant) = grant else {
         let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
-            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope read";
-        return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
+            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar or read";
+        let why = secret.and_then(|secret| sessions.why_refused(secret, caller.is_loopback));
+        return Err(Refusal(StatusCode::UNAUTHORIZED, why.unwrap_or(advice).into()));
     };
+    let must_be_checked = grant.is_from_disk && !WATCHED.contains(&path);
+    if must_be_checked && !gateway.tokens.revocations.is_checked(gateway.config.patience).await {
+        let why = "this peer has not been able to read the log since it started, so it cannot tell whether this token \
+            has been revoked: try again, or ask /v1/health why";
+        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()));
+    }
+    if grant.revoked.is_cancelled() {
+        return Err(Refusal::revoked());
+    }
     let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
-    if token.scope < needed {
+    if !token.scope.includes(needed) {
         let (name, scope) = (&token.name, token.scope);
         return forbid(&format!(
             "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
@@ -156,8 +178,10 @@ pub async fn admit(
     let is_read = request.method().is_safe();
     let response = in_json(next.run(request).await).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
-        let until_revoked =
-            |body: axum::body::Body| body.into_data_stream().take_until(grant.revoked.cancelled_owned());
+        let signed_out = session.map(|session| session.ended).unwrap_or_default().cancelled_owned();
+        let until_revoked = |body: axum::body::Body| {
+            body.into_data_stream().take_until(grant.revoked.cancelled_owned()).take_until(signed_out)
+        };
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
     paid_until_read(response, gateway.body_bytes.share(&grant.body_bytes), is_read).await

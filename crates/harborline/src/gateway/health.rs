@@ -14,6 +14,8 @@ use super::reads::{STUCK_AFTER, status_of};
 use super::shapes::{Status, Stuck};
 use super::{Gateway, Shared};
 
+pub const REVOKED: &str = "this peer has been revoked, or is not enrolled yet";
+
 /// How often the log repeats that a stall goes on.
 const REMINDER_GAP: Duration = Duration::from_secs(30);
 
@@ -63,7 +65,7 @@ pub fn fault(status: &Status) -> Option<String> {
         let whom = if names.is_empty() { names } else { format!(". It is waiting for {names}") };
         format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}")
     };
-    let revoked = || status.revoked.then(|| "this peer has been revoked, or is not enrolled yet".into());
+    let revoked = || status.revoked.then(|| REVOKED.into());
     status.trouble.clone().or_else(|| status.stuck.as_ref().map(stuck)).or_else(revoked)
 }
 

@@ -41,8 +41,7 @@ impl Https {
 
     /// The settings of the peer in `home`, if it has any.
     pub fn read(home: &Home) -> Result<Option<Self>> {
-        let file = Self::file(home);
-        file.exists().then(|| home::read_toml(&file, |error| error.message().into())).transpose()
+        home::read_optional_toml(&Self::file(home))
     }
 
     /// Where the office finds the gateway.

@@ -5,23 +5,27 @@
 //! it, so a gateway that no one uses holds one socket and does no work. The disk may have been lost or rolled
 //! back, so after each start nothing is read until a receipt has shown how far the log has got.
 
-mod calendar;
+pub mod calendar;
 mod console;
 pub mod cursor;
+pub mod dates;
 mod door;
 pub mod freight;
 mod guard;
-mod health;
+pub mod health;
 pub mod history;
 pub mod https;
 mod metrics;
 mod once;
 mod parameters;
 mod reads;
+mod revocations;
 mod rules;
 mod served;
+pub mod sessions;
 pub mod shapes;
 mod shares;
+pub mod socket;
 mod stored;
 pub mod tokens;
 mod unread;
@@ -33,12 +37,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use client::Client;
 use peer::Peer;
 use proofs::{BrokerId, Height, Key, SecretKey};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -60,8 +64,10 @@ const DOCUMENT: &str = "/openapi.json";
         title = "Harborline",
         description = "Reads and bookings for one broker's programs, verified by that broker's own peer. A key goes \
             in a path as it is, slashes and all. A read that names no height reflects every write that was \
-            confirmed before it began, or is refused. A write that is well formed is answered with 200 whatever became \
-            of it, and its `result` says whether it was saved. A token of scope `metrics` may ask for `/metrics`, \
+            confirmed before it began, or is refused. So does one that asks to be `fresh`, and every read's answer gives \
+            its block's date. A write that is well formed is answered with 200 whatever became \
+            of it, and its `result` says whether it was saved. A token of scope `calendar` may ask only for \
+            `/v1/calendar.ics`. One of scope `metrics` may ask for `/metrics`, \
             `/v1/health`, `/v1/status` and `/v1/me`. `read` adds every other GET, `book` every write, and `admin` tokens \
             and webhooks."
     ),
@@ -125,16 +131,28 @@ impl Gateway {
         }
     }
 
-    /// Answers on `loopback`, and on the office's listener if there is one.
-    pub async fn serve(self, loopback: TcpListener, office: Option<(TcpListener, Certificate)>) {
+    /// Answers on `loopback`, and on the socket and the office's listener if it has those.
+    pub async fn serve(
+        self,
+        loopback: TcpListener,
+        socket: Option<UnixListener>,
+        office: Option<(TcpListener, Certificate)>,
+    ) {
         let gateway = Arc::new(self);
-        let router = (routes().0.route_layer(middleware::from_fn(parameters::check)))
+        let router =
+            routes().0.route_layer(middleware::from_fn_with_state(gateway.clone(), dates::prove_and_date));
+        let router = (router.route_layer(middleware::from_fn(parameters::check)))
             .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
-            .route(tokens::SESSION_PATH, get(tokens::session))
+            .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))
+            .route(sessions::CODES_PATH, post(sessions::make_code))
             .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
             .with_state(gateway.clone());
         webhooks::resume(&gateway);
+        tokio::spawn(revocations::keep_logged(gateway.clone()));
+        if let Some(socket) = socket {
+            tokio::spawn(door::serve(socket, None, router.clone()));
+        }
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
         }
@@ -254,5 +272,6 @@ fn document() -> serde_json::Value {
     }
     let mut document = serde_json::json!(document);
     rules::add_to(&mut document);
+    dates::add_to(&mut document);
     document
 }

@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use super::guard::Refusal;
 use crate::home;
 
-/// What is in memory is never ahead of what is on disk, except for fields that are not serialized.
+/// What is in memory is never ahead of what is on disk, except for fields that are not serialized, and for changes that
+/// every start makes again.
 pub struct Stored<T> {
     file: PathBuf,
     rows: Mutex<BTreeMap<String, T>>,
@@ -30,6 +31,12 @@ impl<T: Clone + Serialize + DeserializeOwned> Stored<T> {
     /// The rows as they are now.
     pub fn rows(&self) -> MutexGuard<'_, BTreeMap<String, T>> {
         self.rows.lock()
+    }
+
+    /// Makes a change that cannot fail, and that reaches the disk only with the next.
+    pub fn change_in_memory<R>(&self, change: impl FnOnce(&mut BTreeMap<String, T>) -> R) -> R {
+        let _turn = self.changing.lock();
+        change(&mut self.rows())
     }
 
     /// Makes a change whole and syncs it, or changes nothing.

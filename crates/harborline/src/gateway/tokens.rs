@@ -1,40 +1,43 @@
 //! Named tokens, each with a scope, that can be revoked one at a time.
 //!
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
-//! is on disk before it is confirmed. It is noted in a second file too, so that an old copy of the first does not undo it.
+//! is on disk before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{Method, StatusCode};
 use proofs::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
-use super::door::Caller;
-use super::guard::{self, Body, Refusal};
+use super::guard::{Body, Refusal};
+use super::revocations::Revocations;
+use super::sessions::{self, Sessions};
 use super::shares::Total;
 use super::stored::Stored;
-use super::{Reply, Shared, webhooks};
+use super::{Reply, Shared, calendar, webhooks};
 
 /// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
 const OWNER: &str = "owner";
-const TOKENS_MAX: usize = 1024;
-/// How many of the latest revocations are remembered.
-const REVOKED_MAX: usize = 8 * TOKENS_MAX;
+pub(super) const TOKENS_MAX: usize = 1024;
 /// Lets a scanner of leaked secrets tell what it has found.
 const PREFIX: &str = "hlt_";
-/// Where the console trades a token for what it keeps.
-pub const SESSION_PATH: &str = "/console/session";
+/// A calendar's token has this prefix, and so has its digest. Releases of protocol version 1 must be able to read the
+/// file, and lack that scope. So it is stored as `metrics`, under a digest that they never compute.
+const CALENDAR_PREFIX: &str = "hlc_";
 
-/// What a token may do. Each scope includes those before it.
+/// What a token may do. From `read` on, each scope includes those before it.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
+    /// Get the calendar feed, and nothing else
+    Calendar,
     /// See the peer's metrics, health and status
     Metrics,
     /// Read all that the broker can
@@ -71,6 +74,17 @@ pub struct Issued {
     pub token: String,
 }
 
+/// A token that has been revoked, or a webhook that has been removed.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Revoked<T> {
+    #[serde(flatten)]
+    pub what: T,
+    /// Whether the log has the revocation, so that no restored backup can undo it. It holds here either way, and the
+    /// peer goes on trying to log it. A kiosk cannot.
+    #[serde(default)]
+    pub logged: bool,
+}
+
 /// Every named token, in order of name.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
@@ -91,8 +105,13 @@ pub struct Me {
 /// The token that came with a request.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Grant {
-    #[serde(flatten)]
+    #[serde(flatten, serialize_with = "store")]
     pub token: Token,
+    #[serde(skip)]
+    pub digest: String,
+    /// Whether it was read from the disk at the start, and so may have been revoked since that was written.
+    #[serde(skip)]
+    pub is_from_disk: bool,
     /// The name of the token that made this one, and whose revocation takes this one with it.
     #[serde(default)]
     made_by: String,
@@ -107,28 +126,35 @@ pub struct Grant {
 }
 
 impl Grant {
-    fn new(token: Token, made_by: String) -> Self {
+    fn new(token: Token, secret: &str, made_by: String) -> Self {
         let (revoked, connections, body_bytes) = Default::default();
-        Self { token, made_by, revoked, connections, body_bytes }
+        Self { token, digest: digest(secret), is_from_disk: false, made_by, revoked, connections, body_bytes }
     }
+}
+
+fn store<S: Serializer>(token: &Token, to: S) -> Result<S::Ok, S::Error> {
+    Token { scope: token.scope.max(Scope::Metrics), ..token.clone() }.serialize(to)
 }
 
 /// The tokens that a gateway accepts.
 pub struct Tokens {
-    owner_digest: String,
-    owner: Grant,
-    /// Sessions are made with it. It is never stored, so they end when the peer does.
-    session_secret: [u8; 32],
+    pub(super) owner: Grant,
     by_digest: Stored<Grant>,
-    /// The digests of the tokens and webhooks that are gone, each with its place in the order in which they went.
-    revoked: Stored<u64>,
+    pub(super) revocations: Revocations,
+    pub(super) sessions: Sessions,
 }
 
 impl Scope {
+    pub fn includes(self, needed: Self) -> bool {
+        self == needed || self >= needed.max(Self::Read)
+    }
+
     /// The least scope that may make this request. A route that is not named here needs `Read` or `Book`.
     pub fn needed_for(method: &Method, path: &str) -> Self {
         match path {
-            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" | SESSION_PATH => Self::Metrics,
+            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" | sessions::PATH => Self::Metrics,
+            sessions::CODES_PATH => Self::Admin,
+            calendar::PATH if method.is_safe() => Self::Calendar,
             _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
             _ if method.is_safe() => Self::Read,
             _ => Self::Book,
@@ -144,7 +170,12 @@ impl std::fmt::Display for Scope {
 
 /// Digests are compared, so that the time a look-up takes says nothing about a token.
 pub(super) fn digest(secret: &str) -> String {
-    Hash::of("token", secret).to_string()
+    let prefix = if secret.starts_with(CALENDAR_PREFIX) { CALENDAR_PREFIX } else { "" };
+    format!("{prefix}{}", Hash::of("token", secret))
+}
+
+pub(super) fn new_secret(prefix: &str) -> String {
+    prefix.to_owned() + &hex::encode(rand::random::<[u8; 24]>())
 }
 
 /// Refuses a name that would not do in a path, a log or a file.
@@ -160,56 +191,65 @@ impl Tokens {
     /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
         let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
-        let (owner_digest, owner) = (digest(owner), Grant::new(token, String::new()));
-        let revoked = Stored::open(file.with_file_name("revoked.toml"))?;
-        let by_digest = Stored::open(file)?;
-        by_digest.rows().retain(|digest, _| !revoked.rows().contains_key(digest));
-        Ok(Self { by_digest, revoked, owner_digest, owner, session_secret: links::entropy() })
-    }
-
-    /// Whether the token or the webhook whose secret has this digest was revoked or removed.
-    pub(super) fn was_revoked(&self, digest: &str) -> bool {
-        self.revoked.rows().contains_key(digest)
-    }
-
-    /// Notes those that have just been. They are gone from their own file by now, so a failure does not undo that.
-    pub(super) fn note_revoked(&self, digests: Vec<String>) {
-        if digests.is_empty() {
-            return;
+        let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
+        let sessions = Sessions::open(file.with_file_name("sessions.toml"))?;
+        let by_digest = Stored::<Grant>::open(file)?;
+        for (digest, grant) in by_digest.rows().iter_mut() {
+            (grant.digest, grant.is_from_disk) = (digest.clone(), true);
+            if digest.starts_with(CALENDAR_PREFIX) {
+                grant.token.scope = Scope::Calendar;
+            }
         }
-        let noted = self.revoked.change(|all| {
-            let next = all.values().max().map_or(0, |last| last + 1);
-            let oldest = (next + digests.len() as u64).saturating_sub(REVOKED_MAX as u64);
-            all.extend(digests.into_iter().zip(next..));
-            all.retain(|_, place| *place >= oldest);
-            Ok(())
-        });
-        if let Err(Refusal(_, why)) = noted {
-            tracing::warn!("an old copy of the tokens or the webhooks could undo this revocation ({why})");
-        }
+        Ok(Self { owner: Grant::new(token, owner, String::new()), by_digest, revocations, sessions })
     }
 
-    /// What stands for the token with this digest until the peer stops.
-    fn session(&self, digest: &str) -> String {
-        format!("{digest}.{}", Hash::of("session", &(self.session_secret, digest)))
+    pub(super) fn digests(&self) -> Vec<String> {
+        self.by_digest.rows().keys().cloned().collect()
     }
 
-    /// The digest of the token that `secret` is, or is a session of.
-    fn digest_behind(&self, secret: &str) -> String {
-        match (secret.split_once('.'), digest(secret)) {
-            (Some((named, _)), shown) if digest(&self.session(named)) == shown => named.into(),
-            (_, shown) => shown,
-        }
+    pub(super) fn named(&self, name: &str) -> Result<Grant, Refusal> {
+        let found = self.by_digest.rows().values().find(|grant| grant.token.name == name).cloned();
+        let advice = format!("there is no token named {name}: list them to see their names");
+        found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))
     }
 
-    /// What `secret` grants, if anything.
-    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
-        let digest = self.digest_behind(secret);
-        if is_loopback && digest == self.owner_digest {
+    pub(super) fn with_digest(&self, digest: &str, is_loopback: bool) -> Option<Grant> {
+        if is_loopback && digest == self.owner.digest {
             return Some(self.owner.clone());
         }
-        self.by_digest.rows().get(&digest).cloned()
+        self.by_digest.rows().get(digest).cloned()
     }
+
+    /// What `secret`, which is a token or a session, grants.
+    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
+        let session = self.sessions.find(secret, is_loopback);
+        self.with_digest(&session.map_or_else(|| digest(secret), |session| session.token), is_loopback)
+    }
+}
+
+/// Takes the tokens that pass `is_revoked` out of `all`, with those made with them, in which a thief would outlast its
+/// revocation.
+fn take_with_heirs(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) -> bool) -> Vec<Grant> {
+    let (mut makers, mut taken) =
+        (Vec::from_iter(all.extract_if(.., |digest, _| is_revoked(digest))), Vec::new());
+    while let Some((_, maker)) = makers.pop() {
+        maker.revoked.cancel();
+        makers.extend(all.extract_if(.., |_, made| made.made_by == maker.token.name));
+        taken.push(maker);
+    }
+    taken
+}
+
+/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, and
+/// all that was made with them. A disk that cannot be written does not keep any of them.
+pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
+    let revocations = &tokens.revocations;
+    let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
+    let gone = tokens.by_digest.change_in_memory(|all| take_with_heirs(all, is_revoked));
+    let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
+    digests.extend(gone.into_iter().map(|grant| grant.digest));
+    digests.retain(|digest| !revocations.has(digest));
+    revocations.note(&digests);
 }
 
 /// Who is asking, and what they may do.
@@ -221,20 +261,10 @@ pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> J
     Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write })
 }
 
-/// What a browser is to keep in place of the token that it shows. On loopback it cannot tell the gateway from another
-/// user's program that has taken the port, so it must hold nothing that outlasts the peer. Over TLS it can.
-pub async fn session(
-    State(gateway): Shared,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-) -> Json<Option<String>> {
-    let secret = guard::bearer(&headers).filter(|_| caller.is_loopback);
-    Json(secret.map(|secret| gateway.tokens.session(&gateway.tokens.digest_behind(secret))))
-}
-
 /// List the named tokens.
 #[utoipa::path(get, path = "/v1/tokens", responses((status = 200, description = "The tokens", body = TokenList)))]
 pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
+    gateway.tokens.revocations.settle().await;
     let mut tokens =
         Vec::from_iter(gateway.tokens.by_digest.rows().values().map(|grant| grant.token.clone()));
     tokens.sort_by(|one, other| one.name.cmp(&other.name));
@@ -249,7 +279,7 @@ pub async fn create_token(
     Body(NewToken { name, scope }): Body<NewToken>,
 ) -> Reply<Issued> {
     check_name(&name)?;
-    let secret = PREFIX.to_owned() + &hex::encode(rand::random::<[u8; 24]>());
+    let secret = new_secret(if scope == Scope::Calendar { CALENDAR_PREFIX } else { PREFIX });
     gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
         if by.revoked.is_cancelled() {
@@ -262,7 +292,7 @@ pub async fn create_token(
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
         let token = Token { name: name.clone(), scope, created: crate::past::date(crate::now()) };
-        all.insert(digest(&secret), Grant::new(token, by.token.name.clone()));
+        all.insert(digest(&secret), Grant::new(token, &secret, by.token.name.clone()));
         Ok(())
     })?;
     tracing::info!(name, %scope, by = by.token.name, "made a token");
@@ -270,28 +300,22 @@ pub async fn create_token(
 }
 
 /// Revoke a token. Its open watches end too, and the tokens and webhooks that were made with it are removed.
-#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Token)))]
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Revoked<Token>)))]
 pub async fn revoke_token(
     State(gateway): Shared,
     Extension(by): Extension<Grant>,
     Path(name): Path<String>,
-) -> Reply<Token> {
-    let (grant, digests) = gateway.tokens.by_digest.change(|all| {
-        let found = all.extract_if(.., |_, grant| grant.token.name == name).next();
-        let advice = format!("there is no token named {name}: list them to see their names");
-        let (digest, grant) = found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))?;
-        // A thief would outlast its revocation in whatever it had made. The tokens are saved last, so that a
-        // revocation that is cut short can be repeated.
-        let (mut makers, mut digests) = (vec![(digest, grant.clone())], Vec::new());
-        while let Some((digest, Grant { token, revoked, .. })) = makers.pop() {
-            digests.push(digest);
-            revoked.cancel();
-            webhooks::remove_made_by(&gateway, &token.name)?;
-            makers.extend(all.extract_if(.., |_, made| made.made_by == token.name));
-        }
-        Ok((grant, digests))
+) -> Reply<Revoked<Token>> {
+    let Grant { token, digest, .. } = gateway.tokens.named(&name)?;
+    let revocations = &gateway.tokens.revocations;
+    let digests = gateway.tokens.by_digest.change(|all| {
+        // The tokens are saved last, so that a revocation that is cut short can be repeated.
+        let gone = take_with_heirs(all, |each| each == digest);
+        let made = gateway.webhooks.change(|all| Ok(webhooks::take_revoked(all, &gone, |_| false)))?;
+        revocations.note(&made);
+        Ok(Vec::from_iter(gone.into_iter().map(|grant| grant.digest)))
     })?;
-    gateway.tokens.note_revoked(digests);
+    revocations.note(&digests);
     tracing::info!(name, by = by.token.name, "revoked a token");
-    Ok(Json(grant.token))
+    Ok(Json(Revoked { what: token, logged: revocations.is_soon_logged(&digest).await }))
 }

@@ -26,7 +26,7 @@ use utoipa::ToSchema;
 use super::cursor::tag;
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
-use super::tokens::{Grant, Tokens, check_name, digest};
+use super::tokens::{Grant, Revoked, Tokens, check_name, digest, drop_revoked};
 use super::{Gateway, Reply, Shared};
 
 const WEBHOOKS_MAX: usize = 16;
@@ -85,6 +85,8 @@ pub struct Subscription {
     /// The name of the token that added it.
     #[serde(default)]
     made_by: String,
+    /// That token's digest, which tells it from a later token of the same name. Older files have none.
+    maker: Option<String>,
     #[serde(skip)]
     error: Option<String>,
     #[serde(skip)]
@@ -130,22 +132,39 @@ async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal>
     Ok(gateway.client().await?.header(height).await?.id())
 }
 
-/// Stops the webhooks that were added with a token, which has just been marked as revoked.
-pub fn remove_made_by(gateway: &Gateway, token: &str) -> Result<(), Refusal> {
-    let made =
-        gateway.webhooks.change(|all| Ok(Vec::from_iter(all.extract_if(.., |_, to| to.made_by == token))))?;
-    for (name, to) in &made {
+/// Stops the webhooks that pass `is_revoked`, and those that were added with a revoked token, such as those in `gone`.
+/// Returns their digests.
+pub fn take_revoked(
+    all: &mut BTreeMap<String, Subscription>,
+    gone: &[Grant],
+    is_revoked: impl Fn(&str) -> bool,
+) -> Vec<String> {
+    let has_lost_maker = |to: &Subscription| match &to.maker {
+        Some(maker) => is_revoked(maker) || gone.iter().any(|grant| grant.digest == *maker),
+        None => gone.iter().any(|grant| grant.token.name == to.made_by),
+    };
+    let stop = |(name, to): (String, Subscription)| {
         to.removed.cancel();
-        tracing::info!(name, token, "removed a revoked token's webhook");
-    }
-    gateway.tokens.note_revoked(made.iter().map(|(_, to)| to.digest()).collect());
-    Ok(())
+        tracing::info!(name, token = to.made_by, "removed a revoked webhook");
+        to.digest()
+    };
+    all.extract_if(.., |_, to| is_revoked(&to.digest()) || has_lost_maker(to)).map(stop).collect()
+}
+
+/// The digests whose revocation would stop one of the gateway's webhooks.
+pub fn digests(gateway: &Gateway) -> Vec<String> {
+    gateway
+        .webhooks
+        .rows()
+        .values()
+        .flat_map(|to| to.maker.clone().into_iter().chain([to.digest()]))
+        .collect()
 }
 
 /// Reads `file` if it exists, but for the webhooks that have been removed since it was written.
 pub fn open(file: PathBuf, tokens: &Tokens) -> anyhow::Result<Webhooks> {
     let webhooks = Webhooks::open(file)?;
-    webhooks.rows().retain(|_, to| !tokens.was_revoked(&to.digest()));
+    drop_revoked(tokens, &webhooks, &[]);
     Ok(webhooks)
 }
 
@@ -163,7 +182,9 @@ impl Sender {
             (config.timeout_global(Some(ANSWER_TIME_MAX)).build().into(), to.removed.clone());
         let mut sender = Self { gateway, name, to, agent, pause: PAUSE_MIN };
         tokio::spawn(removed.run_until_cancelled_owned(async move {
-            loop {
+            sender.gateway.tokens.revocations.checked.cancelled().await;
+            // It may have been removed by that very check.
+            while !sender.to.removed.is_cancelled() {
                 let Err(why) = sender.follow().await;
                 sender.rest(format!("cannot read the log: {why}")).await;
             }
@@ -297,6 +318,7 @@ impl Sender {
 /// List the webhooks.
 #[utoipa::path(get, path = "/v1/webhooks", responses((status = 200, description = "The webhooks", body = WebhookList)))]
 pub async fn list_webhooks(State(gateway): Shared) -> Json<WebhookList> {
+    gateway.tokens.revocations.settle().await;
     let webhooks = gateway.webhooks.rows().iter().map(|(name, each)| each.show(name)).collect();
     Json(WebhookList { webhooks })
 }
@@ -315,9 +337,19 @@ pub async fn add_webhook(
     }
     let (latest, secret) = (gateway.client().await?.latest().await?.id(), rand::random());
     let (delivered_through, root) = (latest.height.0, Some(latest.root.to_string()));
-    let (made_by, removed) = (by.token.name.clone(), CancellationToken::new());
-    let to =
-        Subscription { url, secret, delivered_through, root, posted: None, made_by, error: None, removed };
+    let (made_by, maker, removed) =
+        (by.token.name.clone(), Some(by.digest.clone()), CancellationToken::new());
+    let to = Subscription {
+        url,
+        secret,
+        delivered_through,
+        root,
+        posted: None,
+        made_by,
+        maker,
+        error: None,
+        removed,
+    };
     gateway.webhooks.change(|all| {
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());
@@ -338,12 +370,12 @@ pub async fn add_webhook(
 }
 
 /// Stop a webhook. What it had not delivered is not sent.
-#[utoipa::path(delete, path = "/v1/webhooks/{name}", responses((status = 200, description = "The webhook that was removed", body = Webhook)))]
+#[utoipa::path(delete, path = "/v1/webhooks/{name}", responses((status = 200, description = "The webhook that was removed", body = Revoked<Webhook>)))]
 pub async fn remove_webhook(
     State(gateway): Shared,
     Extension(by): Extension<Grant>,
     Path(name): Path<String>,
-) -> Reply<Webhook> {
+) -> Reply<Revoked<Webhook>> {
     let none = || {
         Refusal(
             StatusCode::NOT_FOUND,
@@ -352,9 +384,10 @@ pub async fn remove_webhook(
     };
     let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(none))?;
     removed.removed.cancel();
-    gateway.tokens.note_revoked(vec![removed.digest()]);
+    gateway.tokens.revocations.note(&[removed.digest()]);
     tracing::info!(name, by = by.token.name, "removed a webhook");
-    Ok(Json(removed.show(&name)))
+    let logged = gateway.tokens.revocations.is_soon_logged(&removed.digest()).await;
+    Ok(Json(Revoked { what: removed.show(&name), logged }))
 }
 
 #[cfg(test)]
@@ -394,7 +427,7 @@ mod tests {
             Ok(())
         });
         assert!(added.is_ok());
-        tokens().note_revoked(vec![webhook("11").digest()]);
+        tokens().revocations.note(&[webhook("11").digest()]);
         assert_eq!(Vec::from_iter(open(file, &tokens()).unwrap().rows().keys()), ["kept"]);
     }
 }

@@ -241,6 +241,9 @@ fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Re
                 "nothing changed: {key} is where request keys are kept. Choose another key"
             )));
         }
+        if crate::peer_rows::has(key) {
+            return Err(Refusal::bad(format!("nothing changed: only peers write {key}. Choose another key")));
+        }
         if by.token.scope < Scope::Admin && freight::confers_ownership(key) {
             return Err(Refusal::needs_admin(key));
         }

@@ -44,9 +44,7 @@ pub fn run(args: Args) -> Result<()> {
     let home = args.whose.home()?;
     let file = Https::file(&home);
     let Some(host) = args.host else {
-        if file.exists() {
-            std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
-        }
+        home::remove_if_present(&file)?;
         say!("From the peer's next start, its gateway listens on loopback alone.");
         return Ok(());
     };

@@ -1,6 +1,7 @@
-//! The commands that open a peer's gateway to an office: TLS, tokens and webhooks.
+//! The commands that open a peer's gateway to an office: TLS, a socket, tokens and webhooks.
 
 mod https;
+mod socket;
 mod tokens;
 mod webhooks;
 
@@ -10,6 +11,7 @@ use anyhow::Result;
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     Https(https::Args),
+    Socket(socket::Args),
     /// Make, list and revoke the tokens that people and programs show to a peer's gateway
     #[command(
         subcommand,
@@ -28,7 +30,17 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Https(args) => https::run(args),
+        Command::Socket(args) => socket::run(args),
         Command::Token(command) => tokens::run(command),
         Command::Webhook(command) => webhooks::run(command),
+    }
+}
+
+fn warn_unless_logged(is_logged: bool) {
+    if !is_logged {
+        warn!(
+            "Warning: this holds at once, but the log does not have it yet. The peer writes it there when the log \
+             moves, unless it is a kiosk. Until then, restoring an older backup of this folder would undo it"
+        );
     }
 }

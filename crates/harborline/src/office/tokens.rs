@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 
 use crate::Unfinished;
 use crate::desk::{Remote, Whose};
+use crate::gateway::calendar;
 use crate::gateway::https::Https;
-use crate::gateway::tokens::{Issued, NewToken, Scope, Token, TokenList};
+use crate::gateway::tokens::{Issued, NewToken, Revoked, Scope, Token, TokenList};
 use crate::gateway::webhooks::WebhookList;
 
 #[derive(Debug, clap::Subcommand)]
@@ -16,10 +17,10 @@ pub enum Command {
     Create {
         /// Whom or what it is for
         name: String,
-        /// What it may do. Each scope includes those before it
+        /// What it may do. From `read` on, each scope includes those before it
         #[arg(long)]
         scope: Scope,
-        /// Print a link that signs a browser in to the console with it
+        /// Print the gateway's address with it: a calendar's URL, or a link that signs a browser in over TLS
         #[arg(long)]
         link: bool,
         #[command(flatten)]
@@ -39,10 +40,22 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, scope, link, whose } => {
             let home = whose.home()?;
-            let url = Https::read(&home)?.map_or(home.settings()?.gateway_url(), |https| https.url());
-            let Issued { token, .. } =
+            let https = Https::read(&home)?;
+            let url = https.as_ref().map_or(home.settings()?.gateway_url(), Https::url);
+            let Issued { token, name, .. } =
                 Remote::to(&home)?.manage("POST", "/v1/tokens", &NewToken { name, scope })?;
-            say!("{}", if link { format!("{url}/#token={token}") } else { token });
+            match scope {
+                _ if !link => say!("{token}"),
+                Scope::Calendar => say!("{url}{}?token={token}", calendar::PATH),
+                _ => {
+                    say!("{url}/#token={token}");
+                    if https.is_none() {
+                        warn!(
+                            "Give this only to a program. For a browser on loopback, run `harborline console --as {name}`"
+                        );
+                    }
+                }
+            }
         }
         Command::List(whose) => {
             let TokenList { tokens } = whose.gateway()?.get("/v1/tokens", &[])?;
@@ -53,8 +66,10 @@ pub fn run(command: Command) -> Result<()> {
         Command::Revoke { name, whose } => {
             let gateway = whose.gateway()?;
             let before = others(&gateway, &name)?;
-            let Token { name, .. } = gateway.manage("DELETE", &format!("/v1/tokens/{name}"), &())?;
+            let Revoked { what: Token { name, .. }, logged } =
+                gateway.manage("DELETE", &format!("/v1/tokens/{name}"), &())?;
             say!("{name} is revoked");
+            super::warn_unless_logged(logged);
             let after = others(&gateway, &name).context(Unfinished("cannot list what has gone with it"))?;
             for made in before.difference(&after) {
                 say!("{made} was made with it, and has gone too");

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 
 use crate::desk::Whose;
+use crate::gateway::tokens::Revoked;
 use crate::gateway::webhooks::{NewWebhook, Webhook, WebhookList};
 
 #[derive(Debug, clap::Subcommand)]
@@ -37,9 +38,10 @@ pub fn run(command: Command) -> Result<()> {
             }
         }
         Command::Remove { name, whose } => {
-            let Webhook { name, .. } =
+            let Revoked { what: Webhook { name, .. }, logged } =
                 whose.gateway()?.manage("DELETE", &format!("/v1/webhooks/{name}"), &())?;
             say!("{name} is removed");
+            super::warn_unless_logged(logged);
         }
     }
     Ok(())

@@ -16,7 +16,7 @@ use super::root::Root;
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
 
-/// All that a new peer needs. It is a secret until it has been used, and the sealing key in it stays a secret.
+/// All that a new peer needs. It is a secret until it has been used or has expired, and opens no load.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Code {
     pub federation: FederationId,
@@ -27,8 +27,8 @@ pub struct Code {
     pub pin: BlockId,
     /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
     pub contacts: List<Contact, 8>,
-    /// The seed of the broker's sealing key.
-    pub sealing: [u8; 32],
+    /// Whether a sibling has been told to hand the newcomer the sealing key, so that it is worth waiting for.
+    pub has_sibling: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +67,7 @@ impl Root {
             seed,
             pin,
             contacts: List::first_of(contacts),
-            sealing: self.keys.sealing().seed(),
+            has_sibling: false,
         })
     }
 }

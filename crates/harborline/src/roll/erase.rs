@@ -61,6 +61,17 @@ impl Enrolment {
     }
 }
 
+/// Whether the registry is quickly proved to lack the peer in `home`, which it once had. The peer itself takes some
+/// blocks to notice, and may not be running.
+pub async fn is_proved_revoked(home: &Home) -> bool {
+    let ask = async {
+        let (client, _) = super::connect(home.dir()).ok()?;
+        let enrolment = Enrolment::stored(home, (client.genesis().id(), home.secrets().ok()?.key()))?;
+        enrolment.has_ended(&client).await.ok()
+    };
+    matches!(tokio::time::timeout(LOOK_GAP, ask).await, Ok(Some(true)))
+}
+
 /// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
 pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
     let (path, of) = (home.dir().join(Enrolment::FILE), (config.genesis.id(), key));

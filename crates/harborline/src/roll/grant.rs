@@ -1,18 +1,19 @@
-//! Handing the broker's sealing keys to those whom no invitation reaches, and moving to a new root's sealing key.
+//! The root key's grants of the broker's sealing keys to its peers.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, Secret};
-use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
-use proofs::transaction::WRITES_MAX;
+use proofs::registry::{Card, Order, Refusal, Topic};
+use proofs::transaction::{TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
-use super::root::{Keys, NO_ROOT, Root};
+use super::root::Root;
 use crate::Unfinished;
 
 /// How often a command starts over, because another that was run beside it has finished first.
-const RESTARTS_MAX: usize = 8;
+pub(super) const RESTARTS_MAX: usize = 8;
+pub(super) const GRANTS_AT_ONCE: usize = WRITES_MAX / 8;
 
 const LEFT_ENROLLED: Unfinished =
     Unfinished("the root key may still be enrolled, as the peer `grant`, until this is run again");
@@ -44,55 +45,36 @@ impl Root {
         }
     }
 
-    /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now
-    /// get the new sealing key, and revoked ones do not. Returns a height by which the root key was replaced.
-    ///
-    /// If a run that was cut short has replaced `old` already, this root is `keys`, and does every step again.
-    pub async fn rekey(&self, old: Keys, keys: Keys) -> Result<Height> {
-        // The keyring is granted before the order could be refused, and that broker's peers would open the grant.
-        let (root, sealing) = (keys.root().peer_key(), keys.sealing().public());
-        let brokers = self.client.registry(Topic::Brokers).await?;
-        ensure!(
-            brokers.brokers().all(|(id, it)| id == self.broker || it.root != root && it.sealing != sealing),
-            "nothing changed: that is another broker's root key. Make a new one with `harborline keygen`"
-        );
-        let hand_over = async |writer: &Broker| {
-            let (name, mut keyring) = self.keyring(writer).await?;
-            // Otherwise `old` never was this broker's, as when the two files are given the wrong way round.
-            ensure!(keyring.find(old.sealing().public()).is_some(), NO_ROOT);
-            keyring.add(keys.sealing());
-            // The new root can open old loads before the old root is gone, however this ends.
-            write(writer, &[keyring.grant(&name, sealing)?]).await.map(|()| (name, keyring))
+    /// Grants the keyring to `peer`, which may be a kiosk, or else to every peer that is to read loads.
+    pub async fn grant(&self, peer: Option<PeerId>) -> Result<()> {
+        let work = async |writer: &Broker| {
+            // The keyring is read first, so a peer that is revoked meanwhile gets no key that replaces its own.
+            let (name, keyring) = self.keyring(writer).await?;
+            let mut readers = match peer {
+                None => self.readers(writer, &name).await?,
+                Some(id) => {
+                    let registry = self.client.registry(Topic::Broker(self.broker)).await?;
+                    vec![registry.peer(id).context("nothing changed: that peer has been revoked")?.key]
+                }
+            };
+            readers.retain(|key| *key != self.keys.root().peer_key());
+            write(writer, &Vec::from_iter(readers.iter().filter_map(|key| keyring.grant(&name, *key).ok())))
+                .await
         };
-        let (name, keyring) = self.as_writer(hand_over).await?;
-        let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
-        let height = self.order(Order::Rekey { root, witness: None }).await.context(Unfinished(
-            "the new key can open old loads, but has not been seen to replace the root key",
-        ))?;
-
-        let announce = async {
-            let registry = self.client.registry(Topic::Broker(self.broker)).await?;
-            let grants = registry
-                .peers_of(self.broker)
-                .filter_map(|(_, entry)| keyring.grant(&name, entry.peer.key).ok());
-            let rows: Vec<_> = grants.chain([keys.sealing().announcement(&name)]).collect();
-            Self { keys, ..self.clone() }.as_writer(async |writer| write(writer, &rows).await).await
-        };
-        announce.await.map(|()| height).context(Unfinished(
-            "the root key is replaced, but loads may still be sealed to the old key. Run this again",
-        ))
+        self.as_writer(work).await
     }
 
-    async fn keyring(&self, reader: &Broker) -> Result<(String, Keyring)> {
+    pub(super) async fn keyring(&self, reader: &Broker) -> Result<(String, Keyring)> {
         let name = self.client.broker_name(self.broker).await?.to_string();
         let secret = Secret::new(&self.keys.root(), Some(self.keys.sealing()));
+        reader.client().fresh_height().await?;
         let keyring = secret.keyring(reader.client(), &name).await?;
         Ok((name, keyring))
     }
 
     /// Only the root key may write grants, and only an enrolled key can read or write rows. So the root key is
     /// enrolled for just this `work`, which must be safe to repeat.
-    async fn as_writer<T>(&self, work: impl AsyncFn(&Broker) -> Result<T>) -> Result<T> {
+    pub(super) async fn as_writer<T>(&self, work: impl AsyncFn(&Broker) -> Result<T>) -> Result<T> {
         let (root, whose) = (self.keys.root(), (self.client.genesis().id(), self.broker));
         let card = Card::sign(whose, &root, "grant".parse()?, None, None);
         let writer = self.client.twin_reading_as(root.clone())?.broker(root);
@@ -158,11 +140,19 @@ impl Root {
     }
 }
 
+/// Splits `rows` into parts that each fit in a transaction. A grant grows with every key that the broker has had.
+pub(super) fn in_transactions(rows: &[(Key, Value)]) -> impl Iterator<Item = &[(Key, Value)]> {
+    let longest = rows.iter().map(|(_, value)| value.as_bytes().len()).max().unwrap_or(0) + Key::BYTES_MAX;
+    rows.chunks((TRANSACTION_BYTES_MAX / 2 / longest).min(GRANTS_AT_ONCE))
+}
+
 /// Writes `rows` in order.
-async fn write(writer: &Broker, rows: &[(Key, Value)]) -> Result<()> {
-    let rows = Vec::from_iter(rows.iter().cloned().map(|(key, value)| (key, Some(value))));
-    for rows in rows.chunks(WRITES_MAX / 8) {
-        writer.request().put(rows).await?;
+pub(super) async fn write(writer: &Broker, rows: &[(Key, Value)]) -> Result<()> {
+    for rows in in_transactions(rows) {
+        writer
+            .request()
+            .put(&Vec::from_iter(rows.iter().cloned().map(|(key, value)| (key, Some(value)))))
+            .await?;
     }
     Ok(())
 }

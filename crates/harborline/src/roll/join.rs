@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
-use proofs::registry::{Card, Invitation, Name, Topic, Voter};
+use proofs::registry::{Card, Name, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
 use protocol::message::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
@@ -167,9 +167,17 @@ pub async fn run(mut args: Args) -> Result<()> {
         args.new.settle_relays(code.federation, &code.contacts).await?;
     }
     let settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
-    redeem(&code, &home, &settings).await?;
+    let client = redeem(&code, &home, &settings).await?;
+    if code.invitation.terms.may_write
+        && let Err(why) = get_sealing_key(&code, &home, &client).await
+    {
+        warn!(
+            "Warning: this peer may lack its broker's sealing key, which it needs for appointments and trailer space \
+             ({why:#}). Have your broker run `harborline grant`"
+        );
+    }
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
-    // Other users can see a command's arguments, and the code holds a sealing key even once it is spent.
+    // Other users can see a command's arguments, so the peer runs without the code.
     let mut peer = Command::new(std::env::current_exe()?);
     peer.args(["peer", "--progress", "--joined", "--dir"]).arg(home.dir()).env_remove("HARBORLINE_CODE");
     Err(peer.exec()).context(NOT_RUNNING)
@@ -189,7 +197,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
     client.catch_up().await?;
     let settings = args.new.settings(super::broker_named(&client, &args.broker).await?, &contacts)?;
     if !home.exists() {
-        create(&home, &genesis, &settings, None, None)?;
+        create(&home, &genesis, &settings, None)?;
     }
     if args.trust_contact {
         ensure!(
@@ -208,7 +216,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
 }
 
 /// Leaves `home` ready to run, with `settings` unless it has its own already.
-pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()> {
+pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Client> {
     if !home.exists() {
         let genesis = fetch(code, Question::Genesis, |_, answer| {
             let Answer::Genesis(front) = answer else { return None };
@@ -222,7 +230,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
             };
             pin = Some(fetch(code, Question::Header(code.pin.height), pinned).await?);
         }
-        create(home, &genesis, settings, Some(code.sealing), pin)?;
+        create(home, &genesis, settings, pin)?;
     }
     let (client, _) = super::connect(home.dir())?;
     ensure!(
@@ -232,32 +240,18 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
     );
     let card = card(home, code.invitation.terms.may_vote)?;
     client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?;
-    take_sealing_key(code, home, &client)
-        .await
-        .context(Unfinished("it is enrolled, but may lack its broker's sealing key. Run this again"))
+    Ok(client)
 }
 
-/// A folder that another code or `apply` made, or whose keys were erased, has an old sealing key or none. The present
-/// root key's opens all that earlier ones do, so only a code of that root key replaces it.
-async fn take_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {
-    let (secrets, Invitation { terms, root, .. }) = (home.secrets()?, code.invitation);
-    if secrets.sealing.is_none_or(|seed| seed.0 != code.sealing)
-        && client.registry(Topic::Brokers).await?.broker(terms.broker).is_some_and(|it| it.root == root)
-    {
-        home.set_secrets(&secrets.with_sealing(Some(code.sealing)))?;
-    }
-    Ok(())
+async fn get_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {
+    ensure!(code.has_sibling, "the invitation was not made through one of its broker's peers");
+    let asked = tokio::time::timeout(home.settings()?.patience(), super::sibling::ask(home, client)).await;
+    asked.ok().context("the peer that it was invited through did not answer")?
 }
 
 /// The settings come last, and mark the work done.
-fn create(
-    home: &Home,
-    genesis: &Genesis,
-    settings: &Settings,
-    sealing: Option<[u8; 32]>,
-    pin: Option<CertifiedHeader>,
-) -> Result<()> {
-    let new = Secrets::new(genesis.id(), rand::random(), rand::random()).with_sealing(sealing);
+fn create(home: &Home, genesis: &Genesis, settings: &Settings, pin: Option<CertifiedHeader>) -> Result<()> {
+    let new = Secrets::new(genesis.id(), rand::random(), rand::random());
     let secrets = home.begin(new, |new| {
         home::make_private(&home.data())?;
         Ok(peer::found(&home.data(), genesis.id(), new.key())?)

@@ -5,12 +5,15 @@
 
 pub mod code;
 pub mod erase;
+mod feasible;
 mod grant;
 pub mod join;
 mod passphrase;
+mod reseal;
 mod resolve;
 pub mod retire;
 pub mod root;
+pub mod sibling;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +33,15 @@ use crate::home::{self, Home};
 /// How long `peers` waits for the log to prove its list fresh.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// A newcomer that uses its invitation at the last moment asks for the sealing key a little later.
+const ASKING_TIME_MAX: Duration = Duration::from_secs(600);
+
+const RESEALED: &str =
+    "the sealing key is replaced: no revoked peer can open a load that is booked from now on";
+const NOT_RESEALED: Unfinished = Unfinished(
+    "the peer is revoked, but may still be able to open new loads. Run `harborline rekey --sealing-only`",
+);
+
 const NONE_REPLACED: Unfinished = Unfinished(
     "this run has replaced no key, since the card's was enrolled before it. If an earlier run replaced the peer, \
      nothing is left to do. If not, its old key is still enrolled: `harborline revoke` it, or replace it by a card \
@@ -38,7 +50,7 @@ const NONE_REPLACED: Unfinished = Unfinished(
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Print a code that lets one new peer join your broker
+    /// Print a code that lets one new peer join your broker. The peer in --dir then hands it the sealing key
     #[command(
         after_help = "Examples:\n  harborline invite --root acme.root --dir ~/peer\n  harborline invite --broker b1 --kiosk"
     )]
@@ -46,7 +58,7 @@ pub enum Command {
         /// How long the code lasts
         #[arg(long, default_value_t = 24.0)]
         hours: f32,
-        /// The peer may read and keep rows, but neither write nor vote
+        /// The peer may read and keep rows, but neither write, vote nor open loads
         #[arg(long)]
         kiosk: bool,
         #[command(flatten)]
@@ -68,24 +80,29 @@ pub enum Command {
         /// Replace it even if that may lose rows
         #[arg(long, requires = "replacing")]
         force: bool,
-        /// The peer may not write
+        /// The peer may neither write nor open loads
         #[arg(long, conflicts_with = "replacing")]
         read_only: bool,
         #[command(flatten)]
         signer: Signer,
     },
-    /// Take away a peer's rights, from the next block on
-    #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
-    Revoke {
-        /// Its name or its number. If that could mean two peers, write id:NUMBER
-        peer: String,
-        /// Go ahead even if that stops the log, or may lose rows
-        #[arg(long)]
-        force: bool,
+    /// Give the keys for sealed loads to each of your peers that may write, or to one peer, which may be a kiosk
+    #[command(
+        after_help = "Examples:\n  harborline grant --root acme.root\n  harborline grant gate-kiosk --root acme.root"
+    )]
+    Grant {
+        /// Its name or its number
+        peer: Option<String>,
         #[command(flatten)]
         signer: Signer,
     },
-    /// List your broker's peers
+    /// Take away a lost or stolen peer's rights from the next block on, and replace the key that loads are sealed to
+    #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
+    Revoke(Removal),
+    /// Take away the rights of a peer that is still in your hands, and replace no key
+    #[command(after_help = "Example:\n  harborline retire old-office --root acme.root")]
+    Retire(Removal),
+    /// List a broker's peers. This needs no root key
     #[command(after_help = "Example:\n  harborline peers --broker b1")]
     Peers {
         /// Print a line of JSON for each
@@ -105,7 +122,11 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline rekey new.root --root acme.root")]
     Rekey {
         /// A file that `harborline keygen` made
-        file: PathBuf,
+        #[arg(required_unless_present = "sealing_only")]
+        file: Option<PathBuf>,
+        /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
+        #[arg(long, conflicts_with = "file")]
+        sealing_only: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -118,13 +139,37 @@ pub enum Command {
     Resolution(resolve::Command),
 }
 
+#[derive(Debug, clap::Args)]
+pub struct Removal {
+    /// Its name or its number. If that could mean two peers, write id:NUMBER
+    peer: String,
+    /// Go ahead even if that stops the log, or may lose rows
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    signer: Signer,
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Invite { hours, kiosk, signer } => {
             let lasts =
                 Duration::try_from_secs_f32(hours * 3600.0).context("--hours must be a positive number")?;
             let rights = if kiosk { Rights::Kiosk } else { Rights::All };
-            say!("{}", code::write(&signer.open().await?.invite(lasts, rights).await?));
+            let root = signer.open().await?;
+            let mut code = root.invite(lasts, rights).await?;
+            if !kiosk {
+                for home in signer.siblings(&root).await? {
+                    sibling::expect_newcomer(&home, code.invitation.terms.expires + ASKING_TIME_MAX)?;
+                    code.has_sibling = true;
+                }
+                if !code.has_sibling {
+                    warn!(
+                        "--dir has no peer of yours to hand on the sealing key: run `harborline grant` after the join"
+                    );
+                }
+            }
+            say!("{}", code::write(&code));
         }
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
@@ -142,6 +187,7 @@ pub async fn run(command: Command) -> Result<()> {
             let is_enrolled = own.find(&key).is_some_and(is_enrolled);
             // A run that was cut short leaves this, but so does a wrong name, or a card from the stolen folder itself.
             let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
+            let mut may_write = own.find(&key).map_or(!read_only, |(_, peer)| peer.may_write);
             let order = match replacing {
                 // A run that was cut short has given that peer the card's name.
                 Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => None,
@@ -150,45 +196,52 @@ pub async fn run(command: Command) -> Result<()> {
                     if !force {
                         root.check_rows_outlive(id).await?;
                     }
+                    may_write = own.peer(id).is_some_and(|peer| peer.may_write);
                     Some(Order::Rotate(id, card))
                 }
                 None if is_enrolled => None,
                 None => Some(Order::Enrol { card, may_write: !read_only }),
             };
-            match root.enrol(key, order).await? {
+            let is_replacing = matches!(order, Some(Order::Rotate(..)));
+            let height = match order {
+                order if may_write => root.enrol(key, order).await?,
+                Some(order) => Some(root.order(order).await?),
+                None => None,
+            };
+            match height {
                 Some(height) => say!("{name} is enrolled, at height {height}"),
-                None => say!("{name} is enrolled already, and has the sealing keys"),
+                None if may_write => say!("{name} is enrolled already, and has the sealing keys"),
+                None => say!("{name} is enrolled already"),
+            }
+            if is_replacing {
+                warn!(
+                    "The old key can still open new loads. If it was stolen, run `harborline rekey --sealing-only`"
+                );
             }
             ensure!(!replaces_no_key, NONE_REPLACED);
         }
-        Command::Revoke { peer, force, signer } => {
-            let root = signer.open_in_the_roots_turns().await?;
-            if !force {
-                root.see_the_present().await?;
-            }
-            let id = root.peer(&peer).await?;
-            let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
-            let height = match force {
-                true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
-                false => root.retire(id).await?,
-            };
-            say!("{peer} is revoked: nothing that it signs is saved after height {height}");
-            own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
-            root.check_none_is_named(&peer)
-                .await
-                .context(Unfinished("another of that name may be enrolled"))?;
-        }
-        Command::Peers { json, signer } => {
+        Command::Grant { peer, signer } => {
             let root = signer.open().await?;
-            let Newest { height, is_proved } = newest(&root.client, PROOF_TIME_MAX).await?;
+            let id = if let Some(name) = &peer { Some(root.peer(name).await?) } else { None };
+            root.grant(id).await?;
+            say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"));
+        }
+        Command::Revoke(removal) => {
+            let root = removal.order().await?;
+            let resealed = root.replace_sealing_key().await.context(NOT_RESEALED);
+            resealed.iter().for_each(|()| say!("{RESEALED}"));
+            resealed.and(root.check_none_is_named(&removal.peer).await)?;
+        }
+        Command::Retire(removal) => removal.order().await?.check_none_is_named(&removal.peer).await?,
+        Command::Peers { json, signer } => {
+            let (client, broker) = signer.look().await?;
+            let Newest { height, is_proved } = newest(&client, PROOF_TIME_MAX).await?;
             if !is_proved {
                 warn!(
                     "the log has not been seen to move. This list is of height {height}, and may be out of date"
                 );
             }
-            for (id, entry) in
-                root.client.known_registry(Topic::Broker(root.broker)).await?.peers_of(root.broker)
-            {
+            for (id, entry) in client.known_registry(Topic::Broker(broker)).await?.peers_of(broker) {
                 let (name, present, shards) =
                     (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
                 if json {
@@ -205,10 +258,15 @@ pub async fn run(command: Command) -> Result<()> {
             let keys = root::Keys::create(&file)?;
             say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));
         }
-        Command::Rekey { file, signer } => {
+        Command::Rekey { file: None, signer, .. } => {
+            signer.open().await?.replace_sealing_key().await?;
+            say!("{RESEALED}");
+        }
+        Command::Rekey { file: Some(file), signer, .. } => {
             let keys = root::Keys::read(&file)?;
             let (root, old) = signer.open_or_as(Some(keys)).await?;
             say!("the keys are replaced, at height {}", root.rekey(old, keys).await?);
+            warn!("Only the old root key opens the backups that you have. Make new ones, and destroy those");
         }
         Command::Resolution(command) => resolve::run(command).await?,
     }
@@ -264,9 +322,29 @@ pub async fn newest(client: &Client, patience: Duration) -> Result<Newest> {
 }
 
 async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
-    let registry = client.registry(Topic::Brokers).await?;
-    let found = registry.brokers().find(|(_, broker)| *broker.name == *name);
-    found.map(|(id, _)| id).with_context(|| format!("there is no broker named {name}"))
+    let find = |all: &Registry| all.brokers().find(|(_, broker)| *broker.name == *name).map(|(id, _)| id);
+    let registry = client.registry_showing(Topic::Brokers, |all| find(all).is_some()).await?;
+    find(&registry).with_context(|| format!("there is no broker named {name}"))
+}
+
+impl Removal {
+    /// Takes the peer out of the registry.
+    async fn order(&self) -> Result<Root> {
+        let Self { peer, force, signer } = self;
+        let root = signer.open_in_the_roots_turns().await?;
+        if !force {
+            root.see_the_present().await?;
+        }
+        let id = root.peer(peer).await?;
+        let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
+        let height = match force {
+            true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
+            false => root.retire(id).await?,
+        };
+        say!("{peer} is revoked: nothing that it signs is saved after height {height}");
+        own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
+        Ok(root)
+    }
 }
 
 impl Root {
@@ -282,12 +360,15 @@ impl Root {
 
     /// A name may have been looked up in an old registry. Once an order is saved, no member can show one from before it.
     async fn check_none_is_named(&self, name: &str) -> Result<()> {
-        match self.peers_named(name, &self.client.known_registry(Topic::Broker(self.broker)).await?)[..] {
-            [] => Ok(()),
-            [id, ..] => bail!(
-                "id:{id} is named {name} too, and is not revoked. `harborline peers` lists those that are left"
-            ),
-        }
+        let check = async {
+            match self.peers_named(name, &self.client.known_registry(Topic::Broker(self.broker)).await?)[..] {
+                [] => Ok(()),
+                [id, ..] => bail!(
+                    "id:{id} is named {name} too, and is not revoked. `harborline peers` lists those that are left"
+                ),
+            }
+        };
+        check.await.context(Unfinished("another of that name may be enrolled"))
     }
 
     pub async fn peer(&self, name: &str) -> Result<PeerId> {

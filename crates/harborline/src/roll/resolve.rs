@@ -104,7 +104,9 @@ pub async fn run(command: Command) -> Result<()> {
                 "it would change nothing: give --admit, --stake, --remove or --declare"
             );
             check_applicants(&decrees)?;
-            let sequence = client.registry(Topic::Brokers).await?.resolutions();
+            let registry = client.registry(Topic::Brokers).await?;
+            super::feasible::check(&client, &registry, &decrees).await.context("nothing was proposed")?;
+            let sequence = registry.resolutions();
             save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
                 .await
         }

@@ -8,7 +8,7 @@ use proofs::registry::{Broker, Name, Order, Registry, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
 
 use super::passphrase;
-use crate::home;
+use crate::home::{self, Home};
 
 /// In a test federation's folder: a line for each broker, like a root file's one.
 pub const ROOTS: &str = "roots";
@@ -25,7 +25,7 @@ pub struct Signer {
     /// The file with the broker's root key
     #[arg(long, env = "HARBORLINE_ROOT")]
     root: Option<PathBuf>,
-    /// In a test federation, act as this broker [default: the first]
+    /// The broker's name [default: that of the root key or of the peer, or a test federation's first]
     #[arg(long, env = "HARBORLINE_BROKER")]
     broker: Option<String>,
 }
@@ -120,7 +120,44 @@ impl Signer {
     pub async fn open_or_as(&self, successor: Option<Keys>) -> Result<(Root, Keys)> {
         let (client, contacts) = super::caught_up(&self.dir).await?;
         let keys = self.keys(&client.known_registry(Topic::Brokers).await?)?;
-        Ok((Root::find(client, contacts, [keys].into_iter().chain(successor)).await?, keys))
+        let root = Root::find(client, contacts, [keys].into_iter().chain(successor)).await?;
+        Ok((self.confirm(root).await?, keys))
+    }
+
+    /// Refuses a root key of another broker than the one that was named.
+    async fn confirm(&self, root: Root) -> Result<Root> {
+        let name = root.client.broker_name(root.broker).await?;
+        match &self.broker {
+            Some(named) if **named != *name => {
+                bail!("nothing changed: that is {name}'s root key, and not {named}'s")
+            }
+            _ => Ok(root),
+        }
+    }
+
+    /// The broker that is meant, for a command that signs nothing and so needs no root key.
+    pub async fn look(&self) -> Result<(Client, BrokerId)> {
+        let home = Home::at(&self.dir);
+        if self.broker.is_none() && (self.root.is_some() || !home.exists()) {
+            return self.open().await.map(|root| (root.client, root.broker));
+        }
+        let (client, _) = super::caught_up(&self.dir).await?;
+        let Some(name) = &self.broker else { return Ok((client, BrokerId(home.settings()?.broker))) };
+        super::broker_named(&client, name).await.map(|broker| (client, broker))
+    }
+
+    /// The folders here of those of `root`'s peers that may write, and so have its sealing key.
+    pub async fn siblings(&self, root: &Root) -> Result<Vec<Home>> {
+        let mut homes = vec![Home::at(&self.dir)];
+        if self.dir.join("peers.json").exists() {
+            homes.extend(
+                crate::dev::list::read(&self.dir)?.iter().map(|peer| Home::at(self.dir.join(&peer.name))),
+            );
+        }
+        let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
+        let writer = |home: &Home| own.writer(&home.secrets().ok()?.key());
+        homes.retain(|home| writer(home).is_some_and(|it| it.broker == root.broker));
+        Ok(homes)
     }
 
     /// Its links show the root key's pass, so they wait neither among strangers nor among those of a stolen key, which
@@ -133,7 +170,7 @@ impl Signer {
         let config = client::Config { reader: Some(keys.root()), ..super::client_config(&self.dir)? };
         let (contacts, client) = (config.contacts.clone(), Client::connect(config)?);
         client.catch_up().await?;
-        Root::find(client, contacts, [keys]).await
+        self.confirm(Root::find(client, contacts, [keys]).await?).await
     }
 }
 

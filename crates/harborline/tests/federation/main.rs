@@ -21,6 +21,7 @@ mod recovery;
 mod refilling;
 mod request_keys;
 mod roll;
+mod secrets;
 mod sheets;
 mod staleness;
 mod torture;

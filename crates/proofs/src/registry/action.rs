@@ -208,6 +208,11 @@ impl Applicant {
         Self { signature: root.sign(&Self::digest(&broker)), broker }
     }
 
+    /// Whether the root key that it names has signed it.
+    pub fn is_signed(&self) -> bool {
+        all_signed(&[(self.broker.root, Self::digest(&self.broker), self.signature)])
+    }
+
     fn digest(broker: &Broker) -> Hash {
         Hash::of("applicant", &(&broker.name, broker.sealing))
     }

@@ -40,6 +40,7 @@ pub use self::parts::Gap;
 pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
+pub use self::rows::is_plain;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
 pub use self::vault::{Duty, Former, Health, Post, PostId, Rebuildable, Renewal, Report, Vault, panel};
 use crate::codec::List;

@@ -150,7 +150,7 @@ impl Entry {
 }
 
 /// Whether a broker or a namespace may have this name.
-pub(super) fn is_plain(name: &Name) -> bool {
+pub fn is_plain(name: &Name) -> bool {
     !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }
 

@@ -1176,7 +1176,6 @@ fn an_old_copy_of_the_tokens_or_the_webhooks_brings_back_none_that_was_revoked()
 }
 
 #[test]
-#[should_panic(expected = "a revoked token is back")]
 fn a_token_stays_revoked_though_the_tokens_go_back_and_the_revocations_are_lost() {
     let mut federation = Federation::start("--peers 1 --shards 1");
     federation.token("stolen", "admin");
@@ -1234,7 +1233,6 @@ fn a_rivals_key_cannot_command_a_terminal() {
     assert_eq!(federation.run("list dock/D/day/ --json").json(0)["rows"][2]["key"], key);
 }
 
-/// The code holds the broker's keys for sealed loads and for landmarks, even once it has been used.
 #[test]
 fn a_peer_that_has_joined_does_not_show_its_code_to_other_users() {
     let federation = Federation::start("--peers 1");

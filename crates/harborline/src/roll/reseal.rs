@@ -1,0 +1,140 @@
+//! Replacing the key that a broker's loads are sealed to. That takes only rows, so the registry does not ration it.
+//!
+//! A new key goes into the root key's own grant first, and every later write depends on that row. So of two commands
+//! that run at once, the one that began first stops, and cannot announce a key that it gave to the other's revoked peer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::{Broker, Tx};
+use freight::{Keyring, SealingKey};
+use proofs::registry::{NewRoot, Order, Topic};
+use proofs::{Height, Key, PeerKey, Value};
+
+use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
+use super::root::{Keys, NO_ROOT, Root};
+use crate::Unfinished;
+
+/// A command that another has overtaken lets that one finish, by waiting up to this long.
+const YIELD_MAX: Duration = Duration::from_secs(10);
+
+impl Root {
+    /// Has loads sealed to a random new key, which only peers that are enrolled now are granted.
+    pub async fn replace_sealing_key(&self) -> Result<()> {
+        self.seal_to(None).await
+    }
+
+    /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now
+    /// get the new sealing key, and revoked ones do not. Returns a height by which the root key was replaced.
+    ///
+    /// If a run that was cut short has replaced `old` already, this root is `keys`, and does every step again.
+    pub async fn rekey(&self, old: Keys, keys: Keys) -> Result<Height> {
+        // The keyring is granted before the order could be refused, and that broker would open the grant.
+        let (root, sealing) = (keys.root().peer_key(), keys.sealing().public());
+        let brokers = self.client.registry(Topic::Brokers).await?;
+        ensure!(
+            brokers.brokers().all(|(id, it)| id == self.broker || it.root != root && it.sealing != sealing),
+            "nothing changed: that is another broker's root key. Make a new one with `harborline keygen`"
+        );
+        let hand_over = async |writer: &Broker| {
+            let (name, keyring) = self.keyring(writer).await?;
+            // Otherwise `old` never was this broker's, as when the two files are given the wrong way round.
+            ensure!(keyring.find(old.sealing().public()).is_some(), NO_ROOT);
+            // The new root can open old loads before the old root is gone, however this ends.
+            write(writer, &[keyring.grant(&name, root)?]).await
+        };
+        self.as_writer(hand_over).await?;
+        let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
+        let height = self.order(Order::Rekey { root, witness: None }).await.context(Unfinished(
+            "the new key can open old loads, but has not been seen to replace the root key",
+        ))?;
+        Self { keys, ..self.clone() }.seal_to(Some(old)).await.map(|()| height).context(Unfinished(
+            "the root key is replaced, but loads may still be sealed to the old key. Run this again",
+        ))
+    }
+
+    async fn seal_to(&self, former: Option<Keys>) -> Result<()> {
+        let work = async |writer: &Broker| {
+            for _ in 0..RESTARTS_MAX {
+                if self.try_to_seal_to(writer, former).await? {
+                    return Ok(());
+                }
+                tokio::time::sleep(YIELD_MAX.mul_f64(rand::random())).await;
+            }
+            bail!("other commands keep replacing the sealing key")
+        };
+        self.as_writer(work).await
+    }
+
+    /// Announces a new key, and returns false if another command has overtaken this one. A root key that has just
+    /// replaced a `former` one announces its own sealing key, unless a revoked peer may have had that.
+    async fn try_to_seal_to(&self, writer: &Broker, former: Option<Keys>) -> Result<bool> {
+        let (client, root) = (writer.client(), self.keys.root().peer_key());
+        let own = Keyring::place(&client.broker_name(self.broker).await?, root);
+        let before = client.get(std::slice::from_ref(&own), Height(0)).await?.rows[0].value().cloned();
+        let (name, held) = self.keyring(writer).await?;
+        // A `revoke` under the former root key may have added a key since that was handed over.
+        let mut keyring = match former {
+            Some(keys) => Self { keys, ..self.clone() }.keyring(writer).await?.1,
+            None => held.clone(),
+        };
+        held.keys().iter().for_each(|key| keyring.add(key.clone()));
+        // A root's own sealing key comes last in its keyring until another key has replaced it.
+        let new = match keyring.keys().last() {
+            Some(last) if former.is_some() && last.public() == self.keys.sealing().public() => last.clone(),
+            _ => SealingKey::from_seed(links::entropy()),
+        };
+        keyring.add(new.clone());
+
+        // The second grant lets a peer that is handed only the new key open older loads.
+        let first = [keyring.grant(&name, root)?, keyring.grant(&name, new.public())?];
+        let write = async |rows: &[_]| write_if(writer, (&own, Some(&first[0].1)), rows).await;
+        let mut granted =
+            BTreeSet::from_iter(former.map(|keys| keys.root().peer_key()).into_iter().chain([root]));
+        let mut grant_to_readers = async || {
+            let readers = self.readers(writer, &name).await?.into_iter().filter(|key| granted.insert(*key));
+            write(&Vec::from_iter(readers.filter_map(|key| keyring.grant(&name, key).ok()))).await
+        };
+        Ok(write_if(writer, (&own, before.as_ref()), &first).await?
+            && grant_to_readers().await?
+            && write(&[new.announcement(&name)]).await?
+            // A peer that joined meanwhile has been handed the key that was announced then.
+            && grant_to_readers().await?)
+    }
+
+    /// The peers that are to read loads, by a fresh registry: all that may write, and the kiosks that have a grant.
+    pub(super) async fn readers(&self, reader: &Broker, name: &str) -> Result<Vec<PeerKey>> {
+        let (client, mut readers) = (reader.client(), Vec::new());
+        let (registry, mut kiosks) = (client.registry(Topic::Broker(self.broker)).await?, Vec::new());
+        for (_, entry) in registry.peers_of(self.broker) {
+            if entry.peer.may_write { &mut readers } else { &mut kiosks }.push(entry.peer.key);
+        }
+        for kiosks in kiosks.chunks(GRANTS_AT_ONCE) {
+            let places = Vec::from_iter(kiosks.iter().map(|key| Keyring::place(name, *key)));
+            let grants = client.get(&places, client.tip().height).await?.rows;
+            readers
+                .extend(kiosks.iter().zip(grants).filter_map(|(key, grant)| grant.value().and(Some(*key))));
+        }
+        Ok(readers)
+    }
+}
+
+/// Writes `rows` in order, for as long as the key `guard` has the value `expected`. Returns whether it wrote them all.
+async fn write_if(
+    writer: &Broker,
+    (guard, expected): (&Key, Option<&Value>),
+    rows: &[(Key, Value)],
+) -> Result<bool> {
+    for rows in super::grant::in_transactions(rows) {
+        let body = |tx: Tx| async move {
+            let holds = tx.get(guard).await?.as_ref() == expected;
+            rows.iter().filter(|_| holds).for_each(|(key, value)| tx.put(key.clone(), value.clone()));
+            Ok(holds)
+        };
+        if !writer.transact(body).await?.value {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

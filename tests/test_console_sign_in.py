@@ -1,0 +1,91 @@
+"""Signing in to the console and out of it, in a real browser."""
+
+import socket
+from contextlib import contextmanager
+
+import pytest
+import test_console
+from conftest import Federation, running
+from playwright.sync_api import expect
+from test_console import DAY, book, button, result
+
+browser, size, visit = test_console.browser, test_console.size, test_console.visit
+
+
+@contextmanager
+def started(federation):
+    flags = [] if federation.folder.exists() else ["--peers", "1"]
+    with running("dev", *flags, "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        yield
+
+
+@pytest.fixture
+def own(tmp_path):
+    return Federation(tmp_path / ".harborline")
+
+
+def status_with(page, bearer, path="/v1/me", method="GET"):
+    ask = "([bearer, path, method]) => fetch(path, {method, headers: {authorization: `Bearer ${bearer}`}}).then((answer) => answer.status)"
+    return page.evaluate(ask, [bearer, path, method])
+
+
+def test_a_link_has_no_token_and_signs_one_browser_in_once(own, visit):
+    with started(own):
+        token = own.run("token", "create", "ann", "--scope", "read")
+        assert own.peers[0]["token"] not in own.run("console")
+        link = own.run("console", "--as", "ann")
+        code, page = link.rpartition("=")[2], visit(link.partition("#")[0])
+        assert token not in link and status_with(page, code) == 401
+        page.goto(link)
+        expect(page.locator("#who")).to_contain_text("as ann (read only)")
+        assert status_with(page, page.evaluate("localStorage.token"), "/console/session", "POST") == 403
+        with page.expect_event("load"):
+            button(page, "Sign out").click()
+        expect(visit(link).locator("#trouble")).to_contain_text("code has been used")
+
+
+@pytest.mark.parametrize("over_tls", [False, True])
+def test_signing_out_ends_the_session_on_the_peer(own, visit, over_tls):
+    if over_tls:
+        with started(own), socket.create_server(("127.0.0.1", 0)) as spare:
+            own.run("https", "127.0.0.1", "--listen", f"127.0.0.1:{spare.getsockname()[1]}")
+        with started(own):
+            link = own.run("token", "create", "ann", "--scope", "book", "--link")
+            expect((first := visit(link)).locator("#who")).to_contain_text("as ann")
+            first.close()
+    with started(own):
+        # Over TLS the session has outlasted the restart.
+        page = visit(link.partition("#")[0] if over_tls else own.run("console"))
+        expect(page.locator("#view")).to_contain_text("No appointments")
+        kept = page.evaluate("localStorage.token")
+        assert status_with(page, kept) == 200
+        with page.expect_event("load"):
+            button(page, "Sign out").click()
+        expect(page.get_by_label("Token")).to_be_visible()
+        assert status_with(page, kept) == 401
+
+
+@pytest.mark.parametrize("cause", ["peer has restarted", "token has been revoked"])
+def test_the_page_says_why_it_asks_for_a_sign_in_again_and_what_is_unconfirmed(own, visit, cause):
+    def link():
+        return own.run("console", "--as", "ann", "--facility", "F", "--day", DAY)
+
+    with started(own):
+        own.add_facility("b0", "F")
+        own.run("token", "create", "ann", "--scope", "book")
+        page = visit(link())
+        page.route("**/v1/appointments", lambda route: route.abort())
+        book(page, "08:00", "1", "L1")
+        expect(result(page)).to_contain_text("Not confirmed yet")
+        if "revoked" in cause:
+            own.run("token", "revoke", "ann")
+            expect(page.get_by_label("Token")).to_be_visible()
+            own.run("token", "create", "ann", "--scope", "book")
+    with started(own):
+        expect(page.get_by_label("Token")).to_be_visible()
+        expect(page.locator("#trouble")).to_have_text(f"You are signed out: your {cause}.")
+        expect(page.locator("#sign-in")).to_contain_text("Not confirmed: Booking L1")
+        page.unroute_all()
+        page.goto(link())
+        expect(result(page)).to_contain_text("Booked L1 for 08:00")
