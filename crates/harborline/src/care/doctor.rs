@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use links::{Event, Fault, Links};
+use proofs::registry::Topic;
 use proofs::{Contact, FederationId, SecretKey, Time};
 use protocol::consensus::CLOCK_SKEW_MAX;
 use tokio::sync::mpsc;
@@ -32,9 +33,20 @@ struct Finding {
 pub async fn run(home: &Home, json: bool) -> ExitCode {
     let mut found = vec![("folder", folder(home)), ("disk", disk(home))];
     if found[0].1.is_ok() {
-        let (port, others, clock, relays) = tokio::join!(port(home), others(home), clock(home), relays(home));
+        let (port, others, clock, relays, lacks_key) = tokio::join!(
+            port(home),
+            others(home),
+            clock(home),
+            relays(home),
+            timeout(BLOCK_TIME_MAX, lacks_sealing_key(home))
+        );
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
         found.extend(relays.transpose().map(|relays| ("relays", relays)));
+        if matches!(lacks_key, Ok(Ok(true))) {
+            let advice =
+                "it lacks its broker's present sealing key, so it cannot open loads: run `harborline grant`";
+            found.push(("keys", Err(anyhow!(advice))));
+        }
     }
     let finding = |(check, found): (_, Result<String>)| Finding {
         check,
@@ -88,6 +100,18 @@ async fn peer(home: &Home) -> Result<String> {
             Ok(format!("process {pid} is catching up, at height {height}"))
         }
         Status { height, .. } => Ok(format!("process {pid} is serving, at height {height}")),
+    }
+}
+
+/// A kiosk needs none.
+async fn lacks_sealing_key(home: &Home) -> Result<bool> {
+    let ((client, _), secrets) = (crate::roll::connect(home.dir())?, home.secrets()?);
+    let registry = client.known_registry(Topic::Peer(secrets.key())).await?;
+    let Some(writer) = registry.writer(&secrets.key()) else { return Ok(false) };
+    let announced = freight::SealingKey::announced(&client, writer.broker).await?;
+    match secrets.for_freight().keyring(&client, &client.broker_name(writer.broker).await?).await {
+        Err(freight::Error::Conflict(_)) => Ok(true),
+        keyring => Ok(keyring?.find(announced).is_none()),
     }
 }
 

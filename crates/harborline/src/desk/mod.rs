@@ -144,13 +144,10 @@ impl How {
 
     fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
         let time = self.block_time.get().copied();
-        let dated = |json: String| time.and_then(|time| with_block_time(&json, time)).unwrap_or(json);
-        writeln!(
-            stdout(),
-            "{}",
-            printable(&if self.json { dated(serde_json::to_string(json)?) } else { words })
-        )?;
-        if let Some(time) = time.filter(|_| !self.json) {
+        let text = if self.json { serde_json::to_string(json)? } else { words };
+        let dated = time.filter(|_| self.json).and_then(|time| with_block_time(&text, time));
+        writeln!(stdout(), "{}", printable(dated.as_ref().unwrap_or(&text)))?;
+        if let Some(time) = time.filter(|_| dated.is_none()) {
             warn!("That is as of the block of {}.", crate::past::date(Time(time)));
         }
         Ok(ExitCode::SUCCESS)

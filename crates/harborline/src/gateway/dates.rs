@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 use super::Shared;
 use super::guard::Refusal;
 
-/// Has the date too, for a receipt, a calendar and "not found".
+/// Every answer has this. Only one with a `height` has the date in its body too, since programs compare the others, such
+/// as one appointment, with what a write answered.
 pub const HEADER: &str = "harborline-block-time";
 const MEANING: &str = "The date of the block that was read, in Unix milliseconds by the log's clock.";
 
@@ -57,14 +58,21 @@ pub fn add_to(document: &mut Value) {
         shapes.extend(answer.pointer("/content/application~1json/schema/$ref").cloned());
     }
     for shape in shapes.iter().filter_map(|shape| shape.as_str()?.strip_prefix('#')) {
-        document.pointer_mut(shape).expect("the document has its shapes")["properties"]["block_time"] =
-            time.clone();
+        let shape = document.pointer_mut(shape).expect("the document has its shapes");
+        let parts = shape["allOf"].as_array().into_iter().flatten();
+        if parts.chain([&*shape]).any(|part| part["properties"]["height"].is_object()) {
+            shape["properties"]["block_time"] = time.clone();
+        }
     }
 }
 
-/// `json` with the field `block_time`, if it is an object that has others. Its numbers and their order stay as they are.
+fn height_of(json: &str) -> Option<Height> {
+    serde_json::from_str(json).ok().map(|Answer { height }| Height(height))
+}
+
+/// `json` with the field `block_time`, if it has a `height`. Its numbers and their order stay as they are.
 pub fn with_block_time(json: &str, time: u64) -> Option<String> {
-    let fields = json.strip_suffix('}').filter(|fields| *fields != "{")?;
+    let fields = height_of(json).and(json.strip_suffix('}'))?;
     Some(format!("{fields},\"block_time\":{time}}}"))
 }
 
@@ -100,8 +108,8 @@ pub async fn prove_and_date(
     let bytes = to_bytes(body, usize::MAX).await.map_err(unread)?;
     let is_json = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     let json = str::from_utf8(&bytes).ok().filter(|_| is_json);
-    let height = match json.map(serde_json::from_str) {
-        Some(Ok(Answer { height })) => Height(height),
+    let height = match json.and_then(height_of) {
+        Some(height) => height,
         // An answer that names no block may be stale, so it gets the earliest date that it can be of.
         _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0))),
         _ => client.tip().height,

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use proofs::registry::{Applicant, Card, Order, Peer, Registry, Topic};
 use proofs::{BrokerId, Contact, Height, PeerId, SecretKey};
@@ -228,7 +228,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke(removal) => {
             let root = removal.order().await?;
-            let resealed = root.replace_sealing_key().await.context(NOT_RESEALED);
+            // Only its words are kept: an undecided write here must not make the revocation look undecided.
+            let resealed =
+                root.replace_sealing_key().await.map_err(|why| anyhow!("{why:#}")).context(NOT_RESEALED);
             resealed.iter().for_each(|()| say!("{RESEALED}"));
             resealed.and(root.check_none_is_named(&removal.peer).await)?;
         }

@@ -347,7 +347,8 @@ fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
     eventually("the successor has the seats", || (is_seated(asked, "heir") && is_present()).then_some(()));
     federation.out("revoke p1 --broker b1");
     federation.run("revoke p2 --broker b2").says(1, "--force");
-    federation.out("revoke p2 --broker b2 --force");
+    // That stops the log, perhaps before `revoke` could replace the sealing key.
+    federation.out("retire p2 --broker b2 --force");
 }
 
 #[test]

@@ -110,6 +110,16 @@ fn an_invitation_has_no_sealing_key_and_a_sibling_hands_that_to_a_laptop_but_not
 }
 
 #[test]
+fn doctor_tells_a_peer_that_no_sibling_gave_the_sealing_key_to_ask_for_a_grant() {
+    let federation = small();
+    federation.run("invite --dir p1 --root roots").says(0, "harborline grant");
+    let _ann = federation.join("ann", "--dir p1 --root roots");
+    federation.run("doctor --dir ann").says(1, "harborline grant");
+    federation.out("grant");
+    assert!(federation.opens_new_loads("ann") && !federation.run("doctor --dir ann").out.contains("grant"));
+}
+
+#[test]
 fn a_sibling_hands_the_sealing_key_to_no_kiosk_rival_or_retired_peer_that_a_thief_asks_for() {
     let federation = small();
     federation.enrol_idle("kiosk", "--read-only");
@@ -360,7 +370,10 @@ fn every_read_gives_its_blocks_date_and_one_that_asks_to_be_fresh_is_refused_in_
     eventually("the log is stuck", || peer.get("/v1/status")["stuck"].as_object().map(drop));
     let time = peer.get(&format!("/v1/blocks/{}", peer.height()))["time"].clone();
     for read in &reads {
-        has(&peer.get(&format!("/v1/{read}min_height=1")), json!({"block_time": time}));
+        let answer = peer.send(&format!("GET /v1/{read}min_height=1"), &[], "");
+        assert_eq!(answer.headers()["harborline-block-time"], time.to_string());
+        let body: Value = serde_json::from_reader(answer.into_body().into_reader()).unwrap();
+        assert_eq!(body.get("block_time"), body.get("height").and(Some(&time)), "{read}");
         assert_eq!(status(peer, &format!("GET /v1/{read}min_height=1&fresh=true")), 503, "{read}");
     }
     let missing = peer.send("GET /v1/facilities/G?min_height=1", &[], "");
