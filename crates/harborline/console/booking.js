@@ -1,43 +1,110 @@
-// Finding a free door, to book a load or to move one. The form offers only times that are free now.
+// The forms that book a load and move one. What is typed in a form belongs to that form's load, and to no other.
 
 import { openAppointment } from "./appointment.js";
-import { field, fill, form, h } from "./dom.js";
-import { get, url } from "./gateway.js";
+import { $, field, fill, form, h } from "./dom.js";
+import { doorFinder } from "./finder.js";
+import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
+import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
-import { request } from "./request.js";
+import { isUnconfirmed, request } from "./request.js";
 import { writeButton } from "./session.js";
-import { clock, dayOf, exactClock, length, where } from "./time.js";
+import { addDays, dayOf, overlap, where } from "./time.js";
 
-const LENGTHS_MAX = 24;
-const DOORS_NAMED_MAX = 4;
+/** The length that was last asked for. */
+let usualMinutes = 60;
+/** Gives the load and the notes of the newest form, if that form is open and has not been sent. */
+let unsent = () => null;
+/** Settles once every booking that was entered in this tab has been answered. */
+let queue = Promise.resolve();
 
-/** What has been typed outlives the form, so that one who loses a race need only choose again. */
-const draft = { load: "", notes: "", minutes: 60 };
+/** Opens the form for another door or time. One who has lost a race need not type the load again. */
+export const chooseSlot = (wish) => openBooking({ ...wish, ...unsent() });
 
-export function openBooking(wish) {
-  const finder = doorFinder({ ...wish, minutes: draft.minutes });
-  const typed = (name, more) => h("input", { name, value: draft[name], autocomplete: "off", oninput: ({ target }) => (draft[name] = target.value), ...more });
-  async function book({ load: { value: load }, notes: { value: notes } }) {
-    const body = { facility: finder.facility(), ...finder.chosen(), load, ...(notes && { details: { notes } }) };
-    draft.minutes = body.minutes;
-    const answer = await request("POST", "/v1/appointments", body, { doing: `Booking ${load}`, done: `Booked ${load}` });
-    if (!answer?.isSaved) return;
-    // The next load may have been typed meanwhile.
-    if (draft.load === load) draft.load = "";
-    if (draft.notes === notes) draft.notes = "";
-    if (content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", ...wish }) {
+  const [finder, asked] = [doorFinder({ minutes: usualMinutes, ...wish }), h("div.stack", { role: "alert" })];
+  const load = h("input", { value: firstLoad, autocomplete: "off", required: "", autofocus: "" });
+  const notes = h("input", { value: firstNotes, autocomplete: "off" });
+  let [isSent, areNotesOld] = [false, false];
+
+  /** Selects a load that was typed earlier. To type over it starts another load, which has none of its notes. */
+  function offerAgain() {
+    areNotesOld = Boolean(load.value);
+    load.focus();
+    load.select();
   }
+  load.addEventListener("beforeinput", () => {
+    if (areNotesOld && load.selectionEnd - load.selectionStart === load.value.length) notes.value = "";
+    areNotesOld = false;
+  });
+  notes.addEventListener("input", () => (areNotesOld = false));
+
+  async function book(mayRepeat) {
+    if (isSent || !content.reportValidity()) return;
+    const body = { facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) };
+    usualMinutes = body.minutes;
+    // Keys that are pressed from here on are for the next booking.
+    isSent = load.readOnly = notes.readOnly = true;
+    $("panel").focus();
+    fill(asked);
+    const { answer, doubt } = await (isUnconfirmed() ? send(body) : inTurn(body.load, () => (mayRepeat ? send(body) : sendUnlessBooked(body))));
+    if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
+
+    isSent = load.readOnly = notes.readOnly = false;
+    if (!content.isConnected) {
+      const open = () => openBooking({ ...body, day: dayOf(body.start), notes: notes.value });
+      const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
+      return notify("wary", [h("b", body.load), words, doubt], { open });
+    }
+    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), h("div.row", h("button", { type: "button", onclick: () => book(true) }, "Book it all the same")));
+    if (document.activeElement === $("panel")) offerAgain();
+    asked.scrollIntoView({ block: "nearest" });
+  }
+
   const content = form(
-    book,
+    () => book(false),
     heading("Book a door"),
-    field("Load", typed("load", { required: "", autofocus: "" })),
+    field("Load", load),
     finder.fields,
-    field("Notes", typed("notes")),
+    field("Notes", notes),
     h("div.row", writeButton("Book")),
+    asked,
     h("p.quiet", "Only your firm and the facility's owner can read the load and the notes."),
   );
+  content.addEventListener("input", () => fill(asked));
+  unsent = () => (content.isConnected && !isSent ? { load: load.value, notes: notes.value } : null);
   openPanel(content, finder.run);
+  offerAgain();
+}
+
+/** Runs `work` once the bookings that were entered before that of `load` have been answered. */
+function inTurn(load, work) {
+  const waiting = new AbortController();
+  const timer = setTimeout(() => notify("wary", [h("b", load), " has not been sent yet: it waits for the booking before it."], { until: waiting.signal }));
+  addEventListener("beforeunload", (event) => event.preventDefault(), { signal: waiting.signal });
+  const begin = () => {
+    clearTimeout(timer);
+    waiting.abort();
+    return work();
+  };
+  return (queue = queue.then(begin, begin));
+}
+
+const send = async (body, warning) => ({ answer: await request("POST", "/v1/appointments", body, { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, warning }) });
+
+/** Gives a `doubt`, and sends nothing, if the load has a door at that facility and time already. Two sites may use one number. */
+async function sendUnlessBooked(body) {
+  const isSame = (one, other) => one?.localeCompare(other, "en", { sensitivity: "base", ignorePunctuation: true }) === 0;
+  let days;
+  try {
+    days = await Promise.all([-1, 0, 1].map((more) => get(url`/v1/appointments?day=${addDays(dayOf(body.start), more)}`)));
+  } catch (error) {
+    return { doubt: `The console cannot tell whether ${body.load} has a door at that time already. ${explain(error)}` };
+  }
+  const twins = days.flatMap((day) => day.appointments).filter((each) => !each.stranded && isSame(each.load, body.load) && overlap(each, body));
+  const here = twins.find((each) => isSame(each.facility, body.facility));
+  if (here) return { doubt: `${here.load} already has an appointment at ${where(here)}.` };
+  return send(body, twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.`);
 }
 
 export function openMove(appointment) {
@@ -61,76 +128,4 @@ export function openMove(appointment) {
     follow(signal, { read: (signal) => get(url`/v1/appointments/${id}`, signal), draw, everyMs: POLLED_MS });
     finder.run(signal);
   });
-}
-
-/** The fields that choose a facility, a day, a length, a door and a time. `run` keeps their choices true. */
-function doorFinder(wish) {
-  let [reading, page, wanted] = [new AbortController(), null, wish.start];
-  const select = (onchange, more) => h("select", { onchange, ...more });
-  function changeFacility() {
-    // Another facility's clocks may have another offset.
-    wanted = wanted?.slice(0, 16);
-    search({ door: "" });
-  }
-  const facility = select(changeFacility, { required: "" });
-  const day = h("input", { type: "date", value: wish.day, required: "", onchange: () => day.value && search() });
-  const [minutes, door] = [select(() => search({ minutes: Number(minutes.value) })), select(() => search({ door: door.value }))];
-  const time = select(() => choose(time.value), { required: "", autofocus: wish.moving && "" });
-  const said = h("p.quiet", { "aria-live": "polite" });
-  const options = (box, pairs, chosen) => fill(box, pairs.map(([value, words]) => h("option", { value, selected: value === chosen && "" }, words)));
-
-  async function read(signal) {
-    const plan = await get(url`/v1/facilities/${wish.facility}`, signal);
-    const slots = Math.min(Math.ceil(wish.minutes / plan.slot_minutes), Math.floor(1440 / plan.slot_minutes));
-    const query = new URLSearchParams({ day: day.value, minutes: slots * plan.slot_minutes, ...(wish.moving && { moving: wish.moving }) });
-    return { plan, slots, ...(await get(`${url`/v1/facilities/${plan.id}/free`}?${query}`, signal)) };
-  }
-
-  let choose = () => {};
-  function draw({ plan, slots, free }) {
-    const lengths = Array.from({ length: Math.max(LENGTHS_MAX, slots) }, (_, at) => (at + 1) * plan.slot_minutes).filter((each) => each <= 1440);
-    options(minutes, lengths.map((each) => [each, length(each)]), slots * plan.slot_minutes);
-    options(door, [["", "First free"], ...plan.doors.map((each) => [each, each])], wish.door);
-    const byStart = Map.groupBy(free.filter((each) => !door.value || each.door === door.value), (each) => each.start);
-    // The earliest is offered once. After that the form never changes a time behind its user's back.
-    if (!wish.moving) wanted ??= byStart.keys().next().value;
-    if (wanted) wanted = [...byStart.keys()].find((start) => start.startsWith(wanted)) ?? wanted;
-    const chosen = byStart.has(wanted) ? wanted : "";
-    options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, exactClock(start)])], chosen);
-    choose = (start) => {
-      wanted = start;
-      const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
-      const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
-    };
-    choose(wanted);
-  }
-
-  function search(changed) {
-    Object.assign(wish, changed, facility.value && { facility: facility.value });
-    reading.abort();
-    reading = new AbortController();
-    if (!wish.facility || !page) return;
-    fill(time);
-    const refused = (why) => (said.textContent = why);
-    follow(AbortSignal.any([page, reading.signal]), { read, draw, refused, everyMs: POLLED_MS });
-  }
-
-  function drawFacilities({ facilities }) {
-    const chosen = facilities.find(({ id }) => id.toLowerCase() === wish.facility?.toLowerCase())?.id;
-    options(facility, facilities.map(({ id, name }) => [id, `${id}: ${name}`]), chosen);
-    if (!facilities.length) said.textContent = "No one has added a facility yet.";
-    else if (!chosen) search();
-  }
-
-  return {
-    fields: [!wish.moving && field("Facility", facility), h("div.pair", field("Date", day), field("Length", minutes), field("Door", door), field("Time", time)), said],
-    facility: () => wish.facility,
-    chosen: () => ({ start: time.value, minutes: Number(minutes.value), ...(door.value && { door: door.value }) }),
-    run(signal) {
-      page = signal;
-      if (!wish.moving) follow(signal, { read: (signal) => get("/v1/facilities", signal), draw: drawFacilities, everyMs: 60_000 });
-      search();
-    },
-  };
 }

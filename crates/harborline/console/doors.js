@@ -1,16 +1,15 @@
 // A facility's doors against time, on one day.
 
 import { detailsOf, openAppointment } from "./appointment.js";
-import { openBooking } from "./booking.js";
+import { chooseSlot, openBooking } from "./booking.js";
 import { fill, h } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { drawView, follow } from "./live.js";
-import { heading, openPanel } from "./panel.js";
+import { closePanel, heading, openPanel } from "./panel.js";
 import { address, dayTools, drawTools, go, newButton, place } from "./place.js";
 import { session } from "./session.js";
-import { clock, clocks, length, where } from "./time.js";
+import { clock, clocks, ends, length, where } from "./time.js";
 
-const MINUTE_MS = 60_000;
 const STEPS = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] };
 
 const chooser = h("select", { "aria-label": "Facility", onchange: () => go({ facility: chooser.value }) });
@@ -46,7 +45,6 @@ function draw(data) {
 
   // A row lies between two instants at which something starts or ends, so whatever is held has its place.
   const stretches = [...slots.map((start) => ({ start, minutes: facility.slot_minutes })), ...holdings];
-  const ends = ({ start, minutes }) => [Date.parse(start), Date.parse(start) + minutes * MINUTE_MS];
   const edges = [...new Set(stretches.flatMap(ends))].sort((one, other) => one - other);
   const doors = [...new Set([...facility.doors, ...holdings.map((each) => each.door)])];
   const [cells, name] = [edges.map(() => []), clocks(slots)];
@@ -67,7 +65,7 @@ function draw(data) {
   const open = slots.flatMap((start) =>
     facility.doors.map((door) => {
       const why = shut.has(`${door} ${start}`) ? "closed" : past.includes(start) ? "past" : null;
-      const onclick = () => openBooking({ facility: facility.id, day, door, start });
+      const onclick = () => chooseSlot({ facility: facility.id, day, door, start });
       const cell =
         why || !session.mayWrite
           ? h(`div.${why ?? "free"}`, why === "closed" && "Closed")
@@ -130,5 +128,7 @@ function openHolding(facility, first) {
       : fill(box, heading("No longer held", `${first.holder} has moved or cancelled it.`));
   const isSame = (each) => each.holder === first.holder && (first.id ? each.id === first.id : each.door === first.door && each.start === first.start);
   show(first);
-  openPanel(box, () => (onDay = ({ holdings }) => show(holdings.find(isSame))));
+  // At midnight the board turns to another day, which says nothing of this holding.
+  const opened = place().day;
+  openPanel(box, () => (onDay = ({ day, holdings }) => box.isConnected && (day === opened ? show(holdings.find(isSame)) : closePanel())));
 }

@@ -66,6 +66,12 @@ function openEditor(old) {
   const [closures, asked] = [h("div.stack", plan.closures.map(closureRow)), h("div.stack")];
   const addClosure = () => closures.appendChild(closureRow()).querySelector("input").focus();
 
+  const shifted = h("p.note.wary", { role: "alert" });
+  function warnOfZone({ target }) {
+    const words = `Appointments that are booked keep their instants, so by another zone's clocks they show other times than were agreed by ${plan.time_zone} time. Other firms' appointments are then stranded.`;
+    shifted.textContent = old && target.value.trim() !== old.time_zone ? words : "";
+  }
+
   async function save(fields, strands = false) {
     const id = old?.id ?? fields.code.value;
     fill(asked);
@@ -94,7 +100,8 @@ function openEditor(old) {
     !old && field("Id", input("code", "", { placeholder: "such as ORD-17", autofocus: "" })),
     field("Name", input("title", plan.name, { autofocus: old && "" })),
     field("Doors, with commas between", input("doors", plan.doors.join(", "), { placeholder: "such as 1-12, R1, R2" })),
-    h("div.pair", field("Time zone", input("zone", plan.time_zone, { list: "zones" })), field("Slot, in minutes", input("slot", plan.slot_minutes, { type: "number", min: 5, max: 1440, step: 5 }))),
+    h("div.pair", field("Time zone", input("zone", plan.time_zone, { list: "zones", oninput: warnOfZone })), field("Slot, in minutes", input("slot", plan.slot_minutes, { type: "number", min: 5, max: 1440, step: 5 }))),
+    shifted,
     h("datalist", { id: "zones" }, Intl.supportedValuesOf("timeZone").map((value) => h("option", { value }))),
     h("h3", "Opening hours"),
     h("div.hours", Object.entries(DAYS).map(([day, name]) => field(name, input(day, hoursInWords(plan.hours[day]), { required: null, placeholder: "Closed" })))),

@@ -9,7 +9,7 @@ import { beginView } from "./live.js";
 import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
 import { closePanel, runPanel } from "./panel.js";
-import { address, place } from "./place.js";
+import { address, place, turnDay } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
 import { explainSignIn, forgetDoubts, pulse, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
@@ -31,6 +31,7 @@ function route() {
     history.replaceState(null, "", `#${given}`);
     return enter(text);
   }
+  turnDay();
   const { view, facility } = place();
   // Another window may change which facility is remembered, and this one must keep to its own.
   if (view === "doors" && facility && !given.has("facility")) history.replaceState(null, "", address({ facility }));
@@ -51,6 +52,7 @@ function route() {
     const status = await pulse(signal);
     if (!token.get()) return route();
     if (!status || signal.aborted) return;
+    if (turnDay()) return route();
     if (page === "operator") return showOperator(status, signal);
     if (isStarted) return;
     isStarted = true;

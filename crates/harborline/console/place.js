@@ -1,11 +1,21 @@
 // What the address names: a view, a day and a facility. Also the tools that lead elsewhere.
 
 import { $, fill, h } from "./dom.js";
-import { isoDate, today } from "./time.js";
+import { addDays, today } from "./time.js";
+
+/** The day that is shown when the address names none. It changes only with the view, so steps count from what is on screen. */
+let shownToday = today();
+
+/** Moves "today" on if midnight has passed, and says whether the view must be drawn again. */
+export function turnDay() {
+  const before = place().day;
+  shownToday = today();
+  return place().day !== before;
+}
 
 export function place() {
   const named = new URLSearchParams(location.hash.slice(1));
-  const day = /^2\d{3}-\d\d-\d\d$/.test(named.get("day")) && Date.parse(named.get("day")) ? named.get("day") : today();
+  const day = /^2\d{3}-\d\d-\d\d$/.test(named.get("day")) && Date.parse(named.get("day")) ? named.get("day") : shownToday;
   const view = named.get("view") ?? (named.has("facility") ? "doors" : "day");
   return { view, day, facility: named.get("facility") ?? localStorage.getItem("facility") };
 }
@@ -22,7 +32,7 @@ const dayField = h("input", { type: "date", min: "2000-01-01", max: "2999-12-31"
 dayField.addEventListener("change", () => dayField.checkValidity() && go({ day: dayField.value }));
 
 const step = (days, words, key, sign) => {
-  const onclick = () => go({ day: isoDate(Date.parse(place().day) + days * 86_400_000) });
+  const onclick = () => go({ day: addDays(place().day, days) });
   return h("button", { onclick, "aria-label": words, "aria-keyshortcuts": key }, sign);
 };
 

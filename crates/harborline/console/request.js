@@ -37,7 +37,7 @@ function isLeft(sent) {
 }
 
 /**
- * `words` has what to say while `doing` it, and once it is `done`. Returns the answer, with `isSaved`, or nothing if
+ * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. Returns the answer, with `isSaved`, or nothing if
  * the result is not known.
  */
 export async function request(method, path, body, words) {
@@ -48,6 +48,9 @@ export async function request(method, path, body, words) {
   remember(sent);
   return settle(sent, true);
 }
+
+/** Whether a write's answer has been lost or is another tab's to hear. No other write begins until that is settled. */
+export const isUnconfirmed = () => Boolean($("result").querySelector(".unconfirmed, .left"));
 
 /** Goes on with a write that another tab, or this one before it was loaded, has left unconfirmed. */
 export const resumeRequest = () => session.mayWrite && !sending && pending() && settle(pending(), false);
@@ -101,7 +104,7 @@ function conclude(answer, { path, words }) {
   if (isSaved) {
     // A door may have been booked since the owner was told whom the edit would strand.
     const strands = stranded?.map(({ holder, door, start }) => `${holder} at ${exactClock(start)} on ${dayOf(start)}, door ${door}`).join("; ");
-    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`]);
+    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
     const { space } = answer;

@@ -1,8 +1,15 @@
 // Times in words. The gateway gives each with its facility's offset, and the page shows it by that facility's clocks.
 
-export const isoDate = (time) => new Date(time).toISOString().slice(0, 10);
+const isoDate = (time) => new Date(time).toISOString().slice(0, 10);
 
 export const today = () => isoDate(Date.now() - new Date().getTimezoneOffset() * 60_000);
+
+export const addDays = (day, days) => isoDate(Date.parse(day) + days * 86_400_000);
+
+/** When an appointment starts and ends, in Unix milliseconds. */
+export const ends = ({ start, minutes }) => [Date.parse(start), Date.parse(start) + minutes * 60_000];
+
+export const overlap = (one, other) => ends(one)[0] < ends(other)[1] && ends(other)[0] < ends(one)[1];
 
 export const clock = (start) => start.slice(11, 16);
 

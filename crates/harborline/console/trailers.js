@@ -60,6 +60,8 @@ function openRun(trailer, day, how) {
 
   async function book({ load, wanted }) {
     const sent = load.value;
+    // The next load may be typed before this one is saved, and must replace it.
+    load.select();
     const what = `${count(Number(wanted.value), "pallet")} for ${sent}`;
     const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}` });
     if (answer?.isSaved && load.value === sent) load.value = "";
