@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -17,12 +18,13 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::https::Certificate;
 use super::shares::{Share, Total};
 use super::tokens::Grant;
-use super::unread::Explaining;
+use super::unread::{Explaining, HEAD_TIME_MAX, Phase};
 
 /// A broker's own connections count until their first request is read, and it may open hundreds at once.
 const STRANGERS_MAX: usize = 1024;
@@ -131,7 +133,10 @@ pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Ce
         tokio::spawn(async move {
             let served = async {
                 match tls {
-                    Some(tls) => answer(tls.accept(socket).await.ok()?, caller.clone(), router).await,
+                    Some(tls) => {
+                        let stream = timeout(HEAD_TIME_MAX, tls.accept(socket)).await.ok()?.ok()?;
+                        answer(stream, caller.clone(), router).await
+                    }
                     None => answer(socket, caller.clone(), router).await,
                 }
             };
@@ -146,11 +151,14 @@ pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Ce
 
 async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, router: Router) -> Option<()> {
     let router = TowerToHyperService::new(router);
+    let phase = Arc::new(Mutex::new(Phase::head()));
+    let mut stream = Explaining::new(stream, phase.clone());
     let answer = service_fn(move |mut request| {
         request.extensions_mut().insert(caller.clone());
-        router.call(request)
+        let phase = phase.clone();
+        *phase.lock() = Phase::Handling;
+        router.call(request).inspect(move |_| *phase.lock() = Phase::Answered)
     });
-    let mut stream = Explaining::new(stream);
     _ = http1::Builder::new()
         .max_buf_size(HEAD_BYTES_MAX)
         .serve_connection(TokioIo::new(&mut stream), answer)
@@ -160,8 +168,6 @@ async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, rou
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::super::tokens::Tokens;
     use super::*;
 

@@ -90,6 +90,14 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
         (super::reads::status_of(&gateway), &gateway.metrics, gateway.peer.metrics());
     own.block_age.set(status.age_ms as f64 / 1000.0);
     own.healthy.set(super::health::fault(&status).is_none().into());
-    encode_registry(&mut text, &own.registry).expect("a string takes any text");
+    text += &in_prometheus_text(&own.registry);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+/// The library writes OpenMetrics, where a counter's `HELP` and `TYPE` lack the `_total` that its samples have.
+fn in_prometheus_text(registry: &Registry) -> String {
+    let mut text = String::new();
+    encode_registry(&mut text, registry).expect("a string takes any text");
+    let counters = text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counters.fold(text.clone(), |text, name| text.replace(&format!(" {name} "), &format!(" {name}_total ")))
 }

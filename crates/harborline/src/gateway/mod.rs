@@ -28,6 +28,7 @@ pub mod shapes;
 mod shares;
 pub mod socket;
 mod stored;
+mod streams;
 pub mod tokens;
 mod unread;
 mod watch;
@@ -149,6 +150,7 @@ impl Gateway {
             .route(sessions::PATH, post(sessions::sign_in).delete(sessions::sign_out))
             .route(sessions::CODES_PATH, post(sessions::make_code))
             .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
+            .layer(middleware::from_fn(streams::keep_resumable))
             .with_state(gateway.clone());
         webhooks::resume(&gateway);
         tokio::spawn(revocations::keep_logged(gateway.clone()));

@@ -40,7 +40,7 @@ pub fn add_to(document: &mut Value) {
     }
 
     let kinds = ["changes", "displaced", "notice", "error"];
-    for stream in ["/v1/watch/{path}", "/v1/appointment-changes", "/v1/facilities/{id}/changes"] {
+    for stream in super::streams::PATHS {
         document["paths"][stream]["get"]["responses"]["200"]["content"]["text/event-stream"]["schema"] = json!({
             "type": "object",
             "description": "One event",
