@@ -53,7 +53,7 @@ impl Freight {
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
         request_key.map(client::RequestKey::parse).transpose().map_err(|why| raise_freight(why.into()))?;
         let open =
-            || freight::Freight::open_at_least(self.broker.clone(), self.secret.clone(), self.min_height);
+            || freight::Freight::open(self.broker.clone(), self.secret.clone());
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
         let raise = |trouble: Error| raise_freight(trouble.under_key(request_key));
         let (opened, mut least) = (opened.map_err(raise)?, self.min_height);
@@ -86,7 +86,12 @@ impl Freight {
         py: Python,
         write: impl Future<Output = Result<Saved<T>, Error>> + Send,
     ) -> PyResult<String> {
-        self.waiter.wait(py, write)?.map(|saved| json(saved.value)).map_err(raise_freight)
+        let Saved { value, is_repeat, current, .. } = self.waiter.wait(py, write)?.map_err(raise_freight)?;
+        let mut answer = serde_json::json!(value);
+        if is_repeat && answer.is_object() {
+            (answer["repeat"], answer["current"]) = (true.into(), serde_json::json!(current));
+        }
+        Ok(json(answer))
     }
 }
 

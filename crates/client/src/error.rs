@@ -57,6 +57,8 @@ pub enum Error {
     Held { key: String },
     #[error("Nothing changed: {0}.")]
     Refused(Refusal),
+    #[error("Not saved: {0}.")]
+    ClaimDenied(proofs::claims::Refusal),
 
     #[error("Nothing changed: {0}.")]
     BadKey(#[from] BadKey),
@@ -69,8 +71,8 @@ pub enum Error {
     Declined(String),
     #[error("Not saved: {key} does not hold a whole number that this can be added to. Check the key.")]
     NotACounter { key: Key },
-    #[error("Not saved: request key {key:?} was used for a different request. Give each request its own.")]
-    KeyReused { key: String },
+    #[error("Nothing changed: request key {key:?} was used for a different request, {first}.")]
+    KeyReused { key: String, first: FirstUse },
 
     #[error("Nothing changed: no peer gave an answer. Of {peer}: {trouble}. Try again shortly.")]
     Unanswered { peer: String, trouble: Trouble },
@@ -96,6 +98,20 @@ pub enum Error {
     Fork { ours: BlockId, theirs: BlockId },
     #[error("Nothing changed: this client cannot keep its certified height in {}: {why}.", path.display())]
     HeaderFile { path: PathBuf, why: String },
+}
+
+/// What became of the request that first used a request key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FirstUse {
+    #[error(
+        "which was saved at height {0}. If that is the request you mean, do not send it under a new key. Only a new \
+         request needs its own"
+    )]
+    Saved(Height),
+    #[error("which saved nothing. Give each request its own key")]
+    NotSaved,
+    #[error("which may have been saved. Look at what it would have written before you use a new key")]
+    Unknown,
 }
 
 /// The kinds of error that a program must tell apart.
@@ -132,6 +148,7 @@ impl Error {
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
             | Self::Held { .. }
+            | Self::ClaimDenied(_)
             | Self::Refused(_) => Ending::Denied,
             Self::BadKey(_)
             | Self::BadTransaction(_)
@@ -143,6 +160,10 @@ impl Error {
             | Self::KeyReused { .. } => Ending::Invalid,
             _ => Ending::Failed,
         }
+    }
+
+    pub fn key_reused(request_key: Option<&str>, first: FirstUse) -> Self {
+        Self::KeyReused { key: request_key.unwrap_or_default().to_owned(), first }
     }
 
     /// What a request that has a key is told when one of its calls meets `trouble`. What that says of nothing having

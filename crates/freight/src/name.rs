@@ -3,6 +3,7 @@
 use std::fmt;
 
 use proofs::Value;
+use proofs::claims::Tag;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::Error;
@@ -85,7 +86,7 @@ impl fmt::Display for Name {
     }
 }
 
-/// Names one of a broker's appointments or bookings of trailer space. It is random, so it says nothing of the load.
+/// Names one of a broker's appointments or bookings of trailer space. It is random or a keyed hash, so it says nothing of the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Id(u128);
 
@@ -96,6 +97,11 @@ impl Id {
         Self(u128::from_le_bytes(client::entropy()) >> (128 - 4 * Self::DIGITS))
     }
 
+    /// The id that a keyed hash stands for.
+    pub fn of(hash: proofs::Hash) -> Self {
+        Self::of_tag(Tag(*hash.0.first_chunk().expect("a tag is shorter")))
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let is_id = text.len() == Self::DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         u128::from_str_radix(text, 16).ok().filter(|_| is_id).map(Self)
@@ -104,6 +110,15 @@ impl Id {
     /// The id that a door's cell or a pallet position holds, unless a modified client wrote something else there.
     pub fn held_in(value: &Value) -> Option<Self> {
         Self::parse(str::from_utf8(value.as_bytes()).ok()?)
+    }
+
+    /// What each of the booking's claims carries.
+    pub fn tag(self) -> Tag {
+        Tag(*self.0.to_be_bytes().last_chunk().expect("a tag is shorter"))
+    }
+
+    pub fn of_tag(tag: Tag) -> Self {
+        Self(tag.0.iter().fold(0, |id, byte| id << 8 | u128::from(*byte)))
     }
 
     pub fn to_value(self) -> Value {

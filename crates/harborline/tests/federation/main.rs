@@ -26,3 +26,4 @@ mod sheets;
 mod staleness;
 mod torture;
 mod typed;
+mod upgrade;

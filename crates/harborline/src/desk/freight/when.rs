@@ -43,7 +43,8 @@ pub fn zones_of(gateway: &Remote, facility: &str) -> Result<Vec<TimeZone>> {
         let stored: serde_json::Value = serde_json::from_str(&plan).ok()?;
         Some(stored["plan"]["time_zone"].as_str()?.to_owned())
     };
-    let names = BTreeSet::from_iter(history.writes.into_iter().filter_map(|write| zone(write.value?)));
+    let mut names = BTreeSet::from_iter(history.writes.into_iter().filter_map(|write| zone(write.value?)));
+    names.extend(gateway.get::<Facility>(&format!("/v1/facilities/{facility}"), &[])?.earlier_time_zones);
     Ok(names.iter().filter_map(|name| TimeZone::get(name).ok()).collect())
 }
 
