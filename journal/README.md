@@ -189,6 +189,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An edit that undid a colleague's](edit-over-a-colleagues.md)
 - [A second tab booked a load again](second-tab.md)
 - [The console showed what was not so](console-showed-what-was-not-so.md)
+- [The console joined two loads, and kept quiet about strandings](console-drafts-and-notices.md)
+- [Where the gateway departed from standards](http-standards.md)
 - [Python and the console misreported a write](clients-at-their-edges.md)
 - [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)

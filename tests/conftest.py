@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import socket
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
@@ -24,6 +26,14 @@ def running(*words, errors=None, **environment):
             yield process
         finally:
             process.terminate()
+
+
+def wait_for_port(port):
+    while True:
+        with socket.socket() as call:
+            if call.connect_ex(("127.0.0.1", port)) == 0:
+                return
+        time.sleep(0.05)
 
 
 class KnownIssue(AssertionError):

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.error import HTTPError
+from urllib.request import Request
 
 import pytest
 from conftest import Federation, fetch, running
@@ -29,6 +30,8 @@ class Receiver(BaseHTTPRequestHandler):
         body, status = self.rfile.read(int(self.headers["content-length"])), self.server.status
         self.server.calls.put((status, dict(self.headers), body))
         self.send_response(status)
+        if status == 429:
+            self.send_header("Retry-After", "120")
         self.end_headers()
 
     def log_message(self, *_):
@@ -111,16 +114,85 @@ def test_every_change_reaches_a_webhook_in_order_through_refusals_a_crash_and_a_
                     Webhook(secret).verify(body, headers)
 
 
+@contextmanager
+def webhook(federation, name, status):
+    """Gives a receiver that has been posted one booking of b3's, the webhook's secret, and a way to run `webhook`."""
+
+    def command(*words):
+        return federation.run("webhook", *words, "--broker", "b3")
+
+    federation.add_facility("b1", name)
+    with receiving() as receiver:
+        receiver.status = status
+        secret = command("add", name, f"http://127.0.0.1:{receiver.server_port}/in")
+        federation.book("b3", name, at(2, 15).isoformat(), "L1")
+        receiver.first = receiver.calls.get(timeout=PATIENCE_SECONDS)
+        try:
+            yield receiver, secret, command
+        finally:
+            command("remove", name)
+
+
+@pytest.mark.parametrize("status", [410, 429])
+def test_a_receiver_that_asks_to_be_left_is_left_and_misses_nothing(federation, status):
+    with webhook(federation, f"left-{status}", status) as (receiver, secret, command):
+        federation.book("b3", f"left-{status}", at(2, 16).isoformat(), "L2")
+        with pytest.raises(queue.Empty):
+            receiver.calls.get(timeout=4)
+        assert f"answered {status}" in command("list")
+        receiver.status = 204
+        command("resume", f"left-{status}")
+        bodies = [receiver.calls.get(timeout=60)[2] for _ in range(2)]
+        assert bodies[0] == receiver.first[2] and b"L2" in bodies[1]
+
+
+def test_a_post_has_the_time_of_its_change(federation):
+    with webhook(federation, "dated", 204) as (receiver, _, _):
+        event = json.loads(receiver.first[2])
+        block = federation.ask("b3", f"GET /v1/blocks/{event['data']['height']}")
+        assert round(datetime.fromisoformat(event["timestamp"]).timestamp() * 1000) == block["time"]
+
+
+def test_after_a_rotation_a_post_is_good_under_either_secret(federation):
+    with webhook(federation, "rotated", 204) as (receiver, old, command):
+        new = command("rotate", "rotated")
+        federation.book("b3", "rotated", at(2, 16).isoformat(), "L2")
+        _, headers, body = receiver.calls.get(timeout=PATIENCE_SECONDS)
+        assert new != old and Webhook(old).verify(body, headers) == Webhook(new).verify(body, headers)
+        while int(command("list").split("\t")[2]) < json.loads(body)["data"]["height"]:
+            time.sleep(0.1)
+
+
+def calendar_of(federation, facility):
+    peer = federation.peers[3]
+    asked = Request(f"{peer['http']}/v1/calendar.ics?facility={facility}", headers={"Authorization": f"Bearer {peer['token']}"})
+    return Calendar.from_ical(fetch(asked).read())
+
+
+def test_an_empty_calendar_has_a_component(federation, dock):
+    federation.add_facility("b1", dock)
+    assert [part.name for part in calendar_of(federation, dock).subcomponents] == ["VTIMEZONE"]
+
+
+def test_an_event_is_stamped_with_its_last_change(federation, dock):
+    federation.add_facility("b1", dock)
+    id = federation.book("b3", dock, at(2, 15).isoformat(), "L1")
+    federation.ask("b3", f"POST /v1/appointments/{id}/move", {"start": at(2, 17).isoformat()})
+    time.sleep(2)
+    moved = federation.ask("b3", f"GET /v1/appointments/{id}/history")["revisions"][-1]["time"]
+    assert [event["dtstamp"].dt.timestamp() for event in calendar_of(federation, dock).walk("VEVENT")] == [moved // 1000]
+
+
 def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_can_only_read(federation):
     def events(token, more=""):
         feed = fetch(f"{federation.peers[0]['http']}/v1/calendar.ics?token={token}{more}").read()
-        assert max(map(len, feed.split(b"\r\n"))) <= 76
+        assert max(map(len, feed.split(b"\r\n"))) <= 75
         return {str(event["uid"]).split("@")[0]: event for event in Calendar.from_ical(feed).walk("VEVENT")}
 
     reader, booker = (federation.run("token", "create", scope, "--scope", scope) for scope in ["read", "book"])
     federation.add_facility("b1", "ORD-17")
     federation.add_facility("b1", "MDW-2")
-    load = "L1; 22 pallets, \\ crème fraîche " + "é" * 40
+    load = "L1; 22 pallets, \\ crème fraîche " + "é" * 40 + "x" * 80
     first = federation.book("b0", "ORD-17", at(1, 15).isoformat(), load, 90, details={"notes": "one\r\nEND:VEVENT"})
     second = federation.book("b0", "MDW-2", at(50, 16).isoformat(), "L2")
     federation.book("b2", "ORD-17", at(1, 15).isoformat(), "a rival's")

@@ -7,15 +7,22 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 OPTIONS = "--checks all --max-examples 40 --seed 1 --request-timeout 120 --no-color --suppress-health-check too_slow"
-# No schema can say that a time is within a facility's hours, so freight may answer a request that fits with 422.
-FREIGHT_OPTIONS = """
-[checks.positive_data_acceptance]
-expected-statuses = ["2xx", "403", "404", "409", "422"]
+# No schema can say that a time is within a facility's hours, so a plan or a booking that fits may be answered with 422.
+OPTIONS_FILE = """
+# A watch has no end, and only its first event is sure to come.
+max-stream-events = 1
+
+[[operations]]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "book_space"]
+checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 """
 
 
-def is_freight(path):
-    return path.startswith(("/v1/facilities", "/v1/appointments", "/v1/trailers"))
+def test_generated_clients_may_put_anything_in_details_and_must_name_a_door(federation):
+    shapes = json.load(urlopen(f"{federation.peers[0]['http']}/openapi.json"))["components"]["schemas"]
+    for name in ["Appointment", "AppointmentRequest", "Holding", "Space", "SpaceRequest"]:
+        assert shapes[name]["properties"]["details"]["additionalProperties"] is True
+    assert shapes["Plan"]["properties"]["doors"]["minItems"] == 1
 
 
 def test_the_gateway_keeps_to_its_document(federation, tmp_path):
@@ -25,8 +32,7 @@ def test_the_gateway_keeps_to_its_document(federation, tmp_path):
     def check(path):
         folder = tmp_path / path.replace("/", "-")
         folder.mkdir()
-        # A watch has no end, and only its first event is sure to come.
-        (folder / "schemathesis.toml").write_text("max-stream-events = 1\n" + (FREIGHT_OPTIONS if is_freight(path) else ""))
+        (folder / "schemathesis.toml").write_text(OPTIONS_FILE)
         command = [sys.executable, "-m", "schemathesis.cli", "run", document, "--include-path", path, *OPTIONS.split()]
         command += ["--header", f"Authorization: Bearer {peer['token']}"]
         # A made-up webhook would have the peer call a made-up host, so test_office.py covers adding one instead.

@@ -10,14 +10,18 @@ use jiff::tz::TimeZone;
 use proofs::claims::{Copies, Entry, Kind, Page, Sheet};
 
 use crate::convert::page_of;
+use crate::error::require;
 use crate::frozen::{self, Era, Recorded};
 use crate::lookup::unsieved;
 use crate::name::{Id, Name};
 use crate::owner::Title;
 use crate::site::no_facility;
+use crate::story::Placed;
 use crate::survey::header_of;
 use crate::time::{Minute, parse_day};
 use crate::{Appointments, Error, Freight};
+
+const OLD_DAYS_AHEAD: i32 = 92;
 
 /// Each of `days`, and so many before and after it.
 fn around(days: &BTreeSet<Date>, reach: i32) -> BTreeSet<Date> {
@@ -40,22 +44,42 @@ impl Freight {
     /// The same, at one `facility` if that is named.
     pub async fn appointments_at(&self, facility: Option<&str>, days: &[Date]) -> Result<Appointments, Error> {
         let days = days.iter().map(|day| parse_day(&day.to_string())).collect::<Result<BTreeSet<_>, _>>()?;
-        let day = days.first().ok_or_else(|| Error::Invalid("name at least one day".into()))?.to_string();
+        require!(!days.is_empty(), "name at least one day");
         let facility = facility.map(|id| Name::new("facility", id)).transpose()?;
         let snapshot = &self.snapshot().await?;
         let title = match &facility {
             Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        let ids = Vec::from_iter(self.candidates(snapshot, title.as_ref(), &days).await?);
+        self.list(snapshot, title.as_ref(), &days, |_| true).await
+    }
+
+    /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted. Those that have not
+    /// moved since protocol version 1 are looked for only in the next 92 days, since version 1 has a folder for each day.
+    pub async fn stranded_appointments(&self) -> Result<Appointments, Error> {
+        let (snapshot, now) = (&self.snapshot().await?, self.now());
+        let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
+        let rows = snapshot.scan(&[unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))]).await?;
+        let pages = rows[0].iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry.page);
+        let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
+        let old_days = if self.era(snapshot) == Era::OnlyClaims { 0 } else { OLD_DAYS_AHEAD };
+        days.extend((0..=old_days).map(|ahead| date(now).saturating_add(ahead.days())));
+        let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
+        // An appointment may start a day before its page, and its facility's date may be another day behind.
+        self.list(snapshot, None, &around(&days, 2), is_stranded).await
+    }
+
+    async fn list(&self, snapshot: &Snapshot, at: Option<&Title>, days: &BTreeSet<Date>, is_wanted: impl Fn(&Placed) -> bool) -> Result<Appointments, Error> {
+        let ids = Vec::from_iter(self.candidates(snapshot, at, days).await?);
         let stories = self.stories(snapshot, &ids).await?.into_iter();
         let mut found = Vec::from_iter(stories.map(|story| story.newest()));
-        found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()));
+        found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()) && is_wanted(placed));
         found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
-        let height = header_of(snapshot).height;
+        let (height, day) = (header_of(snapshot).height, days.first().map(Date::to_string).unwrap_or_default());
+        let changed = found.iter().filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time))).collect();
         let opened = self.open_all(found, height).await?.into_iter();
         let now = self.now();
-        Ok(Appointments { height: height.0, day, appointments: opened.map(|(it, load)| it.check(load, now)).collect() })
+        Ok(Appointments { height: height.0, day, changed, appointments: opened.map(|(it, load)| it.check(load, now)).collect() })
     }
 
     /// The ids of all the appointments that may start on `days`, and of few others.

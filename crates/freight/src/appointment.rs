@@ -72,6 +72,9 @@ pub struct Appointments {
     pub day: String,
     /// Earliest first.
     pub appointments: Vec<Appointment>,
+    /// When each last changed, by its id. One that has not changed since protocol version 1 is left out.
+    #[serde(skip)]
+    pub changed: BTreeMap<String, proofs::Time>,
 }
 
 /// Every state that an appointment has been in.

@@ -57,6 +57,7 @@ mod owner;
 mod plan;
 mod receipt;
 mod run;
+pub mod schema;
 mod sealing;
 mod site;
 mod story;

@@ -20,7 +20,7 @@ pub struct Name {
 }
 
 impl Name {
-    const BYTES_MAX: usize = 48;
+    pub const BYTES_MAX: usize = 48;
 
     /// `kind` says what is being named, for the error.
     pub fn new(kind: &str, text: &str) -> Result<Self, Error> {

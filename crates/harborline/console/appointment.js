@@ -8,6 +8,7 @@ import { heading, openPanel } from "./panel.js";
 import { address } from "./place.js";
 import { request } from "./request.js";
 import { session, writeButton } from "./session.js";
+import { capital, isLive, remedy, stateTag } from "./states.js";
 import { story } from "./story.js";
 import { dayInWords, dayOf, exactClock, length } from "./time.js";
 
@@ -38,24 +39,23 @@ export function openAppointment(first, how) {
 
 /** `version` gives the newest at which the appointment was as it is described. */
 function describe(appointment, version) {
-  const { load, state, facility, door, start, minutes, stranded, id } = appointment;
-  const isBooked = state === "booked";
+  const { load, facility, door, start, minutes, stranded, id } = appointment;
   const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
   return [
-    heading([load ?? "(sealed)", " ", h(`span.tag.${isBooked ? "good" : ""}`, state.replace(/^./, (first) => first.toUpperCase()))]),
+    heading([load ?? "(sealed)", " ", stateTag(appointment)]),
     facts([
-      [isBooked ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
+      [isLive(appointment) ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
       ["Where", [doors, `, door ${door}`]],
       ...detailsIn(appointment),
       ["Id", h("code", id)],
     ]),
-    stranded && h("p.note.bad", `This appointment no longer stands: ${stranded}. ${isBooked ? "Move or cancel it" : "Book it again"}.`),
-    isBooked && session.mayWrite && actions(appointment, version),
+    stranded && h("p.note.bad", `This appointment no longer stands: ${remedy(appointment)}`),
+    isLive(appointment) && session.mayWrite && actions(appointment, version),
   ];
 }
 
 const detailsIn = ({ details }) =>
-  Object.entries(details ?? {}).map(([name, value]) => [name.replace(/^./, (first) => first.toUpperCase()), typeof value === "string" ? value : JSON.stringify(value)]);
+  Object.entries(details ?? {}).map(([name, value]) => [capital(name), typeof value === "string" ? value : JSON.stringify(value)]);
 
 export const detailsOf = (holding) => holding.details && facts(detailsIn(holding));
 

@@ -7,6 +7,7 @@ import { get, url } from "./gateway.js";
 import { drawView, follow } from "./live.js";
 import { dayTools, drawTools, newButton, place } from "./place.js";
 import { session } from "./session.js";
+import { stateTag } from "./states.js";
 import { dayInWords, exactClock, length } from "./time.js";
 
 export function showDay(signal) {
@@ -25,7 +26,7 @@ function draw(day, { appointments }) {
         h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", length(each.minutes))),
         " ",
         h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.facility}, door ${each.door}`)),
-        each.stranded && h("span.tag.bad", each.state === "booked" ? "Must be moved" : "Has no door"),
+        (each.stranded || each.state !== "booked") && stateTag(each),
       ),
     );
   const summary = appointments.length ? `${count(appointments.length, "appointment")}, by each facility's own clocks` : "No appointments";

@@ -90,7 +90,8 @@ function draw(data) {
     target.tabIndex = 0;
   });
   cells.flat().find((cell) => cell.matches("button"))?.setAttribute("tabindex", 0);
-  drawView(board);
+  const line = (each) => h("li", h("b", each.load ?? each.holder), ` has no door: its claim on door ${each.door} at ${name(each.start)} is queued behind an earlier one.`);
+  drawView(board, data.queued.length > 0 && h("ul.plain.lead", data.queued.map(line)));
 }
 
 function step(event, cells) {
@@ -106,7 +107,7 @@ function step(event, cells) {
 
 function holdingButton(facility, holding) {
   const isOwn = holding.holder === session.broker && holding.id;
-  const onclick = () => (isOwn ? openAppointment({ ...holding, facility: facility.id, state: "booked", sequence: -1 }) : openHolding(facility, holding));
+  const onclick = () => (isOwn ? openAppointment({ ...holding, facility: facility.id, sequence: -1 }) : openHolding(facility, holding));
   const [title, whose] = [holding.load ?? holding.holder, isOwn ? "Yours" : holding.load ? holding.holder : ""];
   const label = `${clock(holding.start)}, door ${holding.door}, ${[title, whose, holding.stranded && "stranded", holding.disputed && "disputed"].filter(Boolean).join(", ")}`;
   const kind = `button.${isOwn ? "own" : "rival"}.${holding.stranded ? "stranded" : ""}`;

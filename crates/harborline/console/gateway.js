@@ -40,7 +40,7 @@ export async function send(path, { headers, bearer = token.get(), signal = Abort
 const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (read?.source ?? `about ${value}`) : value));
 
 /** The routes that would have the log prove each read fresh, unless it names a height. */
-const READS = /^\/v1\/(appointments|facilities|trailers)\b/;
+const READS = /^\/v1\/(appointments|facilities|stranded-appointments|trailers)\b/;
 
 /** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
  * The lowest will do, since a gateway reads no lower than any that it has shown. */

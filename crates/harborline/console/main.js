@@ -53,10 +53,11 @@ function route() {
     if (!token.get()) return route();
     if (!status || signal.aborted) return;
     if (turnDay()) return route();
-    if (page === "operator") return showOperator(status, signal);
-    if (isStarted) return;
+    const isFirst = !isStarted;
     isStarted = true;
-    followAppointments(status.height, signal);
+    if (isFirst) followAppointments(status.height, signal);
+    if (page === "operator") return showOperator(status, signal);
+    if (!isFirst) return;
     (VIEWS[view] ?? showDay)(signal);
     runPanel(signal);
     followResult(signal);

@@ -2,6 +2,8 @@
 
 import { $, h } from "./dom.js";
 import { announce, listen } from "./live.js";
+import { changeInWords } from "./states.js";
+import { followStranded, listStrandedSoon } from "./stranded.js";
 import { where } from "./time.js";
 
 const LINES_MAX = 6;
@@ -11,14 +13,20 @@ let told = null;
 
 export function followAppointments(height, signal) {
   told ??= height;
-  listen(signal, "/v1/appointment-changes", () => told, heard, (height) => announce((told = height)));
+  listen(signal, "/v1/appointment-changes", () => told, heard, missed);
+  followStranded(signal);
+}
+
+function missed(height) {
+  announce((told = height));
+  listStrandedSoon();
 }
 
 function heard({ height, changes }) {
   told = height;
   for (const { kind, height, appointment } of changes) {
     announce(height, appointment);
-    $("news").prepend(h("li", h("b", appointment.load ?? appointment.id), ` was ${kind}`, h("div.quiet", where(appointment))));
+    $("news").prepend(h("li", h("b", appointment.load ?? appointment.id), ` was ${changeInWords(kind)}`, h("div.quiet", where(appointment))));
     $("news").children[LINES_MAX]?.remove();
   }
 }

@@ -8,7 +8,8 @@ import { $, fill, h, number } from "./dom.js";
 import { Refusal, explain, get, pause, token, url, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { session } from "./session.js";
-import { dayOf, exactClock, where } from "./time.js";
+import { changeInWords, holdsDoor, remedy } from "./states.js";
+import { dayOf, exactClock, where, withPlainTimes } from "./time.js";
 
 const RETRY_MS = 2000;
 /** Longer than a try can take, with the wait that follows it in a hidden tab. */
@@ -101,10 +102,14 @@ function abandon(sent) {
 
 function conclude(answer, { path, words }) {
   const [{ result, height, appointment, stranded }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
-  if (isSaved) {
+  if (isSaved && (answer.current || answer.current_space)) {
+    // A repeat gives the first answer, which is no longer true.
+    say("wary", `${words.done}, but ${answer.current ? since(answer.current) : "the space has since been given back."}`);
+    announce(height ?? 0);
+  } else if (isSaved) {
     // A door may have been booked since the owner was told whom the edit would strand.
     const strands = stranded?.map(({ holder, door, start }) => `${holder} at ${exactClock(start)} on ${dayOf(start)}, door ${door}`).join("; ");
-    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
+    say("good", [h("b", words.done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
     const { space } = answer;
@@ -112,11 +117,15 @@ function conclude(answer, { path, words }) {
     if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
   } else {
-    // A dispatcher needs neither the offsets of the gateway's times nor the names of its parameters.
-    const words = answer.message.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:00[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));
-    say(result === "taken" ? "wary" : "bad", words.replace("with `strand`", "all the same"));
+    // A dispatcher does not need the names of the gateway's parameters.
+    say(result === "taken" ? "wary" : "bad", withPlainTimes(answer.message).replace("with `strand`", "all the same"));
   }
-  return { ...answer, isSaved };
+  return { ...answer, appointment: answer.current ?? appointment, isSaved };
+}
+
+function since(now) {
+  if (now.stranded) return `it no longer stands: ${remedy(now)}`;
+  return `it has since been ${changeInWords(now.change)}${holdsDoor(now) ? `, and is at ${where(now)}` : ", and has no door"}.`;
 }
 
 function sayUnconfirmed(sent) {

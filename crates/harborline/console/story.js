@@ -3,9 +3,10 @@
 import { fill, h, moment, number } from "./dom.js";
 import { explain, get, read, url } from "./gateway.js";
 import { QUORUM, seatDots } from "./seats.js";
-import { where } from "./time.js";
+import { capital, changeInWords } from "./states.js";
+import { where, withPlainTimes } from "./time.js";
 
-/** The peer rebuilds a whole block for each line of a history, so it is asked only when someone wants one. */
+/** A history may need old blocks, so the peer is asked only when someone wants one. */
 export function story({ id }) {
   const box = h("div.stack");
   async function load() {
@@ -22,7 +23,9 @@ async function tell(id) {
   // The seats that signed a block from before a recovery are not on record.
   const block = await get(`/v1/blocks/${revisions.at(-1).height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
   const line = ({ appointment, time, height }) => {
-    const deed = appointment.state === "cancelled" ? [h("b", "Cancelled")] : [h("b", appointment.sequence ? "Moved" : "Booked"), appointment.sequence ? " to " : " for ", where(appointment)];
+    const { change, stranded } = appointment;
+    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, cancelled: "" }[change] ?? " by the facility's owner";
+    const deed = [h("b", capital(changeInWords(change))), how, stranded && change !== "evicted" && `: ${withPlainTimes(stranded)}`];
     return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
   };
   return [

@@ -46,3 +46,7 @@ export function exactClock(start) {
 
 /** An appointment's door and time. */
 export const where = ({ facility, door, start }) => `${exactClock(start)} on ${dayInWords(dayOf(start))}, door ${door} at ${facility}`;
+
+/** A message of the gateway's, with its times as a dispatcher says them. */
+export const withPlainTimes = (words) =>
+  words.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:00[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));

@@ -4,11 +4,9 @@ use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use freight::{Appointment, Error};
-use ics::components::Property;
-use ics::properties::{Description, DtEnd, DtStart, Location, Sequence, Summary};
-use ics::{Event, ICalendar};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp, ToSpan};
+use proofs::{Protocol, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -20,6 +18,21 @@ use super::reads::Since;
 pub const PATH: &str = "/v1/calendar.ics";
 const DAYS_BACK: i64 = 7;
 const DAYS_AHEAD: i64 = 60;
+/// A longer line is folded. The space that begins the next counts.
+const LINE_BYTES_MAX: usize = 75;
+const PREFACE: &str = "BEGIN:VCALENDAR
+VERSION:2.0
+PRODID:-//Harborline//Appointments//EN
+X-PUBLISHED-TTL:PT15M";
+/// A calendar must have a component, even if it has no events.
+const ZONE: &str = "BEGIN:VTIMEZONE
+TZID:UTC
+BEGIN:STANDARD
+DTSTART:19700101T000000
+TZOFFSETFROM:+0000
+TZOFFSETTO:+0000
+END:STANDARD
+END:VTIMEZONE";
 
 /// What a calendar program is given to subscribe to.
 #[derive(Deserialize, IntoParams)]
@@ -43,43 +56,68 @@ pub async fn calendar(
     let today = TimeZone::UTC.to_datetime(now).date();
     // Days are by each facility's clocks, whose date may be one before or after that of UTC.
     let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
-    let mut feed = ICalendar::new("2.0", "-//Harborline//Appointments//EN");
-    feed.push(Property::new("X-WR-CALNAME", text(&format!("{} appointments", freight.broker_name()))));
-    feed.push(Property::new("X-PUBLISHED-TTL", "PT15M"));
     let listed = match freight.appointments_at(wanted.facility.as_deref(), &days).await {
         Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
         listed => listed?,
     };
-    listed.appointments.iter().filter_map(|appointment| event(appointment, now)).for_each(|event| feed.add_event(event));
-    Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed.to_string()))
+    // Version 1's records have no date, and none has changed since the log switched from that version.
+    let client = gateway.client().await?;
+    let tip = client.tip();
+    let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol >= Protocol::V2;
+    let switched = if has_old { client.block_time(tip.protocol_since).await.ok() } else { None };
+    let events = listed.appointments.iter().filter_map(|appointment| {
+        event(appointment, listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time))
+    });
+    let (name, events) = (text(freight.broker_name()), String::from_iter(events));
+    let feed = format!("{PREFACE}\nX-WR-CALNAME:{name} appointments\n{ZONE}\n{events}END:VCALENDAR");
+    let feed = String::from_iter(feed.lines().map(folded));
+    Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed))
 }
 
 /// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.
-fn event(appointment: &Appointment, now: Timestamp) -> Option<Event<'static>> {
+fn event(appointment: &Appointment, changed: Time) -> Option<String> {
     let Appointment { id, facility, door, load, details, stranded, sequence, .. } = appointment;
     let utc = |time: Timestamp| time.strftime("%Y%m%dT%H%M%SZ").to_string();
     let start: Timestamp = appointment.start.parse().ok()?;
-    let mut event = Event::new(format!("{id}@harborline"), utc(now));
-    event.push(Sequence::new(sequence.to_string()));
-    event.push(DtStart::new(utc(start)));
-    event.push(DtEnd::new(utc(start + SignedDuration::from_mins(appointment.minutes.into()))));
+    let end = start + SignedDuration::from_mins(appointment.minutes.into());
+    let [stamp, start, end] = [Timestamp::from_millisecond(changed.0 as i64).ok()?, start, end].map(utc);
     let warning = match appointment.state {
         freight::State::Evicted => "EVICTED, BOOK AGAIN: ",
         state if !state.holds_door() => "HAS NO DOOR: ",
         _ if stranded.is_some() => "MUST BE MOVED: ",
         _ => "",
     };
-    event.push(Summary::new(text(&format!("{warning}{} at {facility}", load.as_deref().unwrap_or(id)))));
-    event.push(Location::new(text(&format!("{facility}, door {door}"))));
+    let summary = text(&format!("{warning}{} at {facility}", load.as_deref().unwrap_or(id)));
+    let location = text(&format!("{facility}, door {door}"));
     let detail = |(name, value): (&String, &serde_json::Value)| {
         format!("{name}: {}", value.as_str().map_or_else(|| value.to_string(), str::to_owned))
     };
     let lines = stranded.iter().cloned().chain(details.iter().flatten().map(detail));
-    event
-        .push(Description::new(text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"))));
-    Some(event)
+    let description = text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"));
+    Some(format!(
+        "BEGIN:VEVENT\nUID:{id}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
+         SUMMARY:{summary}\nLOCATION:{location}\nDESCRIPTION:{description}\nEND:VEVENT\n"
+    ))
 }
 
+/// A value of type TEXT, by section 3.3.11.
 fn text(words: &str) -> String {
-    ics::escape_text(words.replace(|each: char| each.is_control() && each != '\n', " ")).into_owned()
+    String::from_iter(words.chars().map(|each| match each {
+        '\n' => r"\n".into(),
+        '\\' | ';' | ',' => format!(r"\{each}"),
+        _ if each.is_control() => " ".into(),
+        _ => each.to_string(),
+    }))
+}
+
+/// A content line, by section 3.1.
+fn folded(mut line: &str) -> String {
+    let mut pieces = Vec::new();
+    while !line.is_empty() {
+        let room = LINE_BYTES_MAX - usize::from(!pieces.is_empty());
+        let (piece, rest) = line.split_at(line.floor_char_boundary(room));
+        pieces.push(piece);
+        line = rest;
+    }
+    pieces.join("\r\n ") + "\r\n"
 }

@@ -9,6 +9,7 @@ pub mod calendar;
 mod console;
 pub mod cursor;
 pub mod dates;
+mod delivery;
 mod door;
 pub mod freight;
 mod guard;
@@ -235,6 +236,8 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(webhooks::list_webhooks, webhooks::add_webhook))
         .routes(routes!(webhooks::remove_webhook))
+        .routes(routes!(webhooks::rotate_webhook))
+        .routes(routes!(webhooks::resume_webhook))
         .routes(routes!(calendar::calendar))
         .routes(routes!(writes::transact))
         .routes(routes!(writes::book))
@@ -263,7 +266,7 @@ fn document() -> serde_json::Value {
     ];
     for (path, mut item) in std::mem::take(&mut document.paths.paths) {
         for operation in
-            item.get.iter_mut().chain(&mut item.post).chain(&mut item.put).chain(&mut item.delete)
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.patch, &mut item.delete].into_iter().flatten()
         {
             for (status, meaning) in refusals {
                 let response =

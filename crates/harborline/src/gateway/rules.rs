@@ -1,7 +1,10 @@
-//! The rules for keys, values, tickets and events, in JSON Schema. A request that fits them is well formed.
+//! The rules for keys, values, names, days, tickets and events, in JSON Schema. A request that fits them is well formed.
 //!
 //! The one exception is size, which a schema counts in characters and the gateway in bytes.
 
+use std::sync::LazyLock;
+
+use freight::schema;
 use proofs::Key;
 use proofs::transaction::CHOICES_MAX;
 use serde_json::{Value, json};
@@ -10,6 +13,12 @@ use serde_json::{Value, json};
 const ANY: &str = r"[^\x00-\x1f\x7f]";
 const NAMING: &str = r"[^\x00-\x1f\x7f/]";
 const BASE64: &str = "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$";
+
+static NAME: LazyLock<Value> = LazyLock::new(schema::name);
+
+fn extend(schema: &mut Value, rules: &Value) {
+    rules.as_object().into_iter().flatten().for_each(|(name, rule)| schema[name] = rule.clone());
+}
 
 pub fn add_to(document: &mut Value) {
     let path = |ending: String, name: &str| {
@@ -23,6 +32,8 @@ pub fn add_to(document: &mut Value) {
         {"required": ["read_height"], "properties": {"read_height": {"type": "integer"}}},
         {"required": ["writes"], "properties": {"reads": {"maxItems": 0}, "writes": {"minProperties": 1}}},
     ]});
+    let words = json!({"pattern": r"[^\s\x85]", "maxLength": 200});
+    let (doors, slot) = (json!({"minItems": 1, "maxItems": 256}), json!({"multipleOf": 5}));
     for (place, rule) in [
         ("Content/oneOf/0", json!({"maxLength": proofs::Value::BYTES_MAX})),
         ("Content/oneOf/1/properties/base64", json!({"pattern": BASE64})),
@@ -33,11 +44,30 @@ pub fn add_to(document: &mut Value) {
         ("Booking/properties/also", json!({"propertyNames": key})),
         ("Held/properties/keys", json!({"items": key})),
         ("Move/properties/any_of", choices),
+        ("AppointmentRequest/properties/facility", NAME.clone()),
+        ("AppointmentRequest/properties/door", NAME.clone()),
+        ("AppointmentRequest/properties/start", schema::time()),
+        ("AppointmentRequest/properties/load", words.clone()),
+        ("MoveRequest/properties/door", NAME.clone()),
+        ("MoveRequest/properties/start", schema::time()),
+        ("SpaceRequest/properties/load", words.clone()),
+        ("Plan/properties/name", words.clone()),
+        ("Plan/properties/doors", doors.clone()),
+        ("Plan/properties/slot_minutes", slot.clone()),
+        ("PlanChanges/properties/name", words),
+        ("PlanChanges/properties/doors", doors),
+        ("PlanChanges/properties/slot_minutes", slot),
     ] {
         let schema =
             document.pointer_mut(&format!("/components/schemas/{place}")).expect("a shape has that part");
-        rule.as_object().into_iter().flatten().for_each(|(name, rule)| schema[name] = rule.clone());
+        extend(schema, &rule);
     }
+    // Generators of clients take an object that says nothing of its properties for one that has none.
+    let shapes = document["components"]["schemas"].as_object_mut().into_iter().flat_map(|all| all.values_mut());
+    for details in shapes.filter_map(|shape| shape.pointer_mut("/properties/details")) {
+        details["additionalProperties"] = true.into();
+    }
+    add_to_freights_parameters(document);
 
     let kinds = ["changes", "displaced", "notice", "error"];
     for stream in super::streams::PATHS {
@@ -69,5 +99,19 @@ pub fn add_to(document: &mut Value) {
             }
             _ => continue,
         };
+    }
+}
+
+fn add_to_freights_parameters(document: &mut Value) {
+    for (path, item) in document["paths"].as_object_mut().into_iter().flatten() {
+        let is_named = path.starts_with("/v1/facilities") || path.starts_with("/v1/trailers");
+        let operations = item.as_object_mut().into_iter().flat_map(|item| item.values_mut());
+        for parameter in operations.filter_map(|each| each.get_mut("parameters")?.as_array_mut()).flatten() {
+            match parameter["name"].as_str() {
+                Some("day") => extend(&mut parameter["schema"], &schema::day()),
+                Some("id") if is_named => extend(&mut parameter["schema"], &NAME),
+                _ => {}
+            }
+        }
     }
 }

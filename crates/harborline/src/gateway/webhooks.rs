@@ -2,7 +2,7 @@
 //!
 //! The log is the queue. Each webhook stores the block up to which its receiver has taken everything, and stores that
 //! block only after the receiver has answered. Before it posts, it stores the last block that the receiver may hear of,
-//! which a recovery may lose. Requests are signed as <https://www.standardwebhooks.com> says.
+//! which a recovery may lose.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -15,15 +15,17 @@ use axum::http::{StatusCode, Uri};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freight::AppointmentChange;
-use hmac::{Hmac, KeyInit, Mac};
+use jiff::Timestamp;
 use proofs::Height;
 use proofs::certificate::BlockId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::cursor::tag;
+use super::delivery::{self, Failure, Message};
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
 use super::tokens::{Grant, Revoked, Tokens, check_name, digest, drop_revoked};
@@ -31,7 +33,11 @@ use super::{Gateway, Reply, Shared};
 
 const WEBHOOKS_MAX: usize = 16;
 const URL_BYTES_MAX: usize = 2048;
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
+/// A secret that has been replaced signs beside the new one for this long, so that the receiver can change over.
+const OVERLAP_MS: u64 = 24 * 3_600_000;
+/// A rotation whose answer was lost is made again, and must not end the secret that the receiver still has.
+const FORMER_SECRETS_MAX: usize = 8;
+const GONE: &str = "stopped, since the receiver answered 410 Gone: resume the webhook, or remove it";
 /// The pause after a failure doubles from the first of these to the second. No change is ever given up on.
 const PAUSE_MIN: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
@@ -57,7 +63,7 @@ pub struct Webhook {
     pub delivered_through: u64,
     /// Why the next change has not been delivered. Null while all is well.
     pub error: Option<String>,
-    /// What the receiver checks signatures with. It is shown only when the webhook is made.
+    /// What the receiver checks signatures with. It is shown only when it is new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<String>,
 }
@@ -72,7 +78,7 @@ pub struct WebhookList {
 pub type Webhooks = Stored<Subscription>;
 
 /// Where one webhook posts, and how far it has got.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Subscription {
     url: String,
     #[serde(with = "hex")]
@@ -87,10 +93,28 @@ pub struct Subscription {
     made_by: String,
     /// That token's digest, which tells it from a later token of the same name. Older files have none.
     maker: Option<String>,
+    /// The digest of its first secret, once that has been replaced. Its removal is logged under that digest.
+    first_digest: Option<String>,
+    /// Newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_secrets: Vec<FormerSecret>,
+    /// Whether its receiver has asked for no more posts.
+    #[serde(default)]
+    is_stopped: bool,
+    #[serde(skip)]
+    resumed: Arc<Notify>,
     #[serde(skip)]
     error: Option<String>,
     #[serde(skip)]
     removed: CancellationToken,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FormerSecret {
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+    /// Unix milliseconds.
+    until: u64,
 }
 
 /// The task that serves one webhook.
@@ -104,12 +128,31 @@ struct Sender {
 
 impl Subscription {
     fn digest(&self) -> String {
-        digest(&hex::encode(self.secret))
+        self.first_digest.clone().unwrap_or_else(|| digest(&hex::encode(self.secret)))
     }
 
     fn show(&self, name: &str) -> Webhook {
         let Self { url, delivered_through, error, .. } = self.clone();
+        let error = self.is_stopped.then(|| GONE.into()).or(error);
         Webhook { name: name.into(), url, delivered_through, error, secret: None }
+    }
+
+    fn show_with_secret(&self, name: &str) -> Webhook {
+        Webhook { secret: Some(format!("whsec_{}", BASE64_STANDARD.encode(self.secret))), ..self.show(name) }
+    }
+
+    fn rotate(&mut self, now_ms: u64) {
+        self.first_digest = Some(self.digest());
+        let secret = std::mem::replace(&mut self.secret, rand::random());
+        self.former_secrets.retain(|former| now_ms < former.until);
+        self.former_secrets.insert(0, FormerSecret { secret, until: now_ms + OVERLAP_MS });
+        self.former_secrets.truncate(FORMER_SECRETS_MAX);
+    }
+
+    /// The secrets that sign a post.
+    fn secrets(&self, now_ms: u64) -> Vec<[u8; 32]> {
+        let former = self.former_secrets.iter().filter(|former| now_ms < former.until);
+        [self.secret].into_iter().chain(former.map(|former| former.secret)).collect()
     }
 
     /// Moves up to the block that a feed has `reached`. Returns whether that is another.
@@ -177,16 +220,14 @@ pub fn resume(gateway: &Arc<Gateway>) {
 
 impl Sender {
     fn start(gateway: Arc<Gateway>, name: String, to: Subscription) {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
-        let (agent, removed) =
-            (config.timeout_global(Some(ANSWER_TIME_MAX)).build().into(), to.removed.clone());
+        let (agent, removed) = (delivery::agent(), to.removed.clone());
         let mut sender = Self { gateway, name, to, agent, pause: PAUSE_MIN };
         tokio::spawn(removed.run_until_cancelled_owned(async move {
             sender.gateway.tokens.revocations.checked.cancelled().await;
             // It may have been removed by that very check.
             while !sender.to.removed.is_cancelled() {
                 let Err(why) = sender.follow().await;
-                sender.rest(format!("cannot read the log: {why}")).await;
+                sender.rest(format!("cannot read the log: {why}"), Duration::ZERO).await;
             }
         }));
     }
@@ -208,11 +249,8 @@ impl Sender {
                     self.note_posted(Height(last.height)).await.map_err(|Refusal(_, why)| why)?;
                 }
                 for change in changes {
-                    while let Err(why) = self.post(&change).await {
-                        self.gateway.metrics.webhooks.get_or_create(&[("result", "failed")]).inc();
-                        self.rest(why).await;
-                    }
-                    self.gateway.metrics.webhooks.get_or_create(&[("result", "delivered")]).inc();
+                    let message = self.message(&change).await.map_err(|Refusal(_, why)| why)?;
+                    self.deliver(&message).await;
                     self.pause = PAUSE_MIN;
                 }
             }
@@ -240,7 +278,7 @@ impl Sender {
         }
         let posted = Some((height.0, block_at(&self.gateway, height).await?.root.to_string()));
         while let Err(Refusal(_, why)) = self.store(|own| own.posted.clone_from(&posted)) {
-            self.rest(format!("cannot store how far it has got: {why}")).await;
+            self.rest(format!("cannot store how far it has got: {why}"), Duration::ZERO).await;
         }
         self.to.posted = posted;
         Ok(())
@@ -270,45 +308,72 @@ impl Sender {
 
     /// This webhook's entry, and not that of a newer one with the same name.
     fn own<'a>(&self, all: &'a mut BTreeMap<String, Subscription>) -> Option<&'a mut Subscription> {
-        all.get_mut(&self.name).filter(|entry| entry.secret == self.to.secret)
+        all.get_mut(&self.name).filter(|entry| entry.digest() == self.to.digest())
     }
 
-    async fn rest(&mut self, why: String) {
-        tracing::warn!(webhook = self.name, retry_in_ms = self.pause.as_millis() as u64, "{why}");
+    /// Waits for at `least` so long, unless the webhook is resumed.
+    async fn rest(&mut self, why: String, least: Duration) {
+        let pause = self.pause.max(least);
+        tracing::warn!(webhook = self.name, retry_in_ms = pause.as_millis() as u64, "{why}");
+        let resumed = self.to.resumed.notified();
         if let Some(own) = self.own(&mut self.gateway.webhooks.rows()) {
             own.error = Some(why);
         }
-        sleep(self.pause).await;
+        _ = timeout(pause, resumed).await;
         self.pause = (2 * self.pause).min(PAUSE_MAX);
     }
 
-    async fn post(
-        &self,
-        AppointmentChange { kind, height, appointment }: &AppointmentChange,
-    ) -> Result<(), String> {
-        let kind = format!("appointment.{kind}");
-        let body = serde_json::json!({"type": kind, "data": {"height": height, "appointment": appointment}})
-            .to_string();
+    /// Returns once the receiver has taken `message`.
+    async fn deliver(&mut self, message: &Message) {
+        let resumed = self.to.resumed.clone();
+        loop {
+            let is_resumed = resumed.notified();
+            let secrets = self.own(&mut self.gateway.webhooks.rows()).filter(|own| !own.is_stopped).map(|own| own.secrets(crate::now().0));
+            let Some(secrets) = secrets else {
+                is_resumed.await;
+                continue;
+            };
+            let posted = message.post(&self.agent, &self.to.url, &secrets).await;
+            let result = if posted.is_ok() { "delivered" } else { "failed" };
+            self.gateway.metrics.webhooks.get_or_create(&[("result", result)]).inc();
+            match posted {
+                Ok(()) => return,
+                Err(Failure::Passing(why, least)) => self.rest(why, least).await,
+                Err(Failure::Gone) => match self.store(|own| own.is_stopped = true) {
+                    Ok(()) => tracing::warn!(webhook = self.name, "{GONE}"),
+                    Err(Refusal(_, why)) => self.rest(format!("cannot store that it is stopped: {why}"), PAUSE_MAX).await,
+                },
+            }
+        }
+    }
+
+    async fn message(&self, AppointmentChange { kind, height, appointment }: &AppointmentChange) -> Result<Message, Refusal> {
+        let time = self.gateway.client().await?.block_time(Height(*height)).await?;
+        let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
+        let body = serde_json::json!({
+            "type": format!("appointment.{kind}"),
+            "timestamp": format!("{timestamp:.3}"),
+            "data": {"height": height, "appointment": appointment},
+        });
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
         // lost may have had the same sequence.
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
-        let (id, seconds) =
-            (format!("{}-{}{tag}", appointment.id, appointment.sequence), crate::now().0 / 1000);
-        let mut mac = Hmac::<sha2::Sha256>::new_from_slice(&self.to.secret).expect("HMAC takes any key");
-        mac.update(format!("{id}.{seconds}.{body}").as_bytes());
-        let request = (self.agent.post(&self.to.url).content_type("application/json"))
-            .header("webhook-id", id)
-            .header("webhook-timestamp", seconds)
-            .header(
-                "webhook-signature",
-                format!("v1,{}", BASE64_STANDARD.encode(mac.finalize().into_bytes())),
-            );
-        let sent =
-            tokio::task::spawn_blocking(move || request.send(body)).await.map_err(|why| why.to_string())?;
-        let status = sent.map_err(|why| format!("the receiver does not answer: {why}"))?.status();
-        status.is_success().then_some(()).ok_or_else(|| format!("the receiver answered {status}"))
+        Ok(Message { id: format!("{}-{}{tag}", appointment.id, appointment.sequence), body: body.to_string() })
     }
+}
+
+fn no_webhook(name: &str) -> Refusal {
+    Refusal(StatusCode::NOT_FOUND, format!("there is no webhook named {name}: list them to see their names"))
+}
+
+/// Changes the webhook `name`, on disk too, and returns it as it then is.
+fn change(gateway: &Gateway, name: &str, how: impl FnOnce(&mut Subscription)) -> Result<Subscription, Refusal> {
+    gateway.webhooks.change(|all| {
+        let to = all.get_mut(name).ok_or_else(|| no_webhook(name))?;
+        how(to);
+        Ok(to.clone())
+    })
 }
 
 /// List the webhooks.
@@ -333,19 +398,8 @@ pub async fn add_webhook(
     }
     let (latest, secret) = (gateway.client().await?.latest().await?.id(), rand::random());
     let (delivered_through, root) = (latest.height.0, Some(latest.root.to_string()));
-    let (made_by, maker, removed) =
-        (by.token.name.clone(), Some(by.digest.clone()), CancellationToken::new());
-    let to = Subscription {
-        url,
-        secret,
-        delivered_through,
-        root,
-        posted: None,
-        made_by,
-        maker,
-        error: None,
-        removed,
-    };
+    let (made_by, maker) = (by.token.name.clone(), Some(by.digest.clone()));
+    let to = Subscription { url, secret, delivered_through, root, made_by, maker, ..Default::default() };
     gateway.webhooks.change(|all| {
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());
@@ -359,10 +413,25 @@ pub async fn add_webhook(
         Ok(())
     })?;
     tracing::info!(name, by = by.token.name, "added a webhook");
-    let made =
-        Webhook { secret: Some(format!("whsec_{}", BASE64_STANDARD.encode(secret))), ..to.show(&name) };
+    let made = to.show_with_secret(&name);
     Sender::start(gateway, name, to);
     Ok(Json(made))
+}
+
+/// Give a webhook a new secret. For 24 hours each post is signed with the old one too.
+#[utoipa::path(post, path = "/v1/webhooks/{name}/rotate", responses((status = 200, description = "The webhook, with its new secret", body = Webhook)))]
+pub async fn rotate_webhook(State(gateway): Shared, Extension(by): Extension<Grant>, Path(name): Path<String>) -> Reply<Webhook> {
+    let to = change(&gateway, &name, |to| to.rotate(crate::now().0))?;
+    tracing::info!(name, by = by.token.name, "replaced a webhook's secret");
+    Ok(Json(to.show_with_secret(&name)))
+}
+
+/// Post again at once, after a receiver's 410 or `Retry-After`. No change is skipped.
+#[utoipa::path(post, path = "/v1/webhooks/{name}/resume", responses((status = 200, description = "The webhook", body = Webhook)))]
+pub async fn resume_webhook(State(gateway): Shared, Path(name): Path<String>) -> Reply<Webhook> {
+    let to = change(&gateway, &name, |to| to.is_stopped = false)?;
+    to.resumed.notify_waiters();
+    Ok(Json(to.show(&name)))
 }
 
 /// Stop a webhook. What it had not delivered is not sent.
@@ -372,13 +441,7 @@ pub async fn remove_webhook(
     Extension(by): Extension<Grant>,
     Path(name): Path<String>,
 ) -> Reply<Revoked<Webhook>> {
-    let none = || {
-        Refusal(
-            StatusCode::NOT_FOUND,
-            format!("there is no webhook named {name}: list them to see their names"),
-        )
-    };
-    let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(none))?;
+    let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(|| no_webhook(&name)))?;
     removed.removed.cancel();
     gateway.tokens.revocations.note(&[removed.digest()]);
     tracing::info!(name, by = by.token.name, "removed a webhook");
@@ -393,6 +456,18 @@ mod tests {
     use proofs::Hash;
 
     use super::*;
+
+    #[test]
+    fn a_replaced_secret_signs_for_a_day_and_the_webhook_keeps_its_digest() {
+        let mut to = Subscription::default();
+        let (first, digest) = (to.secret, to.digest());
+        to.rotate(0);
+        let second = to.secret;
+        to.rotate(1);
+        let to: Subscription = toml::from_str(&toml::to_string(&to).unwrap()).unwrap();
+        assert_eq!(to.secrets(OVERLAP_MS - 1), [to.secret, second, first]);
+        assert_eq!((to.secrets(OVERLAP_MS + 1), to.digest()), (vec![to.secret], digest));
+    }
 
     #[tokio::test]
     async fn a_webhook_stores_the_height_and_the_root_of_one_block_though_its_feed_moves_on() {

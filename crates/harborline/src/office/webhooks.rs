@@ -17,19 +17,37 @@ pub enum Command {
     },
     /// List the webhooks, with the height that each has delivered through and why it is held up
     List(Whose),
+    /// Print a new secret for a webhook. For 24 hours each post is signed with the old one too
+    Rotate(Named),
+    /// Post again at once, after the receiver's 410 or Retry-After. No change is skipped
+    Resume(Named),
     /// Stop a webhook
-    Remove {
-        name: String,
-        #[command(flatten)]
-        whose: Whose,
-    },
+    Remove(Named),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Named {
+    name: String,
+    #[command(flatten)]
+    whose: Whose,
+}
+
+fn say_secret(webhook: Webhook) -> Result<()> {
+    say!("{}", webhook.secret.context("the gateway gave no secret")?);
+    Ok(())
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { name, url, whose } => {
-            let made: Webhook = whose.gateway()?.manage("POST", "/v1/webhooks", &NewWebhook { name, url })?;
-            say!("{}", made.secret.context("the gateway gave no secret")?);
+            say_secret(whose.gateway()?.manage("POST", "/v1/webhooks", &NewWebhook { name, url })?)?;
+        }
+        Command::Rotate(Named { name, whose }) => {
+            say_secret(whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/rotate"), &())?)?;
+        }
+        Command::Resume(Named { name, whose }) => {
+            let Webhook { name, .. } = whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/resume"), &())?;
+            say!("{name} is resumed");
         }
         Command::List(whose) => {
             let WebhookList { webhooks } = whose.gateway()?.get("/v1/webhooks", &[])?;
@@ -37,7 +55,7 @@ pub fn run(command: Command) -> Result<()> {
                 say!("{name}\t{url}\t{delivered_through}\t{}", error.as_deref().unwrap_or("ok"));
             }
         }
-        Command::Remove { name, whose } => {
+        Command::Remove(Named { name, whose }) => {
             let Revoked { what: Webhook { name, .. }, logged } =
                 whose.gateway()?.manage("DELETE", &format!("/v1/webhooks/{name}"), &())?;
             say!("{name} is removed");

@@ -95,6 +95,12 @@ pub async fn list_appointments(
     Ok(Json(gateway.freight_since(since).await?.appointments(&on.day).await?))
 }
 
+/// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
+#[utoipa::path(get, path = "/v1/stranded-appointments", params(Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
+pub async fn stranded_appointments(State(gateway): Shared, Query(since): Query<Since>) -> Reply<Appointments> {
+    Ok(Json(gateway.freight_since(since).await?.stranded_appointments().await?))
+}
+
 /// One of this broker's appointments, which may have been cancelled.
 #[utoipa::path(get, path = "/v1/appointments/{id}", params(Since), responses((status = 200, description = "The appointment", body = Appointment)))]
 pub async fn get_appointment(

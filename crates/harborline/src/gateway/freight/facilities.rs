@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, PlanChanges, Stranding};
+use freight::{Error, Facilities, Facility, FacilityDay, FreeDoors, Plan, PlanChanges, Stranding};
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -158,9 +158,14 @@ pub async fn facility_changes(
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let ((from, doubt), ids) = (start.height(&gateway, &headers).await?, Ids::of(&gateway));
+    let freight = gateway.known_freight().await?;
+    // Only a fresh read shows that there is no such facility, and only a facility that seems not to exist needs one.
+    if let Err(Error::NotFound(_)) = freight.facility(&id).await {
+        gateway.freight_since(Since { min_height: None }).await?.facility(&id).await?;
+    }
     let place = gateway.client().await?.vouched_place(from);
     let later =
-        stream::unfold(Some(gateway.known_freight().await?.watch_facility(&id, place)?), async |watch| {
+        stream::unfold(Some(freight.watch_facility(&id, place)?), async |watch| {
             let mut watch = watch?;
             let next = watch.next().await.map(|changes| changes.to.height());
             let watch = next.is_ok().then_some(watch);

@@ -110,6 +110,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(facilities::facility_changes))
         .routes(routes!(appointments::list_appointments, appointments::book_appointment))
         .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
+        .routes(routes!(appointments::stranded_appointments))
         .routes(routes!(appointments::move_appointment))
         .routes(routes!(appointments::appointment_history))
         .routes(routes!(appointments::appointment_receipt))
