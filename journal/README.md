@@ -191,6 +191,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An edit that undid a colleague's](edit-over-a-colleagues.md)
 - [A second tab booked a load again](second-tab.md)
 - [The console showed what was not so](console-showed-what-was-not-so.md)
+- [The console joined two loads, and kept quiet about strandings](console-drafts-and-notices.md)
+- [Where the gateway departed from standards](http-standards.md)
 - [Python and the console misreported a write](clients-at-their-edges.md)
 - [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)
@@ -217,6 +219,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
 - [Repeated requests that got wrong answers](repeated-requests.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+- [An invitation or a revoked peer opened later loads](sealing-key-in-invitations.md)
+- [Tokens and keys that rested on one disk or one port](secrets-on-one-disk.md)
 - [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [Peers that were named by each other's numbers could not be revoked](peers-named-by-numbers.md)

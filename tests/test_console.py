@@ -140,13 +140,15 @@ def work_a_day(federation, page, size):
 
     go("Facilities")
     button(page, "Add a facility").click()
-    for name, text in {"Id": "ORD-17", "Name": "O'Hare cross-dock", "Doors": "1, 2, 3A, 3B", "Time zone": "America/Chicago"}.items():
+    for name, text in {"Id": "ORD-17", "Name": "O'Hare cross-dock", "Doors": "1-2, 3A, 3B", "Time zone": "America/Chicago"}.items():
         field(page, name).fill(text)
-    field(page, "Monday").fill("06:00-12:00, 12:30-18:00")
+    field(page, "Monday").fill("6:00-12:00, 12:30 to 6 PM")
+    field(page, "Sunday").fill("Closed")
     look("1-facility")
     button(page, "Save").click()
     expect(view).to_contain_text("ORD-17: O'Hare cross-dock")
     expect(panel).to_contain_text("06:00-12:00, 12:30-18:00")
+    expect(panel).to_contain_text("1, 2, 3A, 3B")
 
     federation.add_facility("b1", "MDW-2", name="Midway cold store")
     for broker, clock, door, minutes, load in [
@@ -422,7 +424,8 @@ def test_a_kiosk_and_one_who_may_only_read_are_offered_no_write(federation, visi
     federation.ask("b0", f"POST /v1/trailers/T-1/{DAY}/space", {"pallets": 1, "load": "L1"})
     with running("join", federation.run("invite", "--kiosk"), "--dir", tmp_path / "kiosk", "--name", "kiosk") as kiosk:
         assert any(line.startswith("serving") for line in kiosk.stdout)
-        for link in [federation.run("console", "--dir", tmp_path / "kiosk"), federation.run("token", "create", "wall", "--scope", "read", "--link")]:
+        federation.run("token", "create", "wall", "--scope", "read")
+        for link in [federation.run("console", "--dir", tmp_path / "kiosk"), federation.run("console", "--as", "wall")]:
             page = visit(f"{link}&facility={facility}&day={DAY}")
             expect(page.locator("#who")).to_contain_text("read only")
             for view, opened, shown in [("Doors", "^08:00, door 1", "History"), ("Trailers", "^T-1", "Yours: 1 pallet"), ("Facilities", "^owned", "Slots")]:
@@ -496,8 +499,8 @@ def test_a_tab_that_is_out_of_sight_asks_for_nothing_and_learns_what_it_missed(f
 def test_the_token_is_asked_for_and_is_kept_from_the_address_bar_and_from_other_users(federation, visit, tmp_path):
     own, rival = federation.peers[:2]
     page = visit(own["http"])
-    for peer, shown in [(rival, "not this peer's token"), (own, "b0 on p0")]:
-        page.get_by_label("Token").fill(peer["token"])
+    for peer, shown in [(rival, "You are not signed in"), (own, "b0 on p0")]:
+        page.get_by_label("Token").fill(federation.run("console", "--broker", peer["broker"]).rpartition("=")[2])
         page.keyboard.press("Enter")
         expect(page.get_by_text(shown)).to_be_visible()
     button(page, "Sign out").click()
