@@ -34,7 +34,9 @@ fn write_row(out: &mut impl Write, kept: &Kept) -> io::Result<()> {
 }
 
 fn read_row(input: &mut impl Read) -> io::Result<Option<Kept>> {
-    Ok(Line::deserialize_reader(input)?.map(|(row, past)| Kept::new(row, past)))
+    let line = Line::deserialize_reader(input)?;
+    unless(line.iter().all(|(row, past)| past.is_well_formed(&row.key)), "a row's past is cut short")?;
+    Ok(line.map(|(row, past)| Kept::new(row, past)))
 }
 
 impl Client {
@@ -168,7 +170,7 @@ fn read_as<E: From<BadProof> + From<io::Error>>(
                 "the rows are out of order",
             )?;
             planter.push(kept.lend());
-            let has_past = kept.past() != Past::default();
+            let has_past = !kept.past().heights.is_empty();
             match newest.get_mut(&kept.row.key) {
                 Some((_, was_rewritten)) => *was_rewritten = true,
                 None => give((kept.row, has_past))?,

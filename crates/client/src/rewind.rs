@@ -94,7 +94,6 @@ impl Core {
         if height >= tip.minus(WINDOW_BLOCKS).max(origin) { Ok(()) } else { Err(Error::NotHeld) }
     }
 
-    /// An imported row is in no block, so one that has been written over cannot be had.
     async fn rewind(&self, key: Key, height: Height, deadline: Instant) -> Result<ProvenRow, Error> {
         let history = self.history(&key, At::AtLeast(height), deadline).await?;
         let body = match history.last_up_to(height).filter(|written| *written > Height(0)) {

@@ -47,7 +47,7 @@ impl Chunk {
 
     pub fn check(self, tree: Hash, after: Option<&Key>) -> Result<ProvenChunk, BadProof> {
         BadProof::unless(
-            self.rows.iter().all(|(_, past)| past.is_well_formed()),
+            self.rows.iter().all(|(row, past)| past.is_well_formed(&row.key)),
             "a row's past is cut short",
         )?;
         BadProof::unless(!(self.more && self.rows.is_empty()), "the chunk gets nowhere")?;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::row::{Kept, Leaf, Path, Row};
+use crate::row::{Kept, Leaf, PastDigest, Path, Row};
 use crate::trie::{Hashed, Hasher, Later, Prefix, Span, start_of};
 use crate::{Hash, Key, Position, Value, Writer};
 
@@ -94,18 +94,18 @@ impl<'a> LentRow<'a> {
 pub struct Lent<'a> {
     pub path: &'a [u8],
     pub row: LentRow<'a>,
-    /// Empty, or the chain over the heights of its earlier writes and then their encoding.
+    /// Its [`Past`](crate::row::Past), as a keeper stores that.
     pub past: &'a [u8],
 }
 
 impl Lent<'_> {
-    pub(crate) fn chain(self) -> Option<Hash> {
-        self.past.first_chunk().copied().map(Hash)
+    pub(crate) fn past_digest(self) -> PastDigest {
+        PastDigest::of_stored(self.past)
     }
 
     /// Its leaf, given its row's digest.
     pub(crate) fn leaf(self, row: Hash) -> Leaf {
-        Leaf { row, height: self.row.position.height, past: self.chain() }
+        Leaf { row, height: self.row.position.height, past: self.past_digest() }
     }
 
     /// The hash of that leaf, which need not wait for the digest.
@@ -114,7 +114,7 @@ impl Lent<'_> {
         hasher.later(
             Hashed::Leaf,
             &[row],
-            &(self.row.position.height, self.chain(), Prefix::whole(self.path)),
+            &(self.row.position.height, self.past_digest(), Prefix::whole(self.path)),
         )
     }
 

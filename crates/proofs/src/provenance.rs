@@ -75,8 +75,8 @@ pub struct Earlier {
 pub enum Held {
     /// Its newest write, if it had one.
     Row(Option<Row>),
-    /// That write has been written over, and no block need have it: it was imported, came before a recovery, or is older
-    /// than the key's history.
+    /// That write has been written over, and no block need have it: protocol version 1 imported it, it came before a
+    /// recovery, or it is older than the key's history.
     Unknown,
 }
 
@@ -131,6 +131,7 @@ impl Premise {
                 check_body(&body, &block)?;
                 Some(body)
             }
+            (Some(Height(0)), None) if history.imported().is_some() => None,
             (Some(written), None) if Self::may_lack(genesis, written) => return Ok(Held::Unknown),
             (None, _) if !history.is_whole() => return Ok(Held::Unknown),
             _ => None,

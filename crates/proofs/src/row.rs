@@ -94,59 +94,148 @@ impl AsRef<[u8]> for Path {
 pub struct Leaf {
     pub(crate) row: Hash,
     pub(crate) height: Height,
-    /// The hash chain over the heights of the key's earlier writes.
-    pub(crate) past: Option<Hash>,
+    pub(crate) past: PastDigest,
+}
+
+/// What a leaf commits to of its key's [`Past`]. Protocol version 1 has only the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum PastDigest {
+    None,
+    /// The hash chain over the heights of the key's earlier writes. It starts from the key's imported row, if any.
+    Chain(Hash),
+    /// The leaf's row was imported, and has not been written over.
+    Import,
 }
 
 fn chain(past: Option<Hash>, height: Height) -> Option<Hash> {
     Some(Hashed::Past.hash(&(past, height)))
 }
 
-impl Leaf {
-    pub(crate) fn after(old: Option<Self>, row: Hash, height: Height) -> Self {
-        Self { row, height, past: old.and_then(|old| chain(old.past, old.height)) }
+impl From<Option<Hash>> for PastDigest {
+    fn from(chain: Option<Hash>) -> Self {
+        chain.map_or(Self::None, Self::Chain)
     }
 }
 
-/// The heights of a key's earlier writes, oldest first.
+impl PastDigest {
+    pub(crate) fn of_stored(stored: &[u8]) -> Self {
+        if stored == Past::STORED_IMPORT {
+            Self::Import
+        } else {
+            stored.first_chunk().copied().map(Hash).into()
+        }
+    }
+}
+
+impl Leaf {
+    pub(crate) fn after(old: Option<Self>, row: Hash, height: Height) -> Self {
+        Self { row, height, past: old.and_then(|old| chain(old.chain(), old.height)).into() }
+    }
+
+    /// The hash chain that the key's next write extends.
+    pub(crate) fn chain(self) -> Option<Hash> {
+        match self.past {
+            PastDigest::None => None,
+            PastDigest::Chain(chain) => Some(chain),
+            PastDigest::Import => Some(self.row),
+        }
+    }
+}
+
+/// The heights of a key's earlier writes, oldest first, and what came before those.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Past {
-    /// The chain over heights that no longer fit. Only the log has those.
-    pub forgotten: Option<Hash>,
+    pub start: Start,
     pub heights: List<Height, { Past::HEIGHTS_MAX }>,
+}
+
+/// How a key's past begins. Protocol version 1 has only the first two, so it keeps no imported row that is written over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Start {
+    #[default]
+    Nothing,
+    /// The chain over heights that no longer fit. Only the log has those.
+    Forgotten(Hash),
+    /// The key's row is still the imported one, so there is no need for a copy.
+    Import,
+    /// The row that the key was imported with. No block has it, so it stays beside the key's later rows.
+    Imported(Box<Row>),
+}
+
+impl Start {
+    fn chain(&self) -> Option<Hash> {
+        match self {
+            Self::Nothing | Self::Import => None,
+            Self::Forgotten(chain) => Some(*chain),
+            Self::Imported(row) => Some(row.digest()),
+        }
+    }
 }
 
 impl Past {
     /// A counter may be written in every block for years, and its row must still fit in a message.
     pub const HEIGHTS_MAX: usize = 10_000;
+    const STORED_IMPORT: &[u8] = &[0];
 
-    /// Nothing may be forgotten while there is room for it.
-    pub(crate) fn is_well_formed(&self) -> bool {
-        self.forgotten.is_none() || self.heights.len() == Self::HEIGHTS_MAX
+    /// The past of a row that a federation is founded with.
+    pub fn of_import() -> Self {
+        Self { start: Start::Import, heights: List::default() }
+    }
+
+    /// Whether this may be the past of `key` in a tree. No two that are well formed have the same digest, so a keeper
+    /// cannot leave out a height or an imported row that there is room for.
+    pub fn is_well_formed(&self, key: &Key) -> bool {
+        let is_from_genesis = self.heights.first() == Some(&Height(0));
+        match &self.start {
+            Start::Nothing => true,
+            Start::Forgotten(_) => self.heights.len() == Self::HEIGHTS_MAX && !is_from_genesis,
+            Start::Import => self.heights.is_empty(),
+            Start::Imported(row) => is_from_genesis && row.key == *key,
+        }
     }
 
     pub(crate) fn chain(&self) -> Option<Hash> {
-        self.heights.iter().copied().fold(self.forgotten, chain)
+        self.heights.iter().copied().fold(self.start.chain(), chain)
     }
 
-    /// What a keeper stores for a past: nothing if it is empty, and else its chain and then its encoding.
+    /// What a keeper stores for a past: nothing if it is empty, one byte for an import's, and else its chain and then
+    /// its encoding.
     fn stored(&self, chain: Option<Hash>) -> Vec<u8> {
-        chain.map(|chain| encode(&(chain, self))).unwrap_or_default()
+        match chain {
+            Some(chain) => encode(&(chain, self)),
+            None if self.start == Start::Import => Self::STORED_IMPORT.to_vec(),
+            None => Vec::new(),
+        }
     }
 
     /// A past that was damaged comes back empty, which no one will believe.
     fn from_stored(stored: &[u8]) -> Self {
+        if stored == Self::STORED_IMPORT {
+            return Self::of_import();
+        }
         stored.get(32..).and_then(|past| decode(past).ok()).unwrap_or_default()
+    }
+
+    /// The same past, with a copy of `row` if that is the key's imported row.
+    pub(crate) fn with_import(self, row: LentRow) -> Self {
+        match (self.start == Start::Import).then(|| row.to_row()).flatten() {
+            Some(row) => Self { start: Start::Imported(row.into()), ..self },
+            None => self,
+        }
     }
 
     /// The stored past of `old`, with more heights after it.
     pub(crate) fn extended(old: Lent, later: &[Height]) -> Vec<u8> {
-        let past = Self::from_stored(old.past);
-        let heights = [&past.heights, later].concat();
+        let Self { mut start, heights } = Self::from_stored(old.past).with_import(old.row);
+        let so_far =
+            if let PastDigest::Chain(chain) = old.past_digest() { Some(chain) } else { start.chain() };
+        let heights = [&heights, later].concat();
         let (dropped, heights) = heights.split_at(heights.len().saturating_sub(Self::HEIGHTS_MAX));
-        let forgotten = dropped.iter().copied().fold(past.forgotten, chain);
-        let past = Self { forgotten, heights: List::first_of(heights.iter().copied()) };
-        past.stored(later.iter().copied().fold(old.chain(), chain))
+        for height in dropped {
+            start = chain(start.chain(), *height).map_or(Start::Nothing, Start::Forgotten);
+        }
+        let past = Self { start, heights: List::first_of(heights.iter().copied()) };
+        past.stored(later.iter().copied().fold(so_far, chain))
     }
 }
 

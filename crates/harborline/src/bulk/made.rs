@@ -44,7 +44,7 @@ impl Made {
             hex::encode_to_slice(Hash::of("made up", &(number, slot)).0, &mut text[..64]).expect("it fits");
             let value = Value::new(text[..ROW_BYTES - key.as_str().len()].to_vec()).ok();
             let row = Row { key, value, writer: Default::default(), position: Default::default() };
-            Kept::new(row, Past::default())
+            Kept::new(row, Past::of_import())
         })
     }
 }

@@ -221,8 +221,13 @@ fn whole_history(gateway: &Remote, key: &Key) -> Result<History> {
 
 fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
     let all = whole_history(gateway, key)?;
-    let mut words =
-        String::from(if all.imported { "It had a value when the federation was founded.\n" } else { "" });
+    let mut words = match all.imported_value.as_ref().zip(all.imported_writer.as_ref()) {
+        Some((value, writer)) => {
+            format!("It was {writer}'s, with {value}, when the federation was founded.\n")
+        }
+        None if all.imported => "It had a value when the federation was founded.\n".into(),
+        None => String::new(),
+    };
     for Written { height, time, writer, value, .. } in &all.writes {
         let what = value.as_ref().map_or("deleted it".into(), |value| format!("wrote {value}"));
         words += &format!("{}  height {height}  {writer} {what}\n", crate::past::date(Time(*time)));

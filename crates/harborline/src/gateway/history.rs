@@ -31,6 +31,10 @@ pub struct History {
     pub gap: bool,
     /// Whether the federation was founded with a value for this key.
     pub imported: bool,
+    /// That value. It is null in a log that was founded on protocol version 1, which did not keep it.
+    pub imported_value: Option<Content>,
+    /// The broker whose row that was.
+    pub imported_writer: Option<String>,
     /// Oldest first.
     pub writes: Vec<Written>,
     /// Null on the last page. Otherwise ask again with this as `after`.
@@ -97,7 +101,9 @@ pub async fn history(
     let (later, gap) = following(proven.heights(), proven.is_whole(), Height(page.after.unwrap_or(0)));
     let writes =
         client.first_writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect(), PAGE_BYTES).await?;
-    gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
+    gateway
+        .meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row).chain(proven.imported())))
+        .await?;
     let shown = writes.iter().map(|client::Written { row, time, id }| Written {
         height: row.position.height.0,
         index: row.position.index,
@@ -113,6 +119,8 @@ pub async fn history(
         complete: proven.is_whole(),
         gap,
         imported: proven.heights().first() == Some(&Height(0)),
+        imported_value: proven.imported().and_then(|row| row.value.as_ref()).map(Into::into),
+        imported_writer: proven.imported().map(|row| gateway.broker_name(row.writer.broker)),
         writes: shown.collect(),
         next: reached.filter(|reached| later.last() != Some(reached)).map(|reached| reached.0),
     }))

@@ -134,8 +134,7 @@ async fn held_at(
 async fn row_before(client: Client, row: Row) -> Result<Option<Row>, client::Error> {
     let history = client.history(&row.key, row.position.height).await?;
     match history.heights().iter().rfind(|height| **height < row.position.height) {
-        // An imported row is in no block.
-        Some(Height(0)) => Err(client::Error::NotHeld),
+        Some(Height(0)) => history.imported().cloned().map(Some).ok_or(client::Error::NotHeld),
         Some(height) => {
             let last = client.writes(&row.key, vec![*height]).await?.pop();
             last.map(|write| Some(write.row)).ok_or(client::Error::NotHeld)

@@ -443,7 +443,7 @@ fn a_watch_that_resumes_after_a_long_break_hears_of_displacements_during_it_and_
 }
 
 #[test]
-fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_cannot_tell_who_held_it() {
+fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_was_displaced() {
     let mut rows = tempfile::NamedTempFile::new().unwrap();
     writeln!(rows, "{}", json!({"key": SLOT, "value": "L1", "broker": "b0"})).unwrap();
     let federation = Federation::start(&format!("--import {}", rows.path().display()));
@@ -460,7 +460,8 @@ fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_cannot_tell_wh
         let line = resumed.recv_timeout(deadline.saturating_duration_since(Instant::now()));
         kinds.extend(line.expect("it waits for a block 0").strip_prefix("event: ").map(str::to_owned));
     }
-    assert_eq!(kinds, ["changes", "notice", "changes"]);
+    assert_eq!(kinds, ["changes", "changes", "displaced"]);
+    has(&ann.get(&format!("/v1/history/{SLOT}")), json!({"imported_value": "L1", "imported_writer": "b0"}));
 }
 
 #[test]

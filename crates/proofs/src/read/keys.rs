@@ -69,6 +69,7 @@ impl ProvenRow {
         body: Option<&Body>,
     ) -> Option<Self> {
         let row = match history.last_up_to(height) {
+            Some(Height(0)) => Some(history.imported().filter(|row| row.key == *key)?.clone()),
             Some(written) => Some(body?.rows(written).filter(|row| row.key == *key).last()?),
             None => history.is_whole().then_some(None)?,
         };

@@ -1,6 +1,7 @@
 //! Proofs about rows, against a plain map of every write.
 
 mod honest;
+mod imports;
 mod lies;
 mod limits;
 

@@ -42,7 +42,7 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
 
 /// Puts one shard's rows in the trie's order. Of several with one key, the last wins.
 pub fn in_order(rows: Vec<Row>) -> Vec<Kept> {
-    let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::default())).collect();
+    let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::of_import())).collect();
     // Numbers sort much faster than paths, and leave little for the second sort to do.
     rows.sort_by_cached_key(|kept| start_of(&kept.path));
     rows.sort_by(|a, b| a.path.cmp(&b.path));

@@ -118,7 +118,6 @@ fn a_silent_keeper_does_not_use_up_the_patience_of_a_read_at_a_height_that_the_o
 }
 
 #[test]
-#[should_panic(expected = "an imported row is refused: NotHeld")]
 fn an_imported_row_that_was_written_over_reads_as_it_was_after_all_keepers_have_restarted() {
     play(Plan { imported: 30, ..calm(4) }, async |sim| {
         let row = sim.plan.rows().remove(0);

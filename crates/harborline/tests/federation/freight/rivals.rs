@@ -139,7 +139,6 @@ fn a_receipt_is_held_to_the_plan_that_its_facility_had_when_it_was_booked() {
 }
 
 #[test]
-#[should_panic(expected = "the receipt does not prove its door")]
 fn a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced() {
     let old = Federation::start("--peers 2 --shards 2");
     old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));

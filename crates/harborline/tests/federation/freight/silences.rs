@@ -280,7 +280,6 @@ fn a_rival_that_keeps_rewriting_its_plan_cannot_have_a_slow_look_up_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the list is refused")]
 fn a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan() {
     let old = Federation::start("--peers 1");
     old.peers[0].expect(200, "PUT /v1/facilities/f", plan(&["A"]));
