@@ -5,7 +5,7 @@ use proofs::codec::{decode, encode};
 use proofs::registry::{Applicant, Card};
 use serde_json::from_slice;
 
-use crate::bulk::listed;
+use crate::bulk::lines;
 use crate::bulk::owners::{LostRoots, Owners};
 use crate::gateway::shapes::{self, Booking, Held, Move, Transaction};
 use crate::gateway::tokens::NewToken;
@@ -31,7 +31,7 @@ pub fn body(bytes: &[u8]) -> bool {
         })
         | from_slice::<NewToken>(bytes).is_ok()
         | from_slice::<NewWebhook>(bytes).is_ok()
-        | listed::parse(&String::from_utf8_lossy(bytes), &owners).is_ok()
+        | lines::parse(&String::from_utf8_lossy(bytes), &owners).is_ok()
 }
 
 pub fn cursor(bytes: &[u8]) -> bool {

@@ -502,6 +502,17 @@ fn once_let_go<T, E>(take: impl Fn() -> Result<T, E>) -> Result<T, E> {
     }
 }
 
+/// A text file as UTF-8. Editors and PowerShell save with a byte-order mark, and perhaps in UTF-16.
+pub fn open_text(path: &Path) -> Result<impl std::io::Read + use<>> {
+    let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(encoding_rs_io::DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file))
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    std::io::read_to_string(open_text(path)?)
+        .with_context(|| format!("cannot read {} as text", path.display()))
+}
+
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -27,11 +27,23 @@ impl Greeting {
         Ok(stream.flush().await?)
     }
 
-    /// Reads the other end's greeting, which must be the same as this one.
-    pub async fn expect(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<(), Fault> {
+    async fn hear(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, Fault> {
         let version = stream.read_u16_le().await?;
         let mut federation = vec![0; self.federation.len()];
         stream.read_exact(&mut federation).await?;
+        Ok(Self { version, federation })
+    }
+
+    /// Greets as no federation, which the other end answers by naming its own.
+    pub async fn ask_federation(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<FederationId> {
+        let nameless = Self::new(&FederationId(proofs::Hash::ZERO));
+        nameless.say(stream).await.ok()?;
+        codec::decode(&nameless.hear(stream).await.ok()?.federation).ok()
+    }
+
+    /// Reads the other end's greeting, which must be the same as this one.
+    pub async fn expect(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<(), Fault> {
+        let Self { version, federation } = self.hear(stream).await?;
         match version.cmp(&self.version) {
             Ordering::Greater => Err(Fault::TooNew(version)),
             Ordering::Less => Err(Fault::TooOld(version)),

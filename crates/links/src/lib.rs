@@ -33,7 +33,7 @@ use rand::rngs::SysRng;
 
 pub use fault::Fault;
 pub use frame::Incoming;
-pub use links::{Config, Links};
+pub use links::{Config, Links, federation_of};
 pub use nat::{RELAYS_MAX, relays_of, via};
 pub use relay::check_relay;
 pub use table::Counters;

@@ -38,6 +38,17 @@ const HANDSHAKES_MAX: usize = 1024;
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// The federation that `contact` says that it is of, if it answers.
+pub async fn federation_of(contact: &Contact, caller: &SecretKey) -> Option<FederationId> {
+    let ask = async {
+        let socket = tokio::net::TcpStream::connect(&*contact.address).await.ok()?;
+        let called = Tls::new(caller).connect(socket).await.ok();
+        let (_, mut stream) = called.filter(|(answered, _)| *answered == contact.key)?;
+        Greeting::ask_federation(&mut stream).await
+    };
+    tokio::time::timeout(HANDSHAKE_TIME_MAX, ask).await.ok()?
+}
+
 pub struct Config {
     pub secret: SecretKey,
     pub federation: FederationId,

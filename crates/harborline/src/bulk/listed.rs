@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::io::{BufWriter, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,18 +12,9 @@ use proofs::codec::{decode, encode};
 use proofs::row::Row;
 use proofs::{BrokerId, Hash, Key, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
-use serde::Deserialize;
 
 use super::owners::Owners;
-use super::{ByShard, InOrder, snapshot};
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Line {
-    key: String,
-    value: String,
-    broker: Option<serde_json::Value>,
-}
+use super::{ByShard, InOrder, lines, snapshot};
 
 /// Only the wanted shards have a scratch file.
 pub struct Listed(Vec<Option<Mutex<Scratch>>>);
@@ -31,17 +22,8 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 /// A file, and how many rows it has. Each comes with whether it is a deed that is due, and not a row of the import.
 type Scratch = (BufWriter<File>, u32);
 
-pub fn parse(line: &str, owners: &Owners) -> Result<Option<Row>> {
-    let line: Line = serde_json::from_str(line)?;
-    let name = line.broker.as_ref().map(|name| name.as_str().context("give the broker by its name"));
-    let key = Key::new(&line.key)?;
-    let broker = owners.place(&key, name.transpose()?)?;
-    let value = Value::new(line.value)?;
-    Ok(owners.keeps(&key, broker)?.then(|| first_row(key, Some(value), broker)))
-}
-
 /// Its broker matters in a held namespace, where no other may write over it.
-fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
+pub(super) fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
     Row { key, value, writer: Writer { broker, ..Writer::default() }, position: Default::default() }
 }
 
@@ -62,18 +44,7 @@ impl Listed {
                 .with_context(|| format!("cannot import {}", path.display()))?;
             return Ok(listed);
         }
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut lines = BufReader::new(file).lines().peekable();
-        ensure!(
-            lines.peek().is_some(),
-            "{} is empty, as a copy that failed would be: get it again, or leave out --import to start with no rows",
-            path.display()
-        );
-        for (number, line) in (1u64..).zip(lines) {
-            let row = line.map_err(Into::into).and_then(|line| parse(&line, owners));
-            let row = row.with_context(|| format!("cannot import line {number} of {}", path.display()))?;
-            row.into_iter().try_for_each(|row| listed.add(row, shards))?;
-        }
+        lines::read(path, owners, |row| listed.add(row, shards))?;
         Ok(listed)
     }
 

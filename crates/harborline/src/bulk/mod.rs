@@ -2,7 +2,8 @@
 //!
 //! Genesis holds only each shard's root. A machine builds the shards that its own peers keep, each of them once.
 
-pub mod listed;
+pub mod lines;
+mod listed;
 mod made;
 pub mod owners;
 mod roots;
@@ -44,6 +45,11 @@ type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;
 
 trait ByShard: Sync {
     fn rows(&self, shard: Shard) -> Result<InOrder<'_>>;
+}
+
+/// Whether `key` is in a resource, such as a facility, whose rows only seats write.
+fn is_resource(key: &proofs::Key) -> bool {
+    key.as_str().starts_with('~')
 }
 
 /// A founding peer on this machine.

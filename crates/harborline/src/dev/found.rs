@@ -55,7 +55,7 @@ impl Seed {
 }
 
 /// Writes the folder of each peer that is this machine's. The genesis file comes last, and marks the work done.
-pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
+pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let peers = args.peers.unwrap_or(PEERS_DEFAULT);
     let brokers = args.brokers.unwrap_or(peers);
     let seed = Seed(args.seed.as_ref().map_or_else(|| Hash(rand::random()), |seed| Hash::of("seed", seed)));
@@ -97,15 +97,30 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         args.roots.as_ref(),
     )?);
 
+    // The time of founding gives each log its own identity, even if its keys come from a seed that was used before.
+    let host = match local.is_empty() && hosts.len() == 1 {
+        true => Some(hosts_genesis(&registry).await?),
+        false => None,
+    };
+    let time = match &host {
+        Some(host) => host.founding().time,
+        None if hosts.len() == 1 => crate::now(),
+        // Machines that found side by side share no clock.
+        None => Time(0),
+    };
     let genesis = Genesis::new(Founding {
         name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
-        // Machines that share a seed do not share a clock.
-        time: if args.seed.is_some() { Time(0) } else { crate::now() },
+        time,
         settings,
         registry,
         imported,
         predecessor: None,
     })?;
+    ensure!(
+        host.is_none_or(|host| host.id() == genesis.id()),
+        "the federation on {} was founded with other flags: give the same here",
+        hosts[0]
+    );
     let (file, front) = (genesis.to_file(), genesis.to_front());
 
     let cores = std::thread::available_parallelism()?.get();
@@ -142,6 +157,18 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let share = Share { founders: peers, machines: hosts.len() as u32, machine: host_index as u32 };
     write_private(&dir.join("share.toml"), toml::to_string(&share)?.as_bytes())?;
     write_private(&dir.join("genesis"), &file)
+}
+
+/// Waits until the one machine that runs the peers has founded the federation, and asks the first of them.
+async fn hosts_genesis(registry: &Registry) -> Result<Genesis> {
+    let first = registry.peers().find_map(|(_, peer)| peer.contact()).context("there is no peer")?;
+    warn!("waiting for the peer at {}", first.address);
+    loop {
+        match links::federation_of(&first, &SecretKey::from_seed(rand::random())).await {
+            Some(federation) => return crate::roll::join::fetch_genesis(federation, &[first]).await,
+            None => tokio::time::sleep(std::time::Duration::from_millis(200)).await,
+        }
+    }
 }
 
 /// Every peer gets a few shards to keep. A small federation crosses three epochs in a busy minute; a large one

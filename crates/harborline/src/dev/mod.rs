@@ -124,7 +124,8 @@ pub async fn run(args: &Args) -> Result<()> {
         None => {}
     }
     let mut signals = Signals::watch()?;
-    let mut federation = Federation::start(args).await?;
+    let Some(founded) = signals.until_stopped(Federation::found(args)).await else { return Ok(()) };
+    let mut federation = Federation::resume(args, founded?).await?;
     let serve = async {
         let height = federation.ready().await?;
         let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
@@ -153,6 +154,11 @@ pub async fn run(args: &Args) -> Result<()> {
 impl Federation {
     /// Founds the federation if `args.dir` holds none, and starts its peers. If one cannot start, none does.
     pub async fn start(args: &Args) -> Result<Self> {
+        Self::resume(args, Self::found(args).await?).await
+    }
+
+    /// Returns the federation's folder, locked, and any ports that were chosen for it. This may wait for another machine.
+    async fn found(args: &Args) -> Result<(PathBuf, Claims)> {
         let dir = std::path::absolute(&args.dir)?;
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
@@ -160,8 +166,12 @@ impl Federation {
         let mut claims = Claims::default();
         // Only a federation that has run has this list, and one that has run is never founded over.
         if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
-            found::found(args, &dir, &mut claims)?;
+            found::found(args, &dir, &mut claims).await?;
         }
+        Ok((dir, claims))
+    }
+
+    async fn resume(args: &Args, (dir, mut claims): (PathBuf, Claims)) -> Result<Self> {
         let genesis = Arc::new(home::read_genesis(&dir)?);
         found::check_flags(args, &dir, &genesis)?;
 

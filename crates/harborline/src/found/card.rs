@@ -48,11 +48,11 @@ pub struct Found {
     /// A broker's stake, if it is not 1
     #[arg(long, value_name = "BROKER=STAKE", value_parser = stake)]
     stake: Vec<(String, u32)>,
-    /// Shared namespaces in which only a key's holder may change it. Freight's own are always among them
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "dock")]
+    /// More shared namespaces in which only a key's holder may change it. dock and trailer are held unless they are --open
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     held: Vec<Name>,
-    /// Shared namespaces in which any broker may change any key
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "trailer")]
+    /// Shared namespaces in which any broker may change any key, even a rival's booking
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     open: Vec<Name>,
     /// A power of two that can never be changed. Allow one for every two million keys
     #[arg(long, default_value_t = 64)]
@@ -86,9 +86,8 @@ impl Card {
     }
 
     fn read(path: &Path) -> Result<Self> {
-        let (signature, card): (Signature, Self) =
-            code::read(&String::from_utf8_lossy(&home::read(path)?))
-                .context("that is no signed card. If an earlier version printed it, print it again")?;
+        let (signature, card): (Signature, Self) = code::read(&home::read_text(path)?)
+            .context("that is no signed card. If an earlier version printed it, print it again")?;
         ensure!(
             card.broker.root.signed(&card.digest(), &signature),
             "nothing changed: {}'s card is forged. Get it from that broker",
@@ -147,6 +146,22 @@ fn check_relays(cards: &[Card]) -> Result<()> {
     Ok(())
 }
 
+/// No namespace is open unless the founders name it so.
+fn namespaces(held: &[Name], open: &[Name]) -> Result<Vec<Namespace>> {
+    for name in open {
+        ensure!(!freight::NAMESPACES.contains(&&**name), "{name}/ is freight's, and cannot be open");
+    }
+    let mut usual: Vec<Name> = ["dock", "trailer"]
+        .into_iter()
+        .chain(freight::NAMESPACES)
+        .map(str::parse)
+        .collect::<Result<_, _>>()?;
+    usual.retain(|name| !held.contains(name) && !open.contains(name));
+    let shared = |sharing| move |name: &Name| Namespace { name: name.clone(), sharing };
+    let held = held.iter().chain(&usual).map(shared(Sharing::Held { steward: None }));
+    Ok(held.chain(open.iter().map(shared(Sharing::Open))).collect())
+}
+
 pub fn found(args: &Found) -> Result<()> {
     home::check_absent(&args.out)?;
     let read = |path: &PathBuf| Card::read(path).with_context(|| format!("cannot use {}", path.display()));
@@ -173,14 +188,7 @@ pub fn found(args: &Found) -> Result<()> {
             None => bail!("--stake names {name}, who has no card here"),
         }
     }
-    let shared = |sharing| move |name: &Name| Namespace { name: name.clone(), sharing };
-    let mut held = args.held.clone();
-    for name in freight::NAMESPACES {
-        ensure!(args.open.iter().all(|open| **open != *name), "{name}/ is freight's, and cannot be open");
-        held.extend(args.held.iter().all(|held| **held != *name).then(|| name.parse()).transpose()?);
-    }
-    let held = held.iter().map(shared(Sharing::Held { steward: None }));
-    let namespaces = held.chain(args.open.iter().map(shared(Sharing::Open))).collect();
+    let namespaces = namespaces(&args.held, &args.open)?;
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
     let registry = Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?;

@@ -227,6 +227,8 @@ mod tests {
             complete: first == 1,
             gap,
             imported: false,
+            imported_value: None,
+            imported_writer: None,
             writes,
             next: None,
         }

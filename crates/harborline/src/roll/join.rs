@@ -207,20 +207,27 @@ pub async fn apply(mut args: Apply) -> Result<()> {
     Ok(())
 }
 
+/// The front of the genesis file, from any of `contacts`.
+pub async fn fetch_genesis(federation: FederationId, contacts: &[Contact]) -> Result<Genesis> {
+    fetch(federation, contacts, Question::Genesis, |_, answer| {
+        let Answer::Genesis(front) = answer else { return None };
+        Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == federation)
+    })
+    .await
+}
+
 /// Leaves `home` ready to run, with `settings` unless it has its own already.
 pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()> {
     if !home.exists() {
-        let genesis = fetch(code, Question::Genesis, |_, answer| {
-            let Answer::Genesis(front) = answer else { return None };
-            Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == code.federation)
-        })
-        .await?;
+        let genesis = fetch_genesis(code.federation, &code.contacts).await?;
         let mut pin = None;
         if code.pin.height > genesis.federation().settings.origin {
             let pinned = |advance: Option<Box<Advance>>, _| {
                 CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
             };
-            pin = Some(fetch(code, Question::Header(code.pin.height), pinned).await?);
+            pin = Some(
+                fetch(code.federation, &code.contacts, Question::Header(code.pin.height), pinned).await?,
+            );
         }
         create(home, &genesis, settings, Some(code.sealing), pin)?;
     }
@@ -285,20 +292,19 @@ fn card(home: &Home, may_vote: bool) -> Result<Card> {
 
 /// Asks the code's contacts in turn, until one gives an answer that passes `check`.
 async fn fetch<T>(
-    code: &Code,
+    federation: FederationId,
+    contacts: &[Contact],
     question: Question,
     check: impl Fn(Option<Box<Advance>>, Answer) -> Option<T>,
 ) -> Result<T> {
     let (heard, mut events) = mpsc::channel(16);
-    let links = Links::start(
-        links::Config::new(SecretKey::from_seed(rand::random()), code.federation),
-        move |event| {
+    let links =
+        Links::start(links::Config::new(SecretKey::from_seed(rand::random()), federation), move |event| {
             _ = heard.try_send(event);
             std::future::ready(())
-        },
-    );
+        });
     let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
-    for contact in &code.contacts {
+    for contact in contacts {
         links.learn(contact.clone());
         links.send(&contact.key, Lane::Urgent, ask.clone().into());
         let reply = async {
@@ -321,7 +327,7 @@ async fn fetch<T>(
         }
     }
     links.close();
-    let first = code.contacts.first().context("the code names no peer: ask for a new one")?;
+    let first = contacts.first().context("the code names no peer: ask for a new one")?;
     bail!(
         "nothing changed: no peer in the code answered, not even {}. Check your connection, or ask for a new code",
         first.address

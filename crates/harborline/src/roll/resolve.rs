@@ -139,7 +139,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 fn load(file: &Path) -> Result<Paper> {
-    let paper: Paper = code::read(&String::from_utf8_lossy(&home::read(file)?))?;
+    let paper: Paper = code::read(&home::read_text(file)?)?;
     check_applicants(&paper.0.decrees).map(|()| paper)
 }
 

@@ -231,18 +231,33 @@ fn a_recovery_retires_no_peer_if_one_is_of_another_federation() {
     federation.resume();
 }
 
-/// Its two starts have the same flags and the same empty folder.
+/// Founds a federation twice on two machines, with the same flags and empty folders.
+#[cfg(target_os = "linux")]
+fn found_twice(peers_and_hosts: &str) {
+    let held = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = held.local_addr().unwrap().port();
+    let flags = format!("{peers_and_hosts} --shards 2 --base-port {port} --seed s");
+    let [first, second] = ["load L1", "load L2"].map(|load| {
+        let mut machines = [1, 0].map(|index| Federation::begin(&format!("{flags} --host-index {index}")));
+        machines.iter_mut().for_each(Federation::wait_until_ready);
+        has(&machines[1].peers[0].book(SLOT, load), json!({"result": "booked"}));
+        let [one, other] = machines.map(|machine| fs::read(machine.path("genesis")).unwrap());
+        assert!(one == other, "the machines are of different federations");
+        one
+    });
+    assert!(first != second, "the log has begun again");
+}
+
+/// The other machine only offers load.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again() {
+    found_twice("--peers 1 --hosts 127.0.0.2");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 #[should_panic(expected = "the log has begun again")]
-fn a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again() {
-    let held = TcpListener::bind("127.0.0.1:0").unwrap();
-    let port = held.local_addr().unwrap().port();
-    let flags = format!("--peers 1 --shards 2 --hosts 127.0.0.2 --host-index 0 --base-port {port} --seed s");
-    let [first, second] = ["load L1", "load L2"].map(|load| {
-        let federation = Federation::start(&flags);
-        has(&federation.peers[0].book(SLOT, load), json!({"result": "booked"}));
-        fs::read(federation.path("genesis")).unwrap()
-    });
-    assert!(first != second, "the log has begun again");
+fn machines_that_all_lost_their_folders_do_not_begin_the_log_of_their_seed_again() {
+    found_twice("--peers 2 --hosts 127.0.0.2,127.0.0.3");
 }

@@ -213,6 +213,51 @@ fn an_empty_file_is_not_taken_for_an_import() {
     assert!(!dir.path().join("other").exists());
 }
 
+#[test]
+fn every_namespace_is_held_unless_the_founders_open_it() {
+    let dir = founder_with_an_import();
+    for (nth, (flags, open)) in [("", 0), ("--held gate", 0), ("--open trailer", 1)].into_iter().enumerate() {
+        let found = run(&mut command_in(&dir, &format!("found west card --out {nth} {flags}")));
+        ["under dock/", "under trailer/"].iter().for_each(|namespace| found.says(0, namespace));
+        assert_eq!(found.out.matches("may change any key").count(), open, "{}", found.out);
+    }
+}
+
+#[test]
+fn cards_and_rows_are_read_as_editors_and_powershell_save_them() {
+    let dir = founder_with_an_import();
+    let [card, rows] = ["card", "rows"].map(|name| fs::read_to_string(dir.path().join(name)).unwrap());
+    let encodings: [fn(String) -> Vec<u8>; 3] = [
+        String::into_bytes,
+        |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        |text| text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ];
+    for (nth, encode) in encodings.into_iter().enumerate() {
+        for (name, text) in [("card", &card), ("rows", &rows)] {
+            fs::write(dir.path().join(name), encode(format!("\u{feff}{}\r\n\r\n", text.trim()))).unwrap();
+        }
+        run(&mut command_in(&dir, &format!("found west card --shards 2 --import rows --out {nth}")))
+            .says(0, "");
+    }
+    // Copies combine only if they are of the same genesis.
+    run(&mut command_in(&dir, "accept west 0 1 2 --import rows --dir acme")).says(0, "Accepted");
+}
+
+#[test]
+fn lines_of_json_write_no_resource_and_have_as_many_rows_as_they_say() {
+    let dir = founder_with_an_import();
+    let (row, resource) =
+        (json!({"key": "@acme/a", "value": ""}), json!({"key": "~f/a", "value": "", "broker": "acme"}));
+    for (lines, code, words) in [
+        ([&json!({"rows": 2}), &row], 1, "says that it has 2 rows, and has 1"),
+        ([&row, &resource], 1, "which only the log writes"),
+        ([&row, &json!({"rows": 1})], 0, "starts with imported rows"),
+    ] {
+        fs::write(dir.path().join("rows"), lines.map(|line| format!("{line}\n")).concat()).unwrap();
+        run(&mut command_in(&dir, "found west card --import rows --out other")).says(code, words);
+    }
+}
+
 /// A lone founder whose genesis imports a row.
 fn founder_with_an_import() -> TempDir {
     let dir = tempfile::tempdir().unwrap();

@@ -461,7 +461,10 @@ fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_was_displaced(
         kinds.extend(line.expect("it waits for a block 0").strip_prefix("event: ").map(str::to_owned));
     }
     assert_eq!(kinds, ["changes", "changes", "displaced"]);
-    has(&ann.get(&format!("/v1/history/{SLOT}")), json!({"imported_value": "L1", "imported_writer": "b0"}));
+    crate::harness::has(
+        &ann.get(&format!("/v1/history/{SLOT}")),
+        json!({"imported_value": "L1", "imported_writer": "b0"}),
+    );
 }
 
 #[test]
