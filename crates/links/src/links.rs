@@ -44,7 +44,7 @@ pub async fn federation_of(contact: &Contact, caller: &SecretKey) -> Option<Fede
         let socket = tokio::net::TcpStream::connect(&*contact.address).await.ok()?;
         let called = Tls::new(caller).connect(socket).await.ok();
         let (_, mut stream) = called.filter(|(answered, _)| *answered == contact.key)?;
-        Greeting::ask_federation(&mut stream).await
+        Greeting::ask_federation(&mut stream).await.ok()
     };
     tokio::time::timeout(HANDSHAKE_TIME_MAX, ask).await.ok()?
 }

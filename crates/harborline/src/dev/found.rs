@@ -115,6 +115,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         registry,
         imported,
         predecessor: None,
+        v2: Default::default(),
     })?;
     ensure!(
         host.is_none_or(|host| host.id() == genesis.id()),
