@@ -46,6 +46,12 @@ pub enum Error {
 
     #[error("Not saved: this signing key may not write. Ask your broker to enrol it.")]
     SignerDenied,
+    /// It is definite under a request key too, and is never stored as that key's answer.
+    #[error(
+        "Not saved: this federation's log is closed, and takes no more writes. Send the request, with any request key \
+         that it has, to the federation that is restored from it."
+    )]
+    Closed,
     #[error(
         "Nothing changed: this signing key may not write or read, since it is revoked or was never enrolled. Ask \
          your broker to enrol it."
@@ -129,6 +135,7 @@ impl Error {
         match self {
             Self::Undecided { .. } | Self::Unsettled { .. } => Ending::Unknown,
             Self::SignerDenied
+            | Self::Closed
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
             | Self::Held { .. }
@@ -158,7 +165,7 @@ impl Error {
     pub fn under_key(self, request_key: Option<&str>) -> Self {
         match self {
             _ if request_key.is_none() => self,
-            Self::Unsettled { .. } => self,
+            Self::Unsettled { .. } | Self::Closed => self,
             Self::Undecided { .. } => Self::unsettled("the log has not been seen to decide it"),
             trouble => Self::unsettled(trouble),
         }

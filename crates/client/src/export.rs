@@ -1,5 +1,6 @@
 //! A file of every row as of one block, with the proof that nothing is wrong or left out.
-//! A row has only its broker's number, which means nothing elsewhere, so the file also proves who the brokers are.
+//! A row has only its broker's number, which means nothing elsewhere, so the file also proves who the brokers are,
+//! which of them are expelled or barred, and whether the log is closed.
 //!
 //! Keepers hold a tree for only 64 blocks, so each shard is copied while it changes, and the blocks that were made
 //! meanwhile bring them all to one height. Only those blocks' writes are held in memory.
@@ -9,13 +10,13 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::provenance::Provenance;
+use proofs::provenance::{Provenance, Vouched, Witnesses};
 use proofs::registry::{Excerpt, Registry, Topic};
 use proofs::row::{Kept, Past, Row};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::tree::{self, Planter};
-use proofs::{BadProof, Height, Shard};
+use proofs::{BadProof, Generation, Genesis, Height, Protocol, Shard};
 
 use crate::{Client, Error};
 
@@ -79,7 +80,8 @@ impl Client {
 
         copies.rewind()?;
         let mut copies = BufReader::new(copies.into_inner().map_err(io::Error::from)?);
-        (MAGIC, provenance, brokers.excerpt(Topic::Brokers)).serialize(&mut out)?;
+        let generation = self.genesis().federation().generation;
+        (MAGIC, provenance, brokers.excerpt(Topic::Accounts), generation).serialize(&mut out)?;
         for proof in entries {
             let own = runs
                 .range((proof.shard, Height(0))..=(proof.shard, header.height))
@@ -114,54 +116,81 @@ fn unless(holds: bool, otherwise: &str) -> io::Result<()> {
     if holds { Ok(()) } else { Err(io::Error::other(otherwise)) }
 }
 
-/// The start of a file: the claim about its block, and the brokers that the rows' numbers stand for in that block.
-pub fn read_front<E: From<BadProof> + From<io::Error>>(
-    input: &mut impl Read,
-) -> Result<(Provenance, Registry), E> {
-    let magic = <[u8; MAGIC.len()]>::deserialize_reader(input)?;
-    unless(magic == *MAGIC, "it is not a snapshot of this version: export it again")?;
-    let (provenance, brokers) = <(Provenance, Excerpt)>::deserialize_reader(input)?;
-    let brokers = brokers.check(&provenance.leaf.header, Topic::Brokers)?;
-    Ok((provenance, brokers))
+/// The start of a file: the claim about its block, and that block's registry, with its brokers in sight.
+pub struct Front {
+    pub provenance: Provenance,
+    pub registry: Registry,
+    /// A file of release 882db9df does not say.
+    pub generation: Option<Generation>,
+}
+
+impl Front {
+    pub fn read<E: From<BadProof> + From<io::Error>>(input: &mut impl Read) -> Result<Self, E> {
+        let is_old = match &<[u8; MAGIC.len()]>::deserialize_reader(input)? {
+            MAGIC => false,
+            proofs::version::EXPORT_V1 => true,
+            _ => {
+                return Err(
+                    io::Error::other("it is not a snapshot of a version that this program reads").into()
+                );
+            }
+        };
+        let (provenance, excerpt) = <(Provenance, Excerpt)>::deserialize_reader(input)?;
+        let header = &provenance.leaf.header;
+        unless(!is_old || header.protocol == Protocol::V1, "it leaves out the brokers' accounts")?;
+        let registry = excerpt.check(header, if is_old { Topic::Brokers } else { Topic::Accounts })?;
+        let generation = (!is_old).then(|| Generation::deserialize_reader(input)).transpose()?;
+        Ok(Self { provenance, registry, generation })
+    }
+
+    pub fn verify(self, genesis: &Genesis, witnesses: Witnesses) -> Result<Vouched, BadProof> {
+        let block = self.provenance.verify(genesis, witnesses)?;
+        let is_its_own = self.generation.is_none_or(|said| said == genesis.federation().generation);
+        BadProof::unless(is_its_own, "it names another generation of the log").map(|()| block)
+    }
 }
 
 /// Gives `found` each key that has a value. If that ends well, they were exactly the rows of the block that the
 /// returned claim is about, which is yet to be checked against a genesis file.
 pub fn read<E: From<BadProof> + From<io::Error>>(
-    input: impl Read,
-    found: impl FnMut(Row) -> Result<(), E>,
-) -> Result<Provenance, E> {
-    read_as(input, |row, _| row, found)
+    mut input: impl Read,
+    mut found: impl FnMut(Row) -> Result<(), E>,
+) -> Result<Front, E> {
+    let front = Front::read::<E>(&mut input)?;
+    let give = |row: Row, _| if row.value.is_some() { found(row) } else { Ok(()) };
+    read_shards(input, front.provenance.leaf.header.table, give).map(|()| front)
 }
 
-/// The same, with the rows as a new federation is to have them. Only markers that were tampered with differ.
+/// Reads what follows the [`Front`], with the rows as a new federation is to have them: only markers that were tampered
+/// with differ. Each comes with the height of its key's first write. `table` is the root in the front's header.
 pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
     input: impl Read,
-    found: impl FnMut(Row) -> Result<(), E>,
-) -> Result<Provenance, E> {
-    read_as(input, crate::once::restored, found)
+    table: proofs::Hash,
+    mut found: impl FnMut(Row, Height) -> Result<(), E>,
+) -> Result<(), E> {
+    read_shards(input, table, |row: Row, first| {
+        let was_rewritten = first < row.position.height;
+        let row = crate::once::restored(row, was_rewritten);
+        if row.value.is_some() { found(row, first) } else { Ok(()) }
+    })
 }
 
-/// `take` is given each key's newest row, and whether the key had been written before.
-fn read_as<E: From<BadProof> + From<io::Error>>(
+/// `found` is given each key's newest row, and the height of the first write that its history has.
+fn read_shards<E: From<BadProof> + From<io::Error>>(
     mut input: impl Read,
-    take: impl Fn(Row, bool) -> Row,
-    mut found: impl FnMut(Row) -> Result<(), E>,
-) -> Result<Provenance, E> {
-    let mut give = |(row, was_rewritten)| {
-        Some(take(row, was_rewritten)).filter(|row| row.value.is_some()).map_or(Ok(()), &mut found)
-    };
-    let (provenance, _) = read_front::<E>(&mut input)?;
+    table: proofs::Hash,
+    mut found: impl FnMut(Row, Height) -> Result<(), E>,
+) -> Result<(), E> {
     for number in 0.. {
         let (proof, runs) = <(EntryProof, Vec<Run>)>::deserialize_reader(&mut input)?;
-        let entry = proof.check(provenance.leaf.header.table)?;
+        let entry = proof.check(table)?;
         unless(proof.shard == Shard(number), &format!("shard {number} is missing"))?;
         let is_chain = runs.iter().fold(entry.folded, |link, run| run.link(link)) == entry.head;
         unless(is_chain, &format!("the newest writes to shard {number} are wrong"))?;
         let mut newest = BTreeMap::new();
         for row in runs.iter().flat_map(Run::rows) {
-            let was_rewritten = newest.contains_key(&row.key);
-            newest.insert(row.key.clone(), (row, was_rewritten));
+            let first = newest.get(&row.key).map_or(row.position.height, |(_, first)| *first);
+            newest.insert(row.key.clone(), (row, first));
         }
         let (mut planter, mut last) = (Planter::default(), None);
         while let Some(kept) = read_row(&mut input)? {
@@ -170,18 +199,17 @@ fn read_as<E: From<BadProof> + From<io::Error>>(
                 "the rows are out of order",
             )?;
             planter.push(kept.lend());
-            let has_past = !kept.past().heights.is_empty();
+            let first = kept.past().heights.first().copied().unwrap_or(kept.row.position.height);
             match newest.get_mut(&kept.row.key) {
-                Some((_, was_rewritten)) => *was_rewritten = true,
-                None => give((kept.row, has_past))?,
+                Some((_, since)) => *since = first,
+                None => found(kept.row, first)?,
             }
         }
         unless(planter.finish().root() == entry.tree, &format!("the rows of shard {number} are wrong"))?;
-        newest.into_values().try_for_each(&mut give)?;
+        newest.into_values().try_for_each(|(row, first)| found(row, first))?;
         if usize::from(number) + 1 == proof.shards.count() {
             break;
         }
     }
-    unless(input.read(&mut [0])? == 0, "something follows its last shard")?;
-    Ok(provenance)
+    Ok(unless(input.read(&mut [0])? == 0, "something follows its last shard")?)
 }

@@ -309,6 +309,7 @@ pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Rec
             }
             Verdict::TooOld => too_old,
             Verdict::Denied(Denial::Signer) => Error::SignerDenied,
+            Verdict::Denied(Denial::Closed) => Error::Closed,
             Verdict::Denied(Denial::Key { name: place }) => Error::KeyDenied { key: name(place) },
             Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
             Verdict::Denied(Denial::Action(why)) => Error::Refused(why),

@@ -23,7 +23,7 @@ impl Client {
         let (core, deadline, probes) =
             (&self.core, self.core.deadline(), &self.core.settings().shards.probes());
         persist(deadline, || async {
-            let (brokers, header) = core.registry_and_header(Topic::Brokers, deadline).await?;
+            let (brokers, header) = core.registry_and_header(Topic::Accounts, deadline).await?;
             let at = At::Exactly(header.height);
             let entries = try_join_all(probes.iter().map(|probe| core.entry(probe, at, deadline))).await?;
             Ok((header, brokers, entries))

@@ -28,7 +28,12 @@ fn provenance() -> Provenance {
 
 fn true_export() -> Vec<u8> {
     let log = &HISTORY.log;
-    let mut file = encode(&(export::MAGIC, provenance(), log.tip.registry.excerpt(Topic::Brokers)));
+    let mut file = encode(&(
+        export::MAGIC,
+        provenance(),
+        log.tip.registry.excerpt(Topic::Accounts),
+        proofs::Generation(0),
+    ));
     for shard in log.tip.table.shards().all() {
         let proof = log.tip.table.prove(shard).unwrap();
         let unfolded = proof.entry.folded.height.0 + 1..=TIP;
@@ -50,7 +55,7 @@ fn exported(file: &[u8]) -> Result<Vec<Row>, Box<dyn Error>> {
         rows.push(row);
         Ok::<_, Box<dyn Error>>(())
     };
-    export::read_to_restore(file, found)?.verify(&HISTORY.log.genesis, Witnesses::Believed)?;
+    export::read(file, found)?.verify(&HISTORY.log.genesis, Witnesses::Believed)?;
     Ok(rows)
 }
 

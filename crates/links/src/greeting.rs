@@ -27,7 +27,9 @@ impl Greeting {
     }
 
     /// Greets as no federation, which the other end answers by naming its own.
-    pub async fn ask_federation(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<FederationId, Fault> {
+    pub async fn ask_federation(
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<FederationId, Fault> {
         let mut federation = FederationId(proofs::Hash::ZERO);
         Self::new(&federation).say(stream).await?;
         let _newest = stream.read_u16_le().await?;

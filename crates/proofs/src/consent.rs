@@ -41,7 +41,13 @@ impl Genesis {
 
     /// Each broker that has a say, and whether it has signed.
     pub fn signatories(&self) -> impl Iterator<Item = (&Broker, bool)> {
-        self.signers().brokers().map(|(id, broker)| (broker, self.signatures.contains_key(&id)))
+        // A restore lists the brokers that were removed too, so that the others keep their numbers.
+        let has_say =
+            |(id, broker): &(BrokerId, &Broker)| broker.stake > 0 || !self.signers().has_removed(*id);
+        self.signers()
+            .brokers()
+            .filter(has_say)
+            .map(|(id, broker)| (broker, self.signatures.contains_key(&id)))
     }
 
     /// Whoever founds a test federation makes every key in it, so that needs no signature.

@@ -65,6 +65,8 @@ extended!(Founding { name, time, settings, registry, imported, predecessor } + {
 pub struct FoundingV2 {
     /// The generation of the log's first federation: 0, unless that was restored from an export.
     pub first_generation: Generation,
+    /// Set by a recovery that lost no block, of a log that had never [reused a height](Genesis::may_reuse_heights).
+    pub keeps_heights: bool,
 }
 
 /// A founding that makes sense, and what follows from it.

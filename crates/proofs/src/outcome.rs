@@ -46,6 +46,8 @@ pub enum Denial {
         name: u16,
     },
     Action(Refusal),
+    /// A resolution has closed the log.
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

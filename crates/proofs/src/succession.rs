@@ -13,7 +13,7 @@ use crate::codec::List;
 use crate::genesis::Founding;
 use crate::registry::Registry;
 use crate::table::Table;
-use crate::{FederationId, Genesis, Hash, Height, Leaf, Shard, Shards, trie};
+use crate::{FederationId, Generation, Genesis, Hash, Height, Leaf, Protocol, Shard, Shards, trie};
 
 /// Keepers flush lazily, so the writes of this many of the old log's last blocks are handed on with it.
 pub const LAST_BLOCKS_MAX: usize = 128;
@@ -159,6 +159,15 @@ impl Genesis {
         let Founding { name, settings, imported, predecessor, .. } = self.founding();
         let is_made_up = settings.for_tests && **name == *MADE_UP;
         predecessor.is_some() || !imported.is_empty() && !is_made_up
+    }
+
+    /// Whether a height that names no federation may be of a lost block, or of a log that this one was restored from.
+    /// A genesis of protocol version 1 records neither, so there any recovery or import counts.
+    pub fn may_reuse_heights(&self) -> bool {
+        match self.registry().protocol() {
+            Protocol::V1 => self.follows_another(),
+            _ => self.federation().generation > Generation(0) && !self.founding().v2.keeps_heights,
+        }
     }
 
     pub fn beginning(&self, shard: Shard) -> Beginning {

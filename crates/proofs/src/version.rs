@@ -53,7 +53,9 @@ pub const SEALING: u8 = 1;
 
 // Files that users keep or pass on start with these. The last byte is the version.
 pub const RECEIPT: &[u8; 20] = b"harborline receipt\0\x02";
-pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x02";
+pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x03";
+/// What release 882db9df wrote. It lacks the brokers' accounts and the log's generation.
+pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
 
 /// Starts a struct that has fields which version 1 lacks. It is no reachable height, epoch or count, and no name's length.

@@ -3,24 +3,36 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{BufWriter, Seek, Write};
+use std::io::{BufWriter, Read, Seek, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{BrokerId, Hash, Key, Shard, Shards, Value, Writer};
+use proofs::{BrokerId, Height, Key, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 
 use super::owners::Owners;
-use super::{ByShard, InOrder, lines, snapshot};
+use super::restore::OldLog;
+use super::{ByShard, InOrder, lines};
 
 /// Only the wanted shards have a scratch file.
 pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 
-/// A file, and how many rows it has. Each comes with whether it is a deed that is due, and not a row of the import.
+/// A file, and how many entries it has.
 type Scratch = (BufWriter<File>, u32);
+
+/// Protocol version 1 gave a facility or a run to the writer of its deed, unless the deed came after the first plan. An
+/// import drops the heights that show which, so it settles each deed here.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    /// A row of the import, with the height at which the old log wrote it.
+    Row(Row, Option<Height>),
+    /// The deed that the holder of a plan or a run gets, unless the import has one from no later than this height.
+    Due(Row, Option<Height>),
+}
 
 /// Its broker matters in a held namespace, where no other may write over it.
 pub(super) fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
@@ -30,7 +42,7 @@ pub(super) fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row
 impl Listed {
     pub fn new(
         path: &Path,
-        verified: Option<Hash>,
+        export: Option<(OldLog, impl Read)>,
         shards: Shards,
         wanted: &[bool],
         owners: &mut Owners,
@@ -38,44 +50,32 @@ impl Listed {
         let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
-        if verified.is_some() || snapshot::is_one(path) {
-            listed
-                .add_snapshot(path, verified, shards, owners)
-                .with_context(|| format!("cannot import {}", path.display()))?;
+        let Some((old, rows)) = export else {
+            lines::read(path, owners, |row| listed.add(row, None, shards))?;
             return Ok(listed);
-        }
-        lines::read(path, owners, |row| listed.add(row, shards))?;
+        };
+        let unimported = || format!("cannot import {}", path.display());
+        owners.check_same_firms(&old).with_context(unimported)?;
+        let add = |Row { key, value, writer, position }, first| {
+            let was =
+                old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
+            let broker = owners.place(&key, Some(&was.name))?;
+            if owners.keeps(&key, broker)? {
+                listed.add(first_row(key, value, broker), Some((first, position.height)), shards)?;
+            }
+            anyhow::Ok(())
+        };
+        client::export::read_to_restore(rows, old.leaf.header.table, add).with_context(unimported)?;
         Ok(listed)
     }
 
-    fn add_snapshot(
-        &mut self,
-        path: &Path,
-        verified: Option<Hash>,
-        shards: Shards,
-        owners: &mut Owners,
-    ) -> Result<()> {
-        let (front, old) = snapshot::read_front(path)?;
-        owners.check_same_firms(&old)?;
-        let add = |Row { key, value, writer, .. }| {
-            let was = old.broker(writer.broker).with_context(|| format!("{key} has no broker"))?;
-            let broker = owners.place(&key, Some(&was.name))?;
-            if owners.keeps(&key, broker)? {
-                self.add(first_row(key, value, broker), shards)?;
-            }
-            Ok(())
-        };
-        let block = snapshot::read_to_restore(path, add)?.leaf.id().root;
-        ensure!(
-            block == front.leaf.id().root && verified.is_none_or(|verified| verified == block),
-            "it changed while it was being read"
-        );
-        Ok(())
-    }
-
-    fn add(&mut self, row: Row, shards: Shards) -> Result<()> {
-        let due = freight::deed_for(&row).map(|deed| (deed, true));
-        for entry @ (row, _) in [Some((row, false)), due].iter().flatten() {
+    /// `written` has the heights of the first and last writes to the key in the old log.
+    fn add(&mut self, row: Row, written: Option<(Height, Height)>, shards: Shards) -> Result<()> {
+        let (first, last) = written.unzip();
+        let due = freight::deed_for(&row).map(|deed| Entry::Due(deed, first));
+        for entry @ (Entry::Row(row, _) | Entry::Due(row, _)) in
+            [Some(Entry::Row(row, last)), due].iter().flatten()
+        {
             if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
                 file.write_all(&encode(entry)).context("cannot write a scratch file")?;
@@ -92,22 +92,24 @@ impl ByShard for Listed {
         let mut bytes = encode(count);
         file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
         let (mut rows, mut due, mut keys) = (Vec::new(), HashMap::new(), HashSet::new());
-        for (row, is_due) in decode::<Vec<(Row, bool)>>(&bytes)? {
-            match is_due {
-                true => _ = due.insert(row.key.clone(), row),
-                false => rows.push(row),
+        for entry in decode::<Vec<Entry>>(&bytes)? {
+            match entry {
+                Entry::Due(deed, made) => _ = due.insert(deed.key.clone(), (deed, made)),
+                Entry::Row(row, written) => rows.push((row, written)),
             }
         }
-        if let Some(Row { key, .. }) = rows.iter().find(|row| !keys.insert(row.key.as_str())) {
+        if let Some((Row { key, .. }, _)) = rows.iter().find(|(row, _)| !keys.insert(row.key.as_str())) {
             bail!("{key} is in the import twice, and can have only one value and one holder: leave one out");
         }
-        // The import's own deed stands, unless another broker holds its plan or run.
-        for row in &mut rows {
-            if let Some(deed) = due.remove(&row.key).filter(|deed| deed.writer.broker != row.writer.broker) {
+        for (row, written) in &mut rows {
+            if let Some((deed, made)) = due.remove(&row.key)
+                && deed.writer.broker != row.writer.broker
+                && written.zip(made).is_none_or(|(written, made)| written > made)
+            {
                 *row = deed;
             }
         }
-        rows.extend(due.into_values());
+        let rows = rows.into_iter().chain(due.into_values()).map(|(row, _)| row).collect();
         Ok(Box::new(in_order(rows).into_iter()))
     }
 }

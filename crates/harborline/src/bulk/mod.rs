@@ -6,6 +6,7 @@ pub mod lines;
 mod listed;
 mod made;
 pub mod owners;
+mod restore;
 mod roots;
 pub mod snapshot;
 
@@ -23,6 +24,7 @@ use store::rows::RowFile;
 use self::listed::Listed;
 use self::made::Made;
 pub use self::owners::{LostRoots, Owners};
+pub use self::restore::{Inheritance, Loss};
 pub use self::roots::{Args as RootsArgs, run as print_roots};
 
 /// Where the first rows come from.
@@ -36,9 +38,10 @@ pub struct Source {
     /// with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
-    /// The root of the log whose last block `import` was verified to be of. The file must still be of that one.
+    /// The root of the log whose last block `import` was verified to be of, and its generation. The file must still be
+    /// of that one.
     #[arg(skip)]
-    pub verified: Option<Hash>,
+    pub verified: Option<(Hash, proofs::Generation)>,
 }
 
 type InOrder<'a> = Box<dyn Iterator<Item = Kept> + 'a>;
@@ -79,7 +82,7 @@ impl Source {
         alike.keys().copied().flatten().for_each(|shard| wanted[usize::from(shard.0)] = true);
         let source: Box<dyn ByShard> = match (self.keys, &self.import) {
             (Some(keys @ 1..), _) => Box::new(Made::new(keys, shards, &wanted)),
-            (_, Some(path)) => Box::new(Listed::new(path, self.verified, shards, &wanted, &mut owners)?),
+            (_, Some(path)) => Box::new(Listed::new(path, self.old_log()?, shards, &wanted, &mut owners)?),
             _ => return Ok(Vec::new()),
         };
 

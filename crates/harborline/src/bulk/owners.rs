@@ -4,8 +4,10 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use proofs::registry::{Broker, Name, Registry, Right, Sharing};
+use proofs::registry::{Broker, Name, Registry, Sharing};
 use proofs::{BrokerId, Key};
+
+use super::restore::OldLog;
 
 /// The brokers of the federation that is being founded.
 pub struct Owners<'a> {
@@ -44,11 +46,15 @@ impl<'a> Owners<'a> {
     }
 
     /// Holds the names in a snapshot against the root keys, which say who a broker really is.
-    pub fn check_same_firms(&mut self, old: &Registry) -> Result<()> {
+    pub fn check_same_firms(&mut self, old: &OldLog) -> Result<()> {
         let Some(new) = self.registry else { return Ok(()) };
         let mut kept = HashSet::new();
         let names: HashMap<_, _> = new.brokers().map(|(_, broker)| (broker.root, &broker.name)).collect();
-        for (_, was) in old.brokers() {
+        for (id, was) in (0..).map(BrokerId).zip(&old.brokers) {
+            // A forgotten card must not expel a broker that has rows.
+            if new.has_removed(id) && !old.registry.has_removed(id) {
+                self.numbers.remove(&*was.name);
+            }
             match names.get(&was.root) {
                 Some(name) => {
                     ensure!(
@@ -106,12 +112,16 @@ impl<'a> Owners<'a> {
             })?,
             None => BrokerId(0),
         };
-        match self.registry.map(|registry| registry.right(broker, key.as_str().as_bytes())) {
-            Some(Right::None) if owner.is_some() => bail!("{key} is given to another broker than its owner"),
-            Some(Right::None) => {
+        ensure!(
+            owner.is_none() || owner == named.or(owner),
+            "{key} is given to another broker than its owner"
+        );
+        let registry = self.registry.filter(|_| owner.is_none() && !super::is_resource(key));
+        match registry.map(|registry| registry.sharing(key.as_str().as_bytes())) {
+            Some(None) => {
                 bail!("{key} is in a namespace that is not declared here: add it to --held or --open")
             }
-            Some(Right::Shared(Sharing::Held { .. })) if named.is_none() => {
+            Some(Some(Sharing::Held { .. })) if named.is_none() => {
                 bail!("{key} is in a held namespace, where it must be someone's: name its broker")
             }
             _ => Ok(broker),

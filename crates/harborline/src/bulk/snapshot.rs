@@ -9,8 +9,6 @@ use borsh::BorshDeserialize;
 use client::Client;
 use client::export::{self, MAGIC};
 use proofs::Height;
-use proofs::provenance::Provenance;
-use proofs::registry::Registry;
 use proofs::row::Row;
 use tempfile::{NamedTempFile, tempfile_in};
 
@@ -33,22 +31,12 @@ pub async fn export(client: &Client, min_height: Option<Height>, path: &Path) ->
 }
 
 /// See [`export::read`].
-pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<Provenance> {
+pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<export::Front> {
     export::read(open(path)?, found)
 }
 
-/// See [`export::read_to_restore`].
-pub fn read_to_restore(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<Provenance> {
-    export::read_to_restore(open(path)?, found)
-}
-
-fn open(path: &Path) -> Result<BufReader<File>> {
+pub(super) fn open(path: &Path) -> Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
-}
-
-/// See [`export::read_front`].
-pub fn read_front(path: &Path) -> Result<(Provenance, Registry)> {
-    export::read_front(&mut open(path)?)
 }
 
 /// Whether the file claims to be a snapshot, of any version. A pipe is taken for none, since it can be read only once.

@@ -65,6 +65,9 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
             bytes as f64 / 1e6
         );
     }
+    if let Some(height) = status.closed_at {
+        words += &format!("\nA resolution closed the log at height {height}, so it takes no more writes.");
+    }
     if let Some(warning) = &status.presence_warning {
         words += &format!("\nWarning: {warning}.");
     }

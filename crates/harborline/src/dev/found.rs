@@ -11,12 +11,12 @@ use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::{self, Founding};
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
-use proofs::{BrokerId, Genesis, Hash, PeerId, SecretKey, Shards, Time};
+use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
 use rayon::prelude::*;
 
 use super::ports::Claims;
 use super::{Args, peer_home};
-use crate::bulk::{Founder, LostRoots, Owners};
+use crate::bulk::{Founder, Inheritance, LostRoots, Owners};
 use crate::home::{Secrets, Settings, write_private};
 use crate::roll::root::{Keys, ROOTS};
 
@@ -65,7 +65,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let hosts = if args.hosts.is_empty() { &["127.0.0.1".to_owned()] } else { &args.hosts[..] };
     let host_index = args.host_index.unwrap_or(0);
 
-    let local: Vec<u32> = (0..peers).filter(|peer| *peer as usize % hosts.len() == host_index).collect();
+    let mut local: Vec<u32> = (0..peers).filter(|peer| *peer as usize % hosts.len() == host_index).collect();
     let share = (peers as usize).div_ceil(hosts.len());
     let (link_ports, http_ports) = match args.base_port {
         Some(base) => {
@@ -80,14 +80,18 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let place = |number: u32| (&hosts[number as usize % hosts.len()], number as usize / hosts.len());
     let addresses = (0..peers).map(place).map(|(host, nth)| format!("{host}:{}", link_ports[nth]));
 
-    let registry =
-        Arc::new(registry(seed, addresses.collect(), brokers, settings, args.steward.map(BrokerId))?);
+    let inheritance = args.rows.inheritance(args.accept_loss)?;
+    let steward = args.steward.map(BrokerId);
+    let registry = Arc::new(registry(seed, addresses.collect(), brokers, settings, steward, &inheritance)?);
+    // An expelled broker's peers are left out.
+    let id_of = |number| registry.find(&seed.key("identity", number)).map(|(id, _)| id);
+    local.retain(|number| id_of(*number).is_some());
     let founder = |&number: &u32| {
         let data = peer_home(dir, number).data();
         // A founding that was cut short may have left it half made.
         _ = fs::remove_dir_all(&data);
         fs::create_dir_all(&data).with_context(|| format!("cannot make {}", data.display()))?;
-        Ok(Founder { data, shards: registry.shards_kept_by(PeerId(number)) })
+        Ok(Founder { data, shards: registry.shards_kept_by(id_of(number).expect("it is enrolled")) })
     };
     let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
     let imported = List::first_of(args.rows.preload(
@@ -110,12 +114,12 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     };
     let genesis = Genesis::new(Founding {
         name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
-        time,
+        time: time.max(inheritance.time()),
         settings,
         registry,
         imported,
         predecessor: None,
-        v2: Default::default(),
+        v2: inheritance.founding(),
     })?;
     ensure!(
         host.is_none_or(|host| host.id() == genesis.id()),
@@ -199,6 +203,7 @@ fn registry(
     brokers: u32,
     settings: genesis::Settings,
     steward: Option<BrokerId>,
+    inheritance: &Inheritance,
 ) -> Result<Registry> {
     let voter = |number| Voter::of(&VotingSecret::from_seed(seed.of("voting", number)));
     let broker = |number: u32| {
@@ -231,8 +236,16 @@ fn registry(
     let held = ["held"].into_iter().chain(freight::NAMESPACES).map(|text| (text, Sharing::Held { steward }));
     let namespaces =
         open.into_iter().chain(held).map(|(text, sharing)| Namespace { name: name(text), sharing }).collect();
-    let brokers = (0..brokers).into_par_iter().map(broker).collect();
-    Ok(Registry::found(brokers, peers, namespaces, settings.shards, settings.keepers_per_shard)?)
+    let founders = (0..brokers).into_par_iter().map(broker).collect();
+    let registry = inheritance.registry(founders, peers, namespaces, settings)?;
+    for (id, broker) in registry.brokers().take(brokers as usize) {
+        ensure!(
+            *broker.name == format!("b{id}"),
+            "the export has {} where a test federation has b{id}: restore it with `harborline found --import`",
+            broker.name
+        );
+    }
+    Ok(registry)
 }
 
 fn name(text: &str) -> Name {
@@ -243,9 +256,12 @@ fn name(text: &str) -> Name {
 pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
     let (registry, settings) = (genesis.registry(), genesis.federation().settings);
     let peers = registry.peers().filter(|(_, peer)| peer.address.is_some()).count();
+    // A restore leaves out an expelled broker's peers, and lists old brokers besides those that were asked for.
+    let founders = Share::read(dir)?.founders;
+    let brokers = crate::home::read_text(&dir.join("writers"))?.lines().count();
     let flags: [(_, Option<u64>, u64); 9] = [
-        ("peers", args.peers.map(u64::from), peers as u64),
-        ("brokers", args.brokers.map(u64::from), registry.brokers().count() as u64),
+        ("peers", args.peers.filter(|given| *given != founders).map(u64::from), peers as u64),
+        ("brokers", args.brokers.map(u64::from), brokers as u64),
         ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),
         ("shards", args.shards.map(|count| count as u64), settings.shards.count() as u64),
         ("keepers", args.keepers.map(u64::from), settings.keepers_per_shard.into()),

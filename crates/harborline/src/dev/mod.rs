@@ -56,6 +56,9 @@ pub struct Args {
     pub liars: f64,
     #[command(flatten)]
     pub rows: crate::bulk::Source,
+    /// Import an export despite this loss, which a run without this flag names
+    #[arg(long, value_name = "KIND", requires = "import")]
+    pub accept_loss: Option<crate::bulk::Loss>,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
     #[arg(long)]
     pub epoch_blocks: Option<u64>,

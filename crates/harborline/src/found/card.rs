@@ -9,8 +9,8 @@ use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::{Founding, Settings};
 use proofs::identity::Signature;
-use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
-use proofs::{BrokerId, FederationId, Genesis, Hash, Shards, Time};
+use proofs::registry::{Broker, Name, Namespace, Peer, Sharing, Voter};
+use proofs::{BrokerId, FederationId, Genesis, Hash, Shards};
 
 use super::import::Origin;
 use crate::bulk::{LostRoots, Owners};
@@ -191,19 +191,19 @@ pub fn found(args: &Found) -> Result<()> {
     let namespaces = namespaces(&args.held, &args.open)?;
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
-    let registry = Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?;
-    let rows = args.origin.check(args.import.clone())?;
+    let (rows, inheritance) = args.origin.check(args.import.clone())?;
+    let registry = inheritance.registry(brokers, peers, namespaces, settings)?;
     let owners = Owners::new(Some(&registry), LostRoots::Only(&args.lost_root));
     let imported = List::first_of(rows.preload(owners, shards, &[], None)?);
     let genesis = Genesis::new(Founding {
         name: args.name.clone(),
         // The founders do not share a clock, and their new keys make the identity unique.
-        time: Time(0),
+        time: inheritance.time(),
         settings,
         registry: Arc::new(registry),
         imported,
         predecessor: None,
-        v2: Default::default(),
+        v2: inheritance.founding(),
     })?;
     home::write_new(&args.out, &genesis.to_file())?;
     say!("{}", super::describe(&genesis));

@@ -1,6 +1,7 @@
 //! A genesis file in words, for those who are about to sign it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use proofs::Genesis;
 use proofs::registry::Sharing;
@@ -30,15 +31,23 @@ pub fn describe(genesis: &Genesis) -> String {
     if genesis.predecessor().is_none() && !genesis.founding().imported.is_empty() {
         lines.push("It starts with imported rows.".into());
     }
+    if genesis.may_reuse_heights() {
+        lines.push("It may use an earlier log's heights again, so programs must send `federation` with each `read_height`.".into());
+    }
     lines.extend(registry.namespaces().iter().map(|shared| match shared.sharing {
         Sharing::Open => format!("Any broker may change any key under {}/.", shared.name),
         Sharing::Held { .. } => {
             format!("Any broker may take a free key under {}/, and then it is that broker's.", shared.name)
         }
     }));
-    let signed: Vec<_> = genesis.signatories().map(|(_, has_signed)| has_signed).collect();
+    let signed: BTreeSet<_> =
+        genesis.signatories().filter_map(|(it, has_signed)| has_signed.then_some(&it.name)).collect();
     for (id, broker) in registry.brokers() {
-        let signed = if signed.get(id.0 as usize) == Some(&true) { "has signed" } else { "has not signed" };
+        let signed = match signed.contains(&broker.name) {
+            true => "has signed",
+            false if registry.has_removed(id) => "is removed",
+            false => "has not signed",
+        };
         lines.push(format!(
             "\n{} has stake {} and root key {}, and {signed}.",
             broker.name, broker.stake, broker.root

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use proofs::Genesis;
 
-use crate::bulk::{Source, snapshot};
+use crate::bulk::{Inheritance, Loss, Source, snapshot};
 use crate::{home, past};
 
 /// What an export is checked against.
@@ -19,11 +19,20 @@ pub struct Origin {
     /// Believe an export that rests on a landmark. One machine each of brokers with over half of the stake can forge it
     #[arg(long, requires = "exported_from")]
     trust_witnesses: bool,
+    /// Import an export despite this loss, which a run without this flag names
+    #[arg(long, value_name = "KIND", requires = "import")]
+    accept_loss: Option<Loss>,
 }
 
 impl Origin {
     /// Checks `import`, and says what it is of. Nothing is written.
-    pub fn check(&self, import: Option<PathBuf>) -> Result<Source> {
+    pub fn check(&self, import: Option<PathBuf>) -> Result<(Source, Inheritance)> {
+        let source = self.verify(import)?;
+        let inheritance = source.inheritance(self.accept_loss)?;
+        Ok((source, inheritance))
+    }
+
+    fn verify(&self, import: Option<PathBuf>) -> Result<Source> {
         let Some(file) = &import else { return Ok(Source::default()) };
         let shown = file.display();
         let Some(old) = &self.exported_from else {
@@ -53,12 +62,16 @@ impl Origin {
              have `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
         );
         say!(
-            "Verified as an export of {}, federation {}. {words}\n{}\nA booking that was made later is not in it.",
+            "Verified as an export of {}, federation {}. {words}\n{}",
             genesis.founding().name.escape_debug(),
             genesis.id(),
             past::whose_word(&block)
         );
-        Ok(Source { keys: None, import, verified: Some(block.header.id().root) })
+        Ok(Source {
+            keys: None,
+            import,
+            verified: Some((block.header.id().root, genesis.federation().generation)),
+        })
     }
 }
 

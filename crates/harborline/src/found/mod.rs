@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use proofs::bls::VotingSecret;
 use proofs::registry::Broker;
-use proofs::{Genesis, Hash};
+use proofs::{Genesis, Hash, Protocol};
 use rayon::prelude::*;
 
 pub use self::describe::describe;
@@ -194,7 +194,12 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Orig
         "nothing changed: this peer's card in that file is forged, and has another's voting key. Tell the other \
          founders, and run `harborline found` with your own copy of the card"
     );
-    let rows = origin.check(import)?;
+    ensure!(
+        genesis.registry().protocol() > Protocol::V1 || genesis.founding().imported.is_empty(),
+        "nothing changed: release 882db9df made that genesis file, and only that release can import its rows. Accept it \
+         with that release and then start this one, or run `harborline found` again with this one"
+    );
+    let (rows, inheritance) = origin.check(import)?;
     home.make_data(genesis.id(), |data| {
         let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
         let roots = rows.preload(
@@ -204,7 +209,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>, origin: &Orig
             None,
         )?;
         ensure!(
-            roots == genesis.founding().imported[..],
+            roots == genesis.founding().imported[..] && inheritance.is_kept_by(genesis),
             "not accepted: give --import the same file that `harborline found` was given"
         );
         if has_never_voted(home, genesis)? {

@@ -19,7 +19,6 @@ mod once;
 mod parameters;
 mod reads;
 mod rules;
-mod served;
 pub mod shapes;
 mod shares;
 mod stored;
@@ -88,7 +87,6 @@ pub struct Gateway {
     /// The height that the client proved fresh, if a read came before the peer's heartbeat had a receipt.
     proved: OnceCell<Height>,
     freight: freight::Lazy,
-    served: parking_lot::Mutex<served::Served>,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -104,7 +102,7 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (connections, body_bytes, metrics, client, writer, proved, served) = Default::default();
+        let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
         Self {
             peer,
@@ -121,7 +119,6 @@ impl Gateway {
             writer,
             proved,
             freight,
-            served,
         }
     }
 

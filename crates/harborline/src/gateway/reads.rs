@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
-use proofs::transaction::{Read, WINDOW_BLOCKS};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
 use protocol::resume::Doubt;
 use protocol::seat::SeatStatus;
@@ -142,6 +142,8 @@ pub fn status_of(gateway: &Gateway) -> Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
         federation: gateway.config.genesis.id().to_string(),
+        generation: gateway.config.genesis.federation().generation.0,
+        closed_at: (node.registry.as_ref().and_then(|it| it.closed_at()).or(node.closed_at)).map(|at| at.0),
         height: node.tip.height.0,
         root: node.tip.id().root.to_string(),
         age_ms: age.as_millis() as u64,
@@ -269,7 +271,6 @@ pub async fn key(
     let read = gateway.read(fresh, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;
     let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
-    gateway.note_served(&Read::Key(key), height);
     Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
 }
 
@@ -296,10 +297,6 @@ pub async fn folder(
     let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
     let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
     gateway.meet_writers(&listing.rows).await?;
-    // A later page says nothing of where the first was read.
-    if after.is_none() {
-        gateway.note_served(&Read::Folder(folder.clone()), listing.header.height);
-    }
     Ok(Json(Listing {
         height: listing.header.height.0,
         federation: gateway.config.genesis.id().to_string(),

@@ -34,6 +34,10 @@ pub struct Status {
     pub name: String,
     pub broker: String,
     pub federation: String,
+    /// How many recoveries and restores the log has been through.
+    pub generation: u32,
+    /// Null unless this peer has learned that a resolution closed the log. Then it is the last height that can have a write.
+    pub closed_at: Option<u64>,
     /// The newest certified block that this peer has.
     pub height: u64,
     /// The log's root at that height, in hex.

@@ -3,10 +3,10 @@
 use axum::Json;
 use axum::extract::{Extension, Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
-use proofs::outcome::Searched;
+use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Place, Request, Ticket, Won};
+use proofs::outcome::{Denial, Searched, Verdict};
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key, Position};
+use proofs::{FederationId, Folder, Genesis, Hash, Height, Key, Position};
 use protocol::recovery::{inherited, search_inherited};
 
 use super::guard::{Body, Refusal};
@@ -39,8 +39,7 @@ pub async fn transact(
     let mut call = Call::new(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => {
-            let named = (Height(height), body.federation.as_deref());
-            let read_at = gateway.read_place(call.broker.client(), named, &reads, &writes);
+            let read_at = read_place(&gateway.config.genesis, Height(height), body.federation.as_deref());
             call.request().submit(read_at, &reads, &writes).await
         }
         None if reads.is_empty() => call.request().put(&writes).await,
@@ -185,6 +184,9 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
             (Ending::Unknown, words.into())
         }
         Outcome::Unknown | Outcome::Read => (Ending::Unknown, Error::Undecided { ticket }.to_string()),
+        Outcome::Denied if matches!(&fate, Fate::Included(it) if it.verdict() == Verdict::Denied(Denial::Closed)) => {
+            not_saved(Ending::Denied, "the log is closed")
+        }
         Outcome::Denied => not_saved(Ending::Denied, "it wrote a key that its broker may not write"),
         Outcome::Conflict => not_saved(Ending::Failed, "something that it read had changed"),
         Outcome::TooOld | Outcome::Refused => {
@@ -216,6 +218,16 @@ async fn shelved_fate(gateway: &Gateway, ticket: Ticket) -> Option<Fate> {
         Searched::Found(receipt) => Fate::Included(receipt),
         Searched::AbsentThrough(_) => Fate::NeverIncluded,
     })
+}
+
+/// Where a transaction has read. Seats look only for changes after that height, so if the height may be of another log,
+/// this is a place that the client refuses.
+fn read_place(genesis: &Genesis, height: Height, federation: Option<&str>) -> Place {
+    match federation {
+        Some(id) => Place::in_federation(FederationId(id.parse().unwrap_or(Hash::ZERO)), height),
+        None if genesis.may_reuse_heights() => height.into(),
+        None => Place::in_federation(genesis.id(), height),
+    }
 }
 
 fn lost(height: Height, is_keyed: bool) -> Refusal {
@@ -306,7 +318,7 @@ impl Call {
             (client::Ending::Failed, _) => (Ending::Failed, Outcome::Refused),
         };
         let mut message = error.to_string();
-        if self.once.key.is_some() {
+        if self.once.key.is_some() && error != Error::Closed {
             // The last transaction only stored the refusal. The one that met it may have been another call's.
             last = self.attempts.iter().filter_map(of).rfind(|answer| answer.outcome == outcome);
             message += " This request key will always get this answer, so try again under a new one.";

@@ -154,12 +154,14 @@ pub fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)
         keys += 1;
         Ok(())
     };
-    let block = snapshot::read(file, count)?.verify(genesis, Witnesses::Believed)?;
-    let (height, date) = (block.header.height, date(block.header.time));
-    Ok((
-        block,
-        format!("{} has all {keys} keys that had a value at height {height}, on {date}.", file.display()),
-    ))
+    let front = snapshot::read(file, count)?;
+    let later = match front.registry.closed_at() {
+        Some(height) => format!("The log was closed at height {height}, so it can have no later write."),
+        None => "The log is not closed there, so it may have later writes.".into(),
+    };
+    let block = front.verify(genesis, Witnesses::Believed)?;
+    let (file, height, date) = (file.display(), block.header.height, date(block.header.time));
+    Ok((block, format!("{file} has all {keys} keys that had a value at height {height}, on {date}. {later}")))
 }
 
 pub fn whose_word(block: &Vouched) -> String {

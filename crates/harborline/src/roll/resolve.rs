@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use client::Client;
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Applicant, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Resolution, Sharing, Topic,
+    Action, Applicant, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Refusal, Resolution, Sharing,
+    Topic,
 };
 use proofs::{BrokerId, SecretKey};
 
@@ -41,6 +42,9 @@ pub enum Command {
         declare_held: Vec<Name>,
         #[arg(long, value_name = "BROKER", requires = "declare_held")]
         steward: Option<String>,
+        /// End all writes for good, so that an export has every one. Reads go on. This cannot be undone
+        #[arg(long)]
+        close: bool,
         #[command(flatten)]
         at: At,
     },
@@ -80,7 +84,7 @@ fn with_stake(text: &str) -> Result<(String, u32)> {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Propose { file, admit, stake, remove, declare, declare_held, steward, at } => {
+        Command::Propose { file, admit, stake, remove, declare, declare_held, steward, close, at } => {
             home::check_absent(&file)?;
             let ((client, _), mut decrees) = (super::caught_up(&at.dir).await?, Vec::new());
             for (card, stake) in admit {
@@ -99,9 +103,10 @@ pub async fn run(command: Command) -> Result<()> {
             for (names, sharing) in [(declare, Sharing::Open), (declare_held, Sharing::Held { steward })] {
                 decrees.extend(names.into_iter().map(|name| Decree::Declare(Namespace { name, sharing })));
             }
+            decrees.extend(close.then_some(Decree::Close));
             ensure!(
                 !decrees.is_empty(),
-                "it would change nothing: give --admit, --stake, --remove or --declare"
+                "it would change nothing: give --admit, --stake, --remove, --declare or --close"
             );
             check_applicants(&decrees)?;
             let sequence = client.registry(Topic::Brokers).await?.resolutions();
@@ -131,7 +136,15 @@ pub async fn run(command: Command) -> Result<()> {
                 warn!("some of its signatures are left out: they {why}");
             }
             let anyone = client.broker(SecretKey::from_seed(rand::random()));
-            let receipt = anyone.act(Action::Resolve(resolution, List::new(good)?)).await?;
+            let action = Action::Resolve(resolution, List::new(good)?);
+            if client.tip().protocol < action.protocol() {
+                client.fresh_height().await?;
+                ensure!(
+                    client.tip().protocol >= action.protocol(),
+                    client::Error::Refused(Refusal::NotUpgraded)
+                );
+            }
+            let receipt = anyone.act(action).await?;
             say!("it is in effect after height {}", receipt.position().height);
             Ok(())
         }
@@ -172,6 +185,7 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
             Decree::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
                 format!("admit {name}, whose root key is {root}, with stake {stake}")
             }
+            Decree::Close => "close the log, so that no broker can ever write to it again".into(),
             Decree::Remove(id) => format!("remove {}", name(id)),
             Decree::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
             Decree::Declare(Namespace { name: space, sharing }) => match sharing {

@@ -148,7 +148,7 @@ async fn after_a_recovery_a_program_settles_old_tickets_without_a_gateway() {
 async fn a_federation_that_imported_a_booking_does_not_disown_its_ticket() {
     let old = Federation::start("--peers 2 --shards 2");
     let ticket: Ticket = old.peers[0].book(SLOT, "L1")["ticket"].as_str().unwrap().parse().unwrap();
-    old.run("export snapshot").says(0, "");
+    old.close().run("export snapshot").says(0, "");
     let heir = Federation::start(&format!("--shards 2 --import {}", old.path("snapshot").display()));
     while heir.peers[0].put(json!({"dock/busy": "work"}))["height"].as_u64() <= Some(ticket.last_height().0) {
     }
@@ -215,14 +215,14 @@ fn no_command_writes_over_a_file_that_is_there() {
 fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_place() {
     let (old, slot) = (Federation::start("--peers 2 --shards 2"), "held/ORD-17/2027-01-04/0800");
     old.peers[0].read(slot, &old.peers[1].book(slot, "L1"));
-    old.run("export snapshot").says(0, "all 1 keys");
+    old.close().run("export snapshot").says(0, "all 1 keys");
     let command = |words: &str| {
         let mut command = harborline(words);
         command.current_dir(old.path("")).stdin(std::process::Stdio::null());
         command
     };
     let ran = |words: &str| run(&mut command(words));
-    // The newcomer's name comes first, so every other firm's number changes.
+    // The newcomer's name comes first, so a founding that went by names would change every other firm's number.
     let firms = ["abel", "b0", "b1"];
     for firm in firms {
         let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
@@ -278,8 +278,11 @@ fn a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported() 
     let mut old = old;
     old.stop(Signal::TERM);
     fs::write(old.path("card"), old.run("card b0 --root new.root --dir new --name office").out).unwrap();
-    let found = |rest: &str| old.run(&format!("found west card --shards 2 --out west --import {rest}"));
-    let accept = |rest: &str| old.run(&format!("accept west --dir new --import {rest}"));
+    let found = |rest: &str| {
+        old.run(&format!("found west card --shards 2 --out west --accept-loss unclosed --import {rest}"))
+    };
+    let accept =
+        |rest: &str| old.run(&format!("accept west --dir new --accept-loss unclosed --import {rest}"));
     // The forgery's rows, as lines.
     let row = json!({"key": format!("{DAY}early"), "value": "earlier", "broker": "b0"});
     fs::write(old.path("lines"), row.to_string()).unwrap();

@@ -60,7 +60,7 @@ fn the_past_can_be_shown_proved_and_carried_to_another_federation() {
     federation.run("receipt dock/never/written receipt").says(1, "no such write");
     federation.run("audit").says(0, "running them again gave the same outcomes");
     federation.run("audit --from 2 --to 5").says(0, "blocks 2 to 5");
-    federation.run("export snapshot").says(0, "Verified");
+    federation.close().run("export snapshot").says(0, "Verified");
 
     let (mut federation, snapshot) = (federation, tempfile::NamedTempFile::new().unwrap());
     federation.stop(rustix::process::Signal::TERM);
@@ -115,7 +115,7 @@ fn an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusti
     let mut old = Federation::start("--peers 1 --epoch-blocks 4 --shards 1");
     let height = old.peers[0].book(SLOT, "L1")["height"].as_u64().unwrap();
     while old.peers[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(height + 20) {}
-    old.out("export whole");
+    old.close().out("export whole");
     let [whole, genesis] = ["whole", "genesis"].map(|name| fs::read(old.path(name)).unwrap());
     let mut rows = &whole[MAGIC.len()..];
     let claim =

@@ -221,6 +221,22 @@ impl Federation {
         run(&mut self.command(words))
     }
 
+    /// Passes the resolution that `flags` propose, with the signatures of all brokers that have a peer and a say.
+    pub fn resolve(&self, flags: &str) {
+        self.run(&format!("resolution propose resolution {flags}")).says(0, "");
+        for peer in &self.peers {
+            self.run(&format!("resolution sign resolution --broker {}", peer.broker));
+        }
+        self.run("resolution submit resolution").says(0, "in effect");
+        fs::remove_file(self.path("resolution")).unwrap();
+    }
+
+    /// Closes the log, so that its export can be imported.
+    pub fn close(&self) -> &Self {
+        self.resolve("--close");
+        self
+    }
+
     /// Runs a workload into the files `NAME.trace` and `NAME.history`. No operation may fail or stay unknown.
     pub fn bench(&self, name: &str, workload: &str) {
         fs::write(self.path(&format!("{name}.trace")), self.run(&format!("workload {workload}")).out)

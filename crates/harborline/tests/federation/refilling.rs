@@ -296,7 +296,7 @@ fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
     old.out("trailer put T 2100-01-04 --pallets 4");
     old.peers[0].put(json!({"facility/f/plan/deed": null, "space/2100-01-04/t/deed": null}));
     old.settle();
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     let mut new =
         Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
     drop(old);

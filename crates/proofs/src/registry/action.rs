@@ -122,6 +122,8 @@ pub enum Decree {
     Remove(BrokerId),
     Stake(BrokerId, u32),
     Declare(Namespace),
+    /// Ends all writes for good, so that an export has every one.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -176,6 +178,8 @@ pub enum Refusal {
         "it needs a newer protocol version than the log runs: finish the upgrade with `harborline upgrade ready`"
     )]
     NotUpgraded,
+    #[error("the log is closed, so its brokers and their keys can no longer change")]
+    Closed,
 }
 
 impl Card {
@@ -256,6 +260,7 @@ impl Action {
     pub fn protocol(&self) -> Protocol {
         let of_decree = |decree: &Decree| match decree {
             Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
+            Decree::Close => Protocol::V2,
         };
         match self {
             Self::Order { order, .. } => match order {

@@ -146,6 +146,7 @@ impl Draft<'_> {
 
     fn attempt(&mut self, Deed { signer, read_height, action }: &Deed) -> Result<(), Refusal> {
         unless(action.protocol() <= self.protocol(), Refusal::NotUpgraded)?;
+        self.parent.check_open_to(action)?;
         let own = self.parent.find(signer).filter(|(_, peer)| peer.address.is_some());
         let own = own.map(|(id, peer)| (id, peer.broker)).ok_or(Refusal::NotEnrolled);
         match &**action {
@@ -351,6 +352,7 @@ impl Draft<'_> {
                 peers.into_iter().for_each(|peer| self.revoke(peer));
             }
             Decree::Stake(id, stake) => self.amend(*id, |broker| broker.stake = *stake)?,
+            Decree::Close => rows.head.v2.closed_at = Some(self.height),
             Decree::Declare(namespace) => {
                 let is_new = rows.head.namespaces.iter().all(|other| other.name != namespace.name);
                 unless(is_new && is_plain(&namespace.name), Refusal::Taken)?;

@@ -22,6 +22,8 @@ pub enum Topic {
     Vault(Shard),
     /// A vault, and every peer that has a part in it.
     Archivists(Shard),
+    /// Every broker with its account, which is all of the registry that a restore takes over.
+    Accounts,
 }
 
 /// A claim about some rows.
@@ -66,8 +68,9 @@ impl Registry {
                     .peers
                     .extend(vault.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied())));
             }
-            Topic::Brokers => {
-                wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32))
+            Topic::Brokers | Topic::Accounts => {
+                wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32));
+                wanted.accounts.extend(wanted.brokers.iter().filter(|_| topic == Topic::Accounts));
             }
         }
         wanted.peers.extend(wanted.shards.iter().flat_map(|shard| self.keeper_ids(*shard)));
@@ -102,7 +105,7 @@ impl Excerpt {
         let (wanted, rows) = (registry.wanted(topic), &registry.rows);
         let has_all_peers = |id: &u32| {
             let count = registry.account(BrokerId(*id)).map_or(0, |account| account.peers);
-            registry.peers_of(BrokerId(*id)).count() == count as usize
+            topic == Topic::Accounts || registry.peers_of(BrokerId(*id)).count() == count as usize
         };
         let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))

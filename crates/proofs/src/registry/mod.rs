@@ -6,6 +6,7 @@
 
 mod action;
 mod archivists;
+mod closing;
 mod column;
 mod enact;
 mod excerpt;
@@ -90,6 +91,7 @@ extended! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct HeadV2 {
     upgrade: Upgrade,
+    closed_at: Option<Height>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

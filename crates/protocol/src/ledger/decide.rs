@@ -312,7 +312,7 @@ impl State {
             return Verdict::TooOld;
         }
         let judge = Judge { parent: self, draft: None, transaction, broker, looked_up };
-        judge.denial().map_or_else(|| judge.choose(), Verdict::Denied)
+        self.registry.unless_closed(judge.denial().map_or_else(|| judge.choose(), Verdict::Denied))
     }
 }
 

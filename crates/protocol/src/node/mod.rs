@@ -138,6 +138,8 @@ pub struct Status {
     /// The whole registry, if this peer holds a recent one, as the pool's members do.
     pub registry: Option<Arc<Registry>>,
     pub archive: archive::Status,
+    /// The block that closed the log, once this peer has read a registry that says so.
+    pub closed_at: Option<Height>,
 }
 
 pub struct Node {
@@ -244,6 +246,7 @@ impl Node {
             seems_revoked: self.roles.place.seems_revoked(),
             registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
                 .map(|state| state.registry.clone()),
+            closed_at: self.roles.place.closed_at,
         }
     }
 

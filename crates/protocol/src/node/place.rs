@@ -40,6 +40,7 @@ pub struct Place {
     /// As of the last registry that was read.
     pub archive: Health,
     pub safe_epochs: Orders,
+    pub closed_at: Option<Height>,
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
     changed: Height,
@@ -158,6 +159,7 @@ impl Place {
         let changed = registry.place_changed(entry);
         (self.as_of, self.archive, self.safe_epochs) =
             (height, registry.archive(), registry.safe_epochs().clone());
+        self.closed_at = registry.closed_at();
         let is_fresh = self.fresh.is_some_and(|fresh| height >= fresh);
         let is_same = std::mem::replace(&mut self.is_fresh, is_fresh) == is_fresh
             && self.enrolled.as_ref().is_some_and(|old| old.broker == *broker)

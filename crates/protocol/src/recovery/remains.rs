@@ -275,7 +275,7 @@ impl Remains {
             signers: Arc::new(self.certified.registry.only_brokers()),
         };
         registry.inherit_archive(&self.kept.registry, settings, &predecessor, &self.seated);
-        Ok(Genesis::new(Founding {
+        let mut founding = Founding {
             name: old.founding().name.clone(),
             time: last.header.time,
             settings: Settings { origin: last.header.height.next(), ..settings },
@@ -284,7 +284,13 @@ impl Remains {
             imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },
             predecessor: Some(Box::new(predecessor)),
             v2: old.founding().v2.clone(),
-        })?)
+        };
+        // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
+        let is_whole =
+            self.seats_heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
+        founding.v2.keeps_heights =
+            is_whole && !old.may_reuse_heights() && founding.registry.protocol() >= proofs::Protocol::V2;
+        Ok(Genesis::new(founding)?)
     }
 }
 

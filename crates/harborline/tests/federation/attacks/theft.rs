@@ -745,7 +745,10 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
     old.peers[1].put(deeds);
     old.settle();
     old.out("export snapshot");
-    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
+    let new = Federation::start(&format!(
+        "--peers 2 --accept-loss unclosed --import {}",
+        old.path("snapshot").display()
+    ));
     let rows = rows_of(&new.peers[0], &owned_keys());
     new.peers[0].put(deletion_of(&owned_keys()));
     new.settle();
@@ -785,7 +788,10 @@ fn a_facility_that_was_deleted_before_a_restore_is_still_its_makers() {
     old.peers[0].put(deletion_of(&owned_keys()));
     old.settle();
     old.out("export snapshot");
-    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
+    let new = Federation::start(&format!(
+        "--peers 2 --accept-loss unclosed --import {}",
+        old.path("snapshot").display()
+    ));
     drop(old);
     new.peers[1].refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
     nothing_is_booked_once_a_rival_writes(&new, rows);

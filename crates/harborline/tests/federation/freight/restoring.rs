@@ -8,7 +8,6 @@ use std::process::Command;
 use std::time::Duration;
 
 use client::{Broker, Client, Config, Error, Place};
-use fixtures::may_fail;
 use proofs::read::Watched;
 use proofs::{Genesis, Hash, Height, Key, SecretKey, Value, transaction};
 use rustix::process::Signal;
@@ -333,8 +332,8 @@ fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &Json) {
     }
     let saved = |(_, answer)| has(&answer, json!({"outcome": "committed"}));
     let read = |path: &str| peers[0].get(&format!("/v1/{path}"));
-    saved(book_as_read(&peers[0], &[], "dock/a", &bare(&read("keys/dock/a"))));
-    saved(book_as_read(&peers[0], &[], "dock/day/b", &bare(&read("folders/dock/day/"))));
+    assert_eq!(book_as_read(&peers[0], &[], "dock/a", &bare(&read("keys/dock/a"))).0, 409);
+    saved(book_as_read(&peers[0], &[], "dock/day/b", &read("folders/dock/day/")));
     saved(book_as_read(&peers[1], &[], "dock/c", &read("keys/dock/c")));
     // A repeat gets its first answer, though nothing vouches for its height.
     let key = [("idempotency-key", "repeated")];
@@ -384,22 +383,20 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
 
 #[test]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
-    may_fail("the slot is booked twice", || {
-        let mut federation = Federation::start("--peers 2 --shards 2");
-        let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
-        let lost = recover_without(&mut federation, || peer.get(&path));
-        book_below(&federation.peers[1], &lost);
-        peer.get(&format!("{path}?height={}", lost["height"]));
-        book_as_read(&peer, &[], SLOT, &bare(&lost));
-        assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
-    });
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
+    let lost = recover_without(&mut federation, || peer.get(&path));
+    book_below(&federation.peers[1], &lost);
+    peer.get(&format!("{path}?height={}", lost["height"]));
+    book_as_read(&peer, &[], SLOT, &bare(&lost));
+    assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
 }
 
 #[test]
 fn a_test_federation_refuses_a_read_height_of_the_log_that_it_imported() {
     let old = Federation::start("--peers 2 --shards 2");
     let lost = read_late(&old);
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     let new = Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
     book_below(&new.peers[1], &lost);
     takes_only_reads_of_its_own_log(&new.peers, &lost);
@@ -623,7 +620,7 @@ fn open_stream(peer: &Peer, path: &str, headers: &[(&str, &str)]) -> (u16, Strin
 #[test]
 fn an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that() {
     let old = Federation::start("--peers 2 --shards 2");
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     pass(&old.peers[0], 5);
     let id = |peer| open_stream(peer, "watch/dock/", &[]).1.split_once("\nid: ").unwrap().1.to_owned();
     let (lost, height) = (id(&old.peers[0]), old.peers[0].height());
@@ -700,7 +697,7 @@ fn restore<'a>(old: &'a Federation, lost: &[&str]) -> (impl Fn(&str) -> Ran + us
         fs::write(old.path(&format!("{firm}.card")), card.out).unwrap();
     }
     let mut found =
-        "found west b0.card b1.card --shards 2 --out all --import snapshot --exported-from genesis"
+        "found west b0.card b1.card --shards 2 --out all --import snapshot --exported-from genesis --accept-loss unclosed"
             .to_owned();
     for firm in lost {
         ran(&found).says(1, "old request keys for freight can book again");
@@ -709,8 +706,10 @@ fn restore<'a>(old: &'a Federation, lost: &[&str]) -> (impl Fn(&str) -> Ran + us
     ran(&found).says(0, "");
     firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
     let peers = firms.map(|firm| {
-        ran(&format!("accept all --import snapshot --exported-from genesis --dir {firm}"))
-            .says(0, "Accepted");
+        ran(&format!(
+            "accept all --import snapshot --exported-from genesis --accept-loss unclosed --dir {firm}"
+        ))
+        .says(0, "Accepted");
         Running::start(&mut command(&format!("peer --dir {firm}")))
     });
     firms.iter().for_each(|firm| ran(&format!("status --wait 100 --dir {firm}")).says(0, "is serving"));

@@ -143,7 +143,7 @@ fn a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_
     let old = Federation::start("--peers 2 --shards 2");
     old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     old.settle();
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     let new = Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
     drop(old);
     let own = format!("@b1/.freight/appointments/{}", new.peers[1].appoint(wish("F", "08:00", 30, "L1")));

@@ -284,7 +284,7 @@ fn a_slow_list_of_appointments_outlasts_the_first_edit_of_an_imported_plan() {
     let old = Federation::start("--peers 1");
     old.peers[0].expect(200, "PUT /v1/facilities/f", plan(&["A"]));
     old.peers[0].appoint(wish("f", "08:00", 30, "L1"));
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     let new = Federation::start(&format!("--peers 1 --import {}", old.path("snapshot").display()));
     drop(old);
     let read = async |freight: Freight| freight.appointments(DAY).await;

@@ -53,7 +53,7 @@ fn a_run_that_was_deleted_with_its_deed_before_a_restore_keeps_all_that_is_sold(
     old.peers[0].expect(200, &put, json!({"pallets": 26}));
     old.peers[0].post(&format!("/v1/trailers/t7/{DAY}/space"), json!({"pallets": 12, "load": "L"}));
     old.peers[0].put(json!({&key: null, format!("{key}/deed"): null}));
-    old.out("export snapshot");
+    old.close().out("export snapshot");
 
     let new = Federation::start(&format!("--peers 1 --shards 2 --import {}", old.path("snapshot").display()));
     new.peers[0].refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");

@@ -1,0 +1,157 @@
+//! Closing a log, and restoring a federation from its export.
+
+use std::fs;
+
+use proofs::{BrokerId, Generation, Genesis};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
+
+const IMPORT: &str = "--import snapshot --exported-from genesis";
+
+/// Books `slot` under a request key of the same name.
+fn book_once(peer: &Peer, slot: &str) -> Value {
+    let body = json!({"any_of": [[slot]], "value": "L1"}).to_string();
+    peer.ask("POST /v1/bookings", &[("idempotency-key", slot)], &body).1
+}
+
+fn make_cards(old: &Federation, firms: &[&str]) {
+    for firm in firms {
+        let card = old.out(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
+        fs::write(old.path(&format!("{firm}.card")), card).unwrap();
+    }
+}
+
+fn heir_of(old: &Federation, flags: &str) -> Federation {
+    Federation::start(&format!("{flags} --shards 2 --import {}", old.path("snapshot").display()))
+}
+
+#[test]
+fn an_export_of_an_open_log_is_imported_only_if_its_loss_is_accepted() {
+    let old = Federation::start("--peers 1 --shards 2");
+    old.run("export snapshot").says(0, "The log is not closed");
+    has(&old.peers[0].book(SLOT, "L1"), json!({"result": "booked"}));
+    // It is the export that must be of a closed log.
+    make_cards(old.close(), &["b0"]);
+    old.run("dev --dir trial --import snapshot").says(1, "`--accept-loss unclosed` goes ahead");
+    for command in ["found west b0.card --shards 2 --out west", "accept west --dir b0"] {
+        old.run(&format!("{command} {IMPORT}")).says(1, "confirmed bookings could be lost");
+        old.run(&format!("{command} {IMPORT} --accept-loss unclosed")).says(0, "Accepted as lost");
+        old.out("sign west --root b0.root");
+    }
+}
+
+#[test]
+fn a_closed_log_refuses_writes_for_good_and_its_heir_takes_the_same_request_keys() {
+    let mut old = Federation::start("--peers 2 --shards 2 --epoch-blocks 8");
+    let peer = old.peers[0].clone();
+    has(&book_once(&peer, "dock/before"), json!({"result": "booked"}));
+    old.close();
+    let is_closed = |answer: &Value| {
+        has(answer, json!({"result": "denied"}));
+        let words = answer["message"].as_str().unwrap();
+        assert!(words.contains("log is closed") && !words.contains("always"), "{answer}");
+    };
+    let refused = peer.book("held/slot", "L1");
+    is_closed(&refused);
+    is_closed(&peer.get(&format!("/v1/outcomes/{}", refused["ticket"].as_str().unwrap())));
+    is_closed(&book_once(&peer, "dock/after"));
+    has(&book_once(&peer, "dock/before"), json!({"result": "booked", "repeat": true}));
+    old.run("put @b0/notes/a text").says(5, "log is closed");
+    old.run("delete dock/before").says(5, "log is closed");
+    eventually("the status says so", || old.out("status").contains("closed the log").then_some(()));
+    old.out("resolution propose change --remove b1");
+    for broker in ["b0", "b1"] {
+        old.out(&format!("resolution sign change --broker {broker}"));
+    }
+    old.run("resolution submit change").says(1, "log is closed");
+    old.run("audit").says(0, "gave the same outcomes");
+
+    old.stop(Signal::TERM);
+    old.out("dev recover");
+    old.resume();
+    is_closed(&book_once(&peer, "dock/after"));
+    has(&peer.get("/v1/keys/dock/before"), json!({"value": "L1"}));
+    old.run("export snapshot").says(0, "all 2 keys");
+
+    let heir = heir_of(&old, "--peers 2");
+    has(&heir.peers[0].get("/v1/status"), json!({"generation": 2, "closed_at": null}));
+    has(&book_once(&heir.peers[0], "dock/before"), json!({"result": "booked", "repeat": true}));
+    has(&book_once(&heir.peers[0], "dock/after"), json!({"result": "booked", "repeat": false}));
+}
+
+#[test]
+fn bookings_that_race_the_closing_are_restored_exactly_if_they_were_confirmed() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let book_until_closed = |nth: usize| {
+        let book = |count| book_once(&old.peers[nth % 2], &format!("dock/race/{nth}-{count}"));
+        let (count, last) = (0..).map(book).enumerate().find(|(_, it)| it["result"] != "booked").unwrap();
+        has(&last, json!({"result": "denied"}));
+        count
+    };
+    let confirmed: usize = std::thread::scope(|scope| {
+        let bookers = Vec::from_iter((0..8).map(|nth| scope.spawn(move || book_until_closed(nth))));
+        old.peers[0].book(SLOT, "L1");
+        old.close().out("export snapshot");
+        bookers.into_iter().map(|booker| booker.join().unwrap()).sum()
+    });
+    let restored = heir_of(&old, "--peers 2").peers[0].get("/v1/folders/dock/race/");
+    assert!(
+        confirmed > 0 && restored["rows"].as_array().unwrap().len() == confirmed,
+        "{confirmed}: {restored}"
+    );
+}
+
+#[test]
+fn a_restore_keeps_brokers_numbers_expulsions_and_the_date() {
+    let old = Federation::start("--peers 5 --shards 2");
+    has(&old.peers[1].book("held/slot", "L1"), json!({"result": "booked"}));
+    let booked_at = old.peers[0].get("/v1/history/held/slot")["writes"][0]["time"].as_u64().unwrap();
+    old.resolve("--remove b1 --close");
+    old.out("export snapshot");
+
+    // The expelled b1 has a row and needs no card, and a card does not bring it back.
+    make_cards(&old, &["abel", "b1", "b2"]);
+    old.out(&format!("found west abel.card b2.card --held held --shards 2 --out west {IMPORT}"));
+    old.run(&format!("found west abel.card b1.card b2.card --held held --shards 2 --out copy {IMPORT}"))
+        .says(0, "b1 was expelled");
+    let genesis = Genesis::from_file(&fs::read(old.path("west")).unwrap()).unwrap();
+    let (registry, founding) = (genesis.registry(), genesis.founding());
+    let names = Vec::from_iter(registry.brokers().map(|(_, broker)| &*broker.name));
+    assert_eq!(names, ["b0", "b1", "b2", "b3", "b4", "abel"]);
+    assert!(registry.has_removed(BrokerId(1)) && founding.time.0 >= booked_at);
+    assert_eq!(genesis.federation().generation, Generation(1));
+
+    let forged = proofs::genesis::Founding { v2: Default::default(), ..founding.clone() };
+    fs::write(old.path("forged"), Genesis::new(forged).unwrap().to_file()).unwrap();
+    for (file, firm) in [("west", "abel"), ("copy", "b2"), ("forged", "abel"), ("forged", "b2")] {
+        old.out(&format!("sign {file} --root {firm}.root"));
+    }
+    let _peers = ["abel", "b2"].map(|firm| {
+        old.run(&format!("accept forged --dir {firm} {IMPORT}")).says(1, "not accepted");
+        old.out(&format!("accept west copy --dir {firm} {IMPORT}"));
+        Running::start(&mut old.command(&format!("peer --dir {firm}")))
+    });
+    old.out("status --wait 100 --dir abel");
+    old.run("get held/slot --dir abel").says(0, "written by b1");
+    old.run("put @abel/notes/a text --dir abel").says(0, "Saved");
+
+    let trial = heir_of(&old, "--peers 3");
+    assert_eq!(Vec::from_iter(trial.peers.iter().map(|peer| &peer.broker)), ["b0", "b2"]);
+    trial.peers[1].put(json!({"@b2/notes/a": "text"}));
+}
+
+#[test]
+fn a_read_height_needs_no_federation_after_an_import_of_lines_or_a_recovery_that_lost_nothing() {
+    let rows = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&rows, r#"{"key": "dock/a", "value": "a"}"#).unwrap();
+    let mut federation =
+        Federation::start(&format!("--peers 2 --shards 2 --import {}", rows.path().display()));
+    federation.stop(Signal::TERM);
+    federation.out("dev recover");
+    federation.resume();
+    let read = federation.peers[0].get("/v1/keys/dock/a");
+    let answer = federation.peers[1].transact(&read["height"], &["dock/a"], json!({"dock/a": "b"}));
+    has(&answer, json!({"outcome": "committed"}));
+}

@@ -1,0 +1,81 @@
+//! The end of a log, and what a federation that is restored from its export takes over.
+//!
+//! A closed log goes on making blocks, so that reads stay fresh and history stays served, but none of them changes what a
+//! restore would carry. So every export of a closed log has every confirmed write. There is no way to open it again.
+
+use super::{Account, Action, Order, Refusal, Registry};
+use crate::outcome::{Denial, Verdict};
+use crate::{BrokerId, Height};
+
+impl Registry {
+    /// The block that closed the log. Its own transactions are the last that could write.
+    pub fn closed_at(&self) -> Option<Height> {
+        self.rows.head.v2.closed_at
+    }
+
+    /// The verdict, in the next block, of a transaction that would get `verdict` in an open log.
+    ///
+    /// Only a verdict that would commit is changed. So [`Denial::Closed`] also proves that what the transaction read, such
+    /// as the absence of its request key's record, is final.
+    pub fn unless_closed(&self, verdict: Verdict) -> Verdict {
+        let commits = match verdict {
+            Verdict::Committed { .. } => true,
+            Verdict::Conflict { .. } | Verdict::TooOld | Verdict::Denied(_) | Verdict::Full => false,
+        };
+        if commits && self.closed_at().is_some() { Verdict::Denied(Denial::Closed) } else { verdict }
+    }
+
+    /// A closed log takes only the actions that keep its peers running.
+    pub(super) fn check_open_to(&self, action: &Action) -> Result<(), Refusal> {
+        let is_upkeep = match action {
+            Action::Order { order, .. } => {
+                matches!(order, Order::Enrol { .. } | Order::Revoke(_) | Order::Rotate(..) | Order::Retire(_))
+            }
+            Action::Join(..) | Action::Present(_) | Action::Leave | Action::Move(_) | Action::Ready(_) => {
+                true
+            }
+            other => matches!(other, Action::Filled(_) | Action::Cosign(..) | Action::Archive(..)),
+        };
+        if is_upkeep || self.closed_at().is_none() { Ok(()) } else { Err(Refusal::Closed) }
+    }
+
+    /// Whether `broker`'s account is shown, and says that it has been removed.
+    pub fn has_removed(&self, broker: BrokerId) -> bool {
+        self.account(broker).is_some_and(|account| account.is_removed)
+    }
+
+    /// Gives a first registry what the accounts of `old` say of brokers, such as who is expelled or barred, and removes
+    /// those that are `left_out`. Brokers must have the same numbers in both.
+    pub fn inherit(&mut self, old: &Self, left_out: &[BrokerId]) {
+        for (id, new) in self.rows.accounts.clone().iter() {
+            let old = old.account(BrokerId(id)).unwrap_or(new).clone();
+            // These are about one log's peers, keys and heights.
+            let Account {
+                sequence,
+                peers,
+                amended,
+                vacated,
+                rekeys_earned,
+                witnesses_earned,
+                spent,
+                stranded,
+                ..
+            } = new.clone();
+            let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
+            #[allow(clippy::needless_update, reason = "whatever else an account holds is inherited")]
+            let account = Account {
+                sequence,
+                is_removed,
+                peers,
+                amended,
+                vacated,
+                rekeys_earned,
+                witnesses_earned,
+                spent,
+                stranded,
+                ..old
+            };
+            self.rows.accounts.set(id, Some(account));
+        }
+    }
+}
