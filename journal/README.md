@@ -143,6 +143,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovery could not be finished](recovery-that-could-not-finish.md)
 - [A recovery abandoned the old archive](abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
+- [A restore dropped confirmed bookings](closing-a-log.md)
+- [An imported row had no history](imported-rows.md)
 - [A restore under a new root key](restored-under-a-new-root.md)
 - [An import dropped one of two holders of a key, and an export did not sync its folder](import-and-export.md)
 - [The archive from before a recovery was never repaired](former-epochs.md)

@@ -50,3 +50,9 @@ By reading, these held: a cut between the mark and the `retired-` folder, or aft
 ## Turned down
 
 A genesis that commits to a nonce in each salvage would let a survivor with no journal know that the genesis is new. But the nonce is in the folder, and so in its backup.
+
+## A seed that is used twice
+
+`dev --seed` dated its genesis 0, so that machines would agree, and so a machine that lost its folder began the same log again. When one machine runs all the peers, the genesis now has
+the time of founding. A machine that only offers load asks the first peer for that time. With several hosts the genesis is still dated 0: had the first host chosen it, any other that lost its
+folder would fetch it again and still be told that it had never voted. Use a new seed for each such founding.

@@ -105,3 +105,10 @@ Nothing in the console, calendars, webhooks, Python or the command line takes a 
   A request that names its `federation` is safe.
 - A folder that an earlier release's `dev --import` made has the name `dev`, and passes for one of `dev --keys`.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.
+
+## The gateway no longer guesses
+
+Remembering which reads a gateway had served was a guess: a new read at the same height vouched for a lost one. That code is gone, and such a log takes a `read_height` only with its `federation`.
+Starting the new log above any height that the old one could have reached was rejected, since heights are the log's leaves.
+Requiring the field after every recovery would break programs for nothing, so genesis records whether the recovery kept every block. Blocks that a liar may be hiding do not count,
+since drafters judge that differently and must make the same genesis. An import of JSON lines is not a restore, and needs no field.

@@ -7,6 +7,7 @@ use client::export;
 use fixtures::secret;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
+use proofs::legacy;
 use proofs::provenance::{Earlier, Held, Premise, Provenance, ReceiptFile, Witnesses};
 use proofs::read::HistoryProof;
 use proofs::registry::Topic;
@@ -19,6 +20,11 @@ use store::{Simulated, Store};
 
 use crate::bytes::{journal, shelved};
 use crate::history::{HISTORY, TIP};
+
+const LEGACY_FILES: [&[u8]; 2] = [
+    include_bytes!("../../harborline/tests/exports/7089d78/genesis"),
+    include_bytes!("../../harborline/tests/exports/7089d78/snapshot"),
+];
 
 fn provenance() -> Provenance {
     let log = &HISTORY.log;
@@ -63,6 +69,13 @@ fn exported(file: &[u8]) -> Result<Vec<Row>, Box<dyn Error>> {
 pub fn exports(bytes: &[u8]) {
     static ROWS: LazyLock<Vec<Row>> = LazyLock::new(|| exported(&true_export()).unwrap());
     assert!(exported(bytes).ok().is_none_or(|rows| rows == *ROWS));
+    static LEGACY: LazyLock<(legacy::Genesis, proofs::Leaf)> = LazyLock::new(|| {
+        let [genesis, mut export] = LEGACY_FILES;
+        (legacy::Genesis::read(genesis).unwrap(), legacy::Export::read(&mut export).unwrap().leaf().clone())
+    });
+    assert!(legacy::Genesis::read(bytes).is_none_or(|genesis| genesis.federation() == LEGACY.0.federation()));
+    let vouched = legacy::Export::read(&mut &bytes[..]).and_then(|export| export.verify(&LEGACY.0).ok());
+    assert!(vouched.is_none_or(|block| *block.header.leaf() == LEGACY.1));
     if let Ok(committed) = ReceiptFile::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed) {
         assert!(committed.writes.iter().all(|row| written().any(|each| each == *row)));
         if let Some((key, held)) = committed.premise {
@@ -99,7 +112,11 @@ pub fn export_seeds() -> Vec<Vec<u8>> {
     assert!(!exported(&true_export()).unwrap().is_empty());
     // Its key is unchanged since, written before and since, written only since, and written in its own block.
     let premises = [("dock/1", 5), ("dock/0", 4), ("dock/0", 2), ("dock/0", TIP)];
-    [true_export(), receipt].into_iter().chain(premises.map(|(key, at)| receipt_with(key, at))).collect()
+    [true_export(), receipt]
+        .into_iter()
+        .chain(premises.map(|(key, at)| receipt_with(key, at)))
+        .chain(LEGACY_FILES.map(Vec::from))
+        .collect()
 }
 
 fn salvage(peer: &str, disk: Simulated) -> Salvage {

@@ -11,16 +11,32 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::{BlsSignature, VotingKey};
 use crate::certificate::BlockId;
 use crate::codec::List;
-use crate::registry::{Action, BROKERS_MAX, Broker, Column, Deed, Draft, Refusal, Registry};
+use crate::registry::{Action, BROKERS_MAX, Broker, Column, Deed, Draft, Refusal, Registry, Voter};
 use crate::{BadProof, BrokerId, CertifiedHeader, FederationId, Genesis, Hash, Header, Height, Leaf};
 
 const HOPS_MAX: usize = 255;
 /// Each new witness key costs a verifier a millisecond, so this bounds what a liar can waste.
 const NEW_KEYS_MAX: usize = 4096;
 
-type Table = Column<Broker>;
+type Table<B = Broker> = Column<B>;
 /// The cards that differ between two tables, in order of broker.
-type Drift = List<(BrokerId, Broker), BROKERS_MAX>;
+type Drift<B = Broker> = List<(BrokerId, B), BROKERS_MAX>;
+
+/// A broker's card, in any release's layout.
+pub trait Cosigner: Clone + BorshSerialize {
+    fn stake(&self) -> u32;
+    fn witness(&self) -> Option<&Voter>;
+}
+
+impl Cosigner for Broker {
+    fn stake(&self) -> u32 {
+        self.stake
+    }
+
+    fn witness(&self) -> Option<&Voter> {
+        self.witness.as_ref()
+    }
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Landmark {
@@ -50,10 +66,10 @@ pub(crate) struct Landmarks {
 
 /// A claim that landmarks lead from a block that the verifier trusts to a later one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Route {
+pub struct Route<B = Broker> {
     /// From genesis to the trusted block.
-    drift: Drift,
-    hops: List<(Drift, Landmark), HOPS_MAX>,
+    drift: Drift<B>,
+    hops: List<(Drift<B>, Landmark), HOPS_MAX>,
 }
 
 /// What a broker signs to vouch for `block`, whose header names the table `brokers`.
@@ -67,20 +83,20 @@ impl Landmark {
     }
 
     /// Whether over half of `trusted`'s stake signed with the keys that it knows. `own` is the landmark's table.
-    fn convinces(&self, trusted: &Table, own: &Table) -> bool {
+    fn convinces<B: Cosigner>(&self, trusted: &Table<B>, own: &Table<B>) -> bool {
         let (mut signed, mut total) = (0, 0);
         for (id, broker) in trusted.iter() {
-            total += u64::from(broker.stake);
-            if self.has(id) && own.get(id).is_some_and(|now| now.witness == broker.witness) {
-                signed += u64::from(broker.stake);
+            total += u64::from(broker.stake());
+            if self.has(id) && own.get(id).is_some_and(|now| now.witness() == broker.witness()) {
+                signed += u64::from(broker.stake());
             }
         }
         2 * signed > total
     }
 
-    fn is_signed(&self, federation: FederationId, own: &Table) -> bool {
+    fn is_signed(&self, federation: FederationId, own: &Table<impl Cosigner>) -> bool {
         let signers = (0..8 * self.signers.len() as u32).filter(|id| self.has(*id));
-        let keys: Option<Vec<_>> = signers.map(|id| Some(&own.get(id)?.witness.as_ref()?.key)).collect();
+        let keys: Option<Vec<_>> = signers.map(|id| Some(&own.get(id)?.witness()?.key)).collect();
         keys.is_some_and(|keys| self.signature.is_by(keys, &digest(federation, self.block, self.brokers)))
     }
 }
@@ -215,7 +231,7 @@ impl Draft<'_> {
     }
 }
 
-fn drifted(table: &Table, drift: &Drift, root: Hash) -> Result<Table, BadProof> {
+fn drifted<B: Cosigner>(table: &Table<B>, drift: &Drift<B>, root: Hash) -> Result<Table<B>, BadProof> {
     let mut table = table.clone();
     for (BrokerId(id), broker) in drift {
         if *id == table.len() { _ = table.push(broker.clone()) } else { table.set(*id, Some(broker.clone())) }
@@ -224,16 +240,29 @@ fn drifted(table: &Table, drift: &Drift, root: Hash) -> Result<Table, BadProof> 
 }
 
 impl Route {
+    /// Accepts `leaf` as the route's end, for a verifier that trusts `from`.
+    pub fn verify(&self, genesis: &Genesis, from: &Header, leaf: Leaf) -> Result<CertifiedHeader, BadProof> {
+        self.follow(genesis.id(), genesis.registry().broker_table(), (from.height, from.brokers), leaf)
+    }
+}
+
+impl<B: Cosigner> Route<B> {
     /// Where it leads.
     pub fn end(&self) -> Option<BlockId> {
         self.hops.last().map(|(_, landmark)| landmark.block)
     }
 
-    /// Accepts `leaf` as the route's end, for a verifier that trusts `from`.
-    pub fn verify(&self, genesis: &Genesis, from: &Header, leaf: Leaf) -> Result<CertifiedHeader, BadProof> {
-        let mut trusted = drifted(genesis.registry().broker_table(), &self.drift, from.brokers)?;
+    /// The trusted block is given by its height and the root of its broker table.
+    pub(crate) fn follow(
+        &self,
+        federation: FederationId,
+        founders: &Table<B>,
+        (from, brokers): (Height, Hash),
+        leaf: Leaf,
+    ) -> Result<CertifiedHeader, BadProof> {
+        let mut trusted = drifted(founders, &self.drift, brokers)?;
         BadProof::unless(trusted.is_whole(), "some brokers are hidden, so their stake cannot be counted")?;
-        let (mut at, mut new_keys) = (from.height, 0);
+        let (mut at, mut new_keys) = (from, 0);
         for (drift, landmark) in &self.hops {
             BadProof::unless(landmark.block.height > at, "the landmarks are out of order")?;
             let own = drifted(&trusted, drift, landmark.brokers)?;
@@ -242,13 +271,13 @@ impl Route {
                 "too little of the stake signed the landmark",
             )?;
             BadProof::unless(
-                landmark.is_signed(genesis.id(), &own),
+                landmark.is_signed(federation, &own),
                 "the brokers named did not sign the landmark",
             )?;
             // Until the landmark is believed its new keys are a stranger's, and could be made to cancel the others.
             for (BrokerId(id), broker) in drift {
-                let is_known = trusted.get(*id).is_some_and(|old| old.witness == broker.witness);
-                if let Some(witness) = broker.witness.as_ref().filter(|_| landmark.has(*id) && !is_known) {
+                let is_known = trusted.get(*id).is_some_and(|old| old.witness() == broker.witness());
+                if let Some(witness) = broker.witness().filter(|_| landmark.has(*id) && !is_known) {
                     new_keys += 1;
                     BadProof::unless(
                         new_keys <= NEW_KEYS_MAX && witness.is_possessed(),

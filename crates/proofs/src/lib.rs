@@ -21,6 +21,7 @@ pub mod identity;
 mod key;
 pub mod landmark;
 pub mod lanes;
+pub mod legacy;
 pub mod lent;
 pub mod log;
 pub mod memo;

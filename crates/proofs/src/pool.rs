@@ -238,14 +238,18 @@ impl Pool {
         roster: Roster,
         header: &Header,
     ) -> Result<Arc<Self>, BadProof> {
+        let pool = Self::of_any(federation, roster)?;
+        BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool").map(|()| pool)
+    }
+
+    /// Checks only that the roster fills every seat.
+    pub(crate) fn of_any(federation: Federation, roster: Roster) -> Result<Arc<Self>, BadProof> {
         let is_member = |id: &MemberId| usize::from(id.0) < roster.members.len();
         BadProof::unless(
             roster.crews.len() >= SEATS && roster.crews.iter().all(is_member),
             "a seat has no crew",
         )?;
-        let pool = Self::new(federation, roster);
-        BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool")?;
-        Ok(pool)
+        Ok(Self::new(federation, roster))
     }
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {

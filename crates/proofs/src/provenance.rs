@@ -93,7 +93,7 @@ pub struct Committed {
 }
 
 impl Earlier {
-    fn verify(self, last: &CertifiedHeader) -> Result<CertifiedHeader, BadProof> {
+    pub(crate) fn verify(self, last: &CertifiedHeader) -> Result<CertifiedHeader, BadProof> {
         let id = self.leaf.id();
         self.tie.check(id.log(), last.id().log())?;
         CertifiedHeader::vouched(self.leaf, id)

@@ -42,6 +42,8 @@ impl fmt::Display for Protocol {
 
 /// The version of the genesis file of a federation that starts on each protocol version, oldest first.
 pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)];
+/// That of release 7089d78. [`crate::legacy`] reads it, only to check an export.
+pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
 pub const LINKS: RangeInclusive<u16> = 9..=9;
 /// A peer's write-ahead journal.

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Shard, Shards, Value, Writer};
+use proofs::{BrokerId, Height, Key, Protocol, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 
 use super::owners::Owners;
@@ -25,13 +25,22 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 type Scratch = (BufWriter<File>, u32);
 
 /// Protocol version 1 gave a facility or a run to the writer of its deed, unless the deed came after the first plan. An
-/// import drops the heights that show which, so it settles each deed here.
+/// import drops the heights that show which, so it settles each deed here. Version 2 goes by the rows alone, so
+/// its exports are taken as they are.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Entry {
     /// A row of the import, with the height at which the old log wrote it.
     Row(Row, Option<Height>),
     /// The deed that the holder of a plan or a run gets, unless the import has one from no later than this height.
     Due(Row, Option<Height>),
+}
+
+impl Entry {
+    /// `written` has the heights of the first and last writes to the key in the old log.
+    fn with_deed(row: Row, written: Option<(Height, Height)>) -> [Option<Self>; 2] {
+        let (first, last) = written.unzip();
+        [freight::deed_for(&row).map(|deed| Self::Due(deed, first)), Some(Self::Row(row, last))]
+    }
 }
 
 /// Its broker matters in a held namespace, where no other may write over it.
@@ -51,7 +60,7 @@ impl Listed {
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
         let Some((old, rows)) = export else {
-            lines::read(path, owners, |row| listed.add(row, None, shards))?;
+            lines::read(path, owners, |row| listed.add(Entry::with_deed(row, None), shards))?;
             return Ok(listed);
         };
         let unimported = || format!("cannot import {}", path.display());
@@ -61,7 +70,12 @@ impl Listed {
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             if owners.keeps(&key, broker)? {
-                listed.add(first_row(key, value, broker), Some((first, position.height)), shards)?;
+                let row = first_row(key, value, broker);
+                let entries = match old.leaf.header.protocol {
+                    Protocol::V1 => Entry::with_deed(row, Some((first, position.height))),
+                    _ => [None, Some(Entry::Row(row, None))],
+                };
+                listed.add(entries, shards)?;
             }
             anyhow::Ok(())
         };
@@ -69,13 +83,8 @@ impl Listed {
         Ok(listed)
     }
 
-    /// `written` has the heights of the first and last writes to the key in the old log.
-    fn add(&mut self, row: Row, written: Option<(Height, Height)>, shards: Shards) -> Result<()> {
-        let (first, last) = written.unzip();
-        let due = freight::deed_for(&row).map(|deed| Entry::Due(deed, first));
-        for entry @ (Entry::Row(row, _) | Entry::Due(row, _)) in
-            [Some(Entry::Row(row, last)), due].iter().flatten()
-        {
+    fn add(&mut self, entries: [Option<Entry>; 2], shards: Shards) -> Result<()> {
+        for entry @ (Entry::Row(row, _) | Entry::Due(row, _)) in entries.iter().flatten() {
             if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
                 file.write_all(&encode(entry)).context("cannot write a scratch file")?;

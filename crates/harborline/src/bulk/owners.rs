@@ -82,12 +82,22 @@ impl<'a> Owners<'a> {
         let folder = key.as_str().strip_prefix('@').and_then(|own| own.split('/').nth(1));
         let rests_on_sealing = matches!(folder, Some(".keys" | ".freight" | ".requests"))
             || self.kept_roots.is_some() && freight::NAMESPACES.contains(&key.namespace());
-        if !rests_on_sealing || self.kept_roots.as_ref().is_some_and(|kept| kept.contains(&broker)) {
+        // Release 7089d78 announced a firm's new sealing key here. Its earlier keys are in rows that no later release opens.
+        let has_lost_keys = key.as_str().split_once('/').is_some_and(|(_, own)| own == ".freight/seal-to");
+        let has_kept_keys =
+            !has_lost_keys && self.kept_roots.as_ref().is_some_and(|kept| kept.contains(&broker));
+        if !rests_on_sealing || has_kept_keys {
             return Ok(true);
         }
         if let (LostRoots::Only(lost), Some(Broker { name, .. })) =
             (self.lost_roots, self.registry.and_then(|all| all.broker(broker)))
         {
+            ensure!(
+                lost.contains(name) || !has_lost_keys,
+                "{name} changed its root key under release 7089d78, and its earlier sealing keys cannot be carried over. \
+                 It cannot read the loads from before that change, and its old request keys for freight can book \
+                 again. `--lost-root {name}` accepts the loss"
+            );
             ensure!(
                 lost.contains(name),
                 "{name} has {key}, and this file does not show that {name} has kept its root key. Under a new one, it \

@@ -4,14 +4,14 @@
 //! rises, and no block is dated before the export's.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
 use proofs::genesis::{FoundingV2, Settings};
 use proofs::registry::{Broker, Namespace, Peer, Registry};
-use proofs::{BrokerId, Generation, Genesis, Leaf, Protocol, Time};
+use proofs::{BrokerId, Generation, Genesis, Leaf, Protocol, Time, legacy};
 
 use super::{Source, snapshot};
 
@@ -35,6 +35,12 @@ impl OldLog {
     /// Also returns the rest of the file, which has the rows.
     pub fn open(path: &Path) -> Result<(Self, BufReader<File>)> {
         let mut file = snapshot::open(path)?;
+        if let Some(export) = legacy::Export::read(&mut file) {
+            let (leaf, brokers, (registry, generation)) =
+                (export.leaf().clone(), export.brokers().collect(), Default::default());
+            return Ok((Self { leaf, brokers, registry, generation }, file));
+        }
+        file.rewind()?;
         let Front { provenance, registry, generation } = Front::read::<anyhow::Error>(&mut file)?;
         let brokers = registry.brokers().map(|(_, broker)| broker.clone()).collect();
         Ok((
@@ -70,13 +76,18 @@ impl Source {
             header.height,
             crate::past::date(header.time)
         );
-        let upgrade =
-            if header.protocol < Protocol::V2 { " and can be switched to protocol version 2" } else { "" };
+        let close = "pass `harborline resolution propose FILE --close` there and export it again";
+        let advice = match header.protocol {
+            Protocol::V1 => format!(
+                "An earlier release's log cannot be closed as it is. Stop every program that writes to it before you \
+                 export it, or, if it is of release 882db9df, upgrade it and then {close}"
+            ),
+            _ => format!("If it still runs, {close}"),
+        };
         ensure!(
             old.registry.closed_at().is_some() || accepted == Some(Loss::Unclosed),
-            "nothing changed, since confirmed bookings could be lost. {lost}. If it still runs{upgrade}, pass \
-             `harborline resolution propose FILE --close` there, and export it again. If not, \
-             `--accept-loss unclosed` goes ahead"
+            "nothing changed, since confirmed bookings could be lost. {lost}. {advice}. For a log that cannot be \
+             closed, `--accept-loss unclosed` goes ahead"
         );
         if old.registry.closed_at().is_none() {
             say!("Accepted as lost: {lost}.");

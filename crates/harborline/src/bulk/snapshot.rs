@@ -35,7 +35,7 @@ pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<export:
     export::read(open(path)?, found)
 }
 
-pub(super) fn open(path: &Path) -> Result<BufReader<File>> {
+pub fn open(path: &Path) -> Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 

@@ -3,8 +3,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use proofs::Genesis;
+use anyhow::{Context, Result, bail, ensure};
+use proofs::genesis::BadGenesis;
+use proofs::provenance::Vouched;
+use proofs::registry::Name;
+use proofs::{Federation, Genesis, legacy, version};
 
 use crate::bulk::{Inheritance, Loss, Source, snapshot};
 use crate::{home, past};
@@ -52,37 +55,53 @@ impl Origin {
             "nothing changed: {shown} is not a file that `export` wrote, and nothing else can be checked against \
              --exported-from. Get the export itself"
         );
-        let genesis = read_old_genesis(old).context("nothing changed")?;
-        let (block, words) = past::read_snapshot(file, &genesis).with_context(|| {
-            format!("nothing changed: {shown} proves nothing about federation {}", genesis.id())
-        })?;
+        let (name, federation, block, words) = verify_export(file, old).context("nothing changed")?;
         ensure!(
             block.landmark.is_none() || self.trust_witnesses,
             "nothing changed: {shown} rests on a landmark, which a few machines can sign. If the old log still answers, \
-             have `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
+             have its own release's `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
         );
         say!(
             "Verified as an export of {}, federation {}. {words}\n{}",
-            genesis.founding().name.escape_debug(),
-            genesis.id(),
+            name.escape_debug(),
+            federation.id,
             past::whose_word(&block)
         );
-        Ok(Source {
-            keys: None,
-            import,
-            verified: Some((block.header.id().root, genesis.federation().generation)),
-        })
+        Ok(Source { keys: None, import, verified: Some((block.header.id().root, federation.generation)) })
     }
 }
 
-/// An export is also the way from a release whose federations this one cannot run. Their genesis files are laid out
-/// alike, and one that is not fails to hash to the identity that it ends with.
+/// Holds the export in `file` to the genesis file at `path`. Returns whose and which block it is of, and that in words.
+fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched, String)> {
+    let (name, federation, verified) = match legacy::Genesis::read(&home::read(path)?) {
+        Some(genesis) => {
+            (genesis.name().clone(), genesis.federation(), past::read_legacy_snapshot(file, &genesis))
+        }
+        None => {
+            let genesis = read_old_genesis(path)?;
+            (genesis.founding().name.clone(), genesis.federation(), past::read_snapshot(file, &genesis))
+        }
+    };
+    let (block, words) = verified
+        .with_context(|| format!("{} proves nothing about federation {}", file.display(), federation.id))?;
+    Ok((name, federation, block, words))
+}
+
+/// Some genesis files from before protocol version 1 have its layout. One that has not is refused for its version.
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
-    const NAME: &[u8] = b"harborline\0";
-    const VERSION: u8 = 9;
     let mut file = home::read(path)?;
-    if let Some(version) = file.starts_with(NAME).then(|| file.get_mut(NAME.len())).flatten() {
-        *version = VERSION.max(*version);
+    let genesis = Genesis::from_front(&mut &file[..]).or_else(|why| {
+        if let BadGenesis::TooOld(_) = why {
+            file[b"harborline\0".len()] = version::GENESIS[0].1;
+        }
+        Genesis::from_front(&mut &file[..]).map_err(|_| why)
+    });
+    if let Err(BadGenesis::TooOld(found)) = genesis {
+        bail!(
+            "{} is of version {found}. This program checks exports against sound genesis files of release 7089d78, \
+             which has version 5, and of releases from 882db9df on",
+            path.display()
+        );
     }
-    Genesis::from_front(&mut &file[..]).with_context(|| format!("cannot use {}", path.display()))
+    genesis.with_context(|| format!("cannot use {}", path.display()))
 }

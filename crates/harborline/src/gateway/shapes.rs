@@ -172,8 +172,7 @@ pub struct Transaction {
     #[serde(default, deserialize_with = "whole")]
     pub read_height: Option<u64>,
     /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
-    /// in a federation that began with a recovery or a restore, unless the reads were made through this gateway since
-    /// it started, and `read_height` is the lowest of their heights.
+    /// after a restore or a recovery that may have lost blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub federation: Option<String>,
     /// Keys, and folders (which end in a slash), that must not have changed since.

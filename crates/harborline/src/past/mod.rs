@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freight::{Appointment, Shown};
 use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
-use proofs::{CertifiedHeader, Genesis, Height, Time};
+use proofs::{CertifiedHeader, Genesis, Height, Time, legacy};
 
 use crate::bulk::snapshot;
 use crate::gateway::shapes::Content;
@@ -162,6 +162,16 @@ pub fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)
     let block = front.verify(genesis, Witnesses::Believed)?;
     let (file, height, date) = (file.display(), block.header.height, date(block.header.time));
     Ok((block, format!("{file} has all {keys} keys that had a value at height {height}, on {date}. {later}")))
+}
+
+/// The same, for an export of release 7089d78. Its rows are checked only as they are imported.
+pub fn read_legacy_snapshot(file: &Path, genesis: &legacy::Genesis) -> Result<(Vouched, String)> {
+    let export = legacy::Export::read(&mut snapshot::open(file)?);
+    let block = export
+        .context("it is not an export of release 7089d78, which that federation ran")?
+        .verify(genesis)?;
+    let (height, date) = (block.header.height, date(block.header.time));
+    Ok((block, format!("{} is of height {height}, on {date}.", file.display())))
 }
 
 pub fn whose_word(block: &Vouched) -> String {

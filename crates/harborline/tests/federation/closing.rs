@@ -6,7 +6,7 @@ use proofs::{BrokerId, Generation, Genesis};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, harborline, has, run};
 
 const IMPORT: &str = "--import snapshot --exported-from genesis";
 
@@ -154,4 +154,70 @@ fn a_read_height_needs_no_federation_after_an_import_of_lines_or_a_recovery_that
     let read = federation.peers[0].get("/v1/keys/dock/a");
     let answer = federation.peers[1].transact(&read["height"], &["dock/a"], json!({"dock/a": "b"}));
     has(&answer, json!({"outcome": "committed"}));
+}
+
+/// `scripts/make-old-export` made the files, and has the requests that are repeated here.
+fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
+    let dir = tempfile::tempdir().unwrap();
+    for name in ["genesis", "snapshot", "acme.root", "bolt.root"] {
+        let copy = dir.path().join(name);
+        fs::copy(format!("{}/tests/exports/{release}/{name}", env!("CARGO_MANIFEST_DIR")), &copy).unwrap();
+        fs::set_permissions(copy, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    let command = |words: &str| {
+        let mut command = harborline(words);
+        command.current_dir(&dir);
+        command
+    };
+    let (ran, firms) = (|words: &str| run(&mut command(words)), ["acme", "bolt"]);
+    for firm in firms {
+        let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}")).out;
+        fs::write(dir.path().join(format!("{firm}.card")), card).unwrap();
+    }
+    let (found, import) =
+        ("found west acme.card bolt.card --shards 4 --out west", format!("{IMPORT} --trust-witnesses"));
+    let [mut genesis, export] = ["genesis", "snapshot"].map(|name| fs::read(dir.path().join(name)).unwrap());
+    for at in (0..export.len()).step_by(211) {
+        let mut forged = export.clone();
+        forged[at] ^= 1;
+        fs::write(dir.path().join("snapshot"), forged).unwrap();
+        ran(&format!("{found} {import} --accept-loss unclosed")).says(1, "");
+    }
+    fs::write(dir.path().join("snapshot"), export).unwrap();
+    for version in genesis_versions {
+        genesis[b"harborline\0".len()] = *version;
+        fs::write(dir.path().join("genesis"), &genesis).unwrap();
+        ran(&format!("{found} {import}")).says(1, "`--accept-loss unclosed` goes ahead");
+    }
+    ran(&format!("{found} {import} --accept-loss unclosed")).says(0, "Verified as an export of west");
+    firms.iter().for_each(|firm| ran(&format!("sign west --root {firm}.root")).says(0, "has signed"));
+    let _peers = firms.map(|firm| {
+        ran(&format!("accept west --dir {firm} {import} --accept-loss unclosed")).says(0, "Accepted");
+        Running::start(&mut command(&format!("peer --dir {firm}")))
+    });
+    firms.iter().for_each(|firm| ran(&format!("status --wait 100 --dir {firm}")).says(0, "is serving"));
+    for request in [
+        "appointment book F 2100-01-04T08:00:00Z --minutes 30 --load L1 --request-key door",
+        "trailer book T 2100-01-04 --pallets 10 --load L2 --request-key pallets",
+        "book dock/F/0800 L3 --request-key slot",
+    ] {
+        has(
+            &ran(&format!("{request} --dir bolt --json")).json(0),
+            json!({"result": "booked", "repeat": true}),
+        );
+    }
+    ran("appointment list 2100-01-04 --dir bolt").says(0, "L1");
+    ran("trailer show T 2100-01-04 --dir acme").says(0, "L2");
+    ran("appointment book F 2100-01-04T08:00:00Z --minutes 30 --door A --load M --dir acme").says(3, "bolt");
+    ran("trailer book T 2100-01-04 --pallets 17 --load M --dir acme").says(3, "16 of its 26");
+}
+
+#[test]
+fn an_export_of_release_7089d78_is_restored_with_its_loads_and_request_keys() {
+    restore_an_export_of("7089d78", &[5]);
+}
+
+#[test]
+fn an_export_of_release_882db9df_is_restored_with_its_loads_and_request_keys() {
+    restore_an_export_of("882db9df", &[8, 9]);
 }

@@ -460,7 +460,7 @@ fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_was_displaced(
         let line = resumed.recv_timeout(deadline.saturating_duration_since(Instant::now()));
         kinds.extend(line.expect("it waits for a block 0").strip_prefix("event: ").map(str::to_owned));
     }
-    assert_eq!(kinds, ["changes", "changes", "displaced"]);
+    assert_eq!(kinds, ["changes", "displaced", "changes"]);
     crate::harness::has(
         &ann.get(&format!("/v1/history/{SLOT}")),
         json!({"imported_value": "L1", "imported_writer": "b0"}),

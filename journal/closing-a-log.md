@@ -1,0 +1,33 @@
+# A restore dropped confirmed bookings
+
+**Problem.** Export, book, restore: the new federation lacked the booking, a rival took the slot, and every command exited with 0.
+Nothing ended the old log, so no export could be its last.
+
+**Options.**
+
+| | why not |
+| --- | --- |
+| Have `found` ask the old log whether it has moved | It can move a moment later, and founding needs no network |
+| Stop the log at a closing block | A fresh read needs a new block, and so does an export. Histories and receipts would go dark too |
+| Take only the closing block's export | Keepers hold a tree for 64 blocks, and a large export takes longer |
+
+**Chosen.** A resolution sets `closed_at` in the registry's head, which every export already proves. Blocks go on, and none writes, so any later export is whole.
+A dead log cannot pass a resolution, so any other export is taken with `--accept-loss unclosed`. There is no reopening, since that would make old exports lie.
+
+**The refusal comes last.** Denying a transaction before judging it is simpler, but then a request that read its key's record just before another call
+wrote it would be told "not saved", wrongly. So seats deny only what would have committed. That proves that the record is absent for good, and the client can give
+a definite answer without storing one.
+
+**Brokers keep their numbers.** Claims have numbers in their keys and values, and so have bars. Rewriting them would need code for each kind of row, now and later.
+Instead the new registry lists the old brokers first, and those that are gone as removed. The price is that `dev --import` takes only exports whose brokers are b0, b1 and so on, in order.
+
+**Deeds.** Version 1 decided a name's owner by history, which an import drops, and its import gave the name to whoever held the plan. An export does have each key's first height,
+so a deed that is no later than the plan now stands. Version 2 goes by rows alone, so its exports are copied unchanged.
+
+**Lines of JSON.** The program writes none that an import takes, and requiring an end mark would refuse every existing file. An optional end mark is lost with the end of the file.
+So a file may state its number of rows, best on its first line.
+
+**Release 7089d78** gave its exports the same version byte as 882db9df, though rosters and brokers differ. `proofs::legacy` has those layouts, and an export is taken for that release's
+only if its registry then hashes to its header's. Skipping the check would have been less code, but any founder could then have forged the rows.
+
+**What is left.** Two federations can be founded from one export. A recovery that accepts the loss of the closing block opens the log again.
