@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use proofs::genesis::BadGenesis;
 use proofs::provenance::Vouched;
 use proofs::registry::Name;
-use proofs::{Federation, Genesis, legacy, version};
+use proofs::{Federation, Genesis, legacy};
 
 use crate::bulk::{Inheritance, Loss, Source, snapshot};
 use crate::{home, past};
@@ -87,15 +87,8 @@ fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched,
     Ok((name, federation, block, words))
 }
 
-/// Some genesis files from before protocol version 1 have its layout. One that has not is refused for its version.
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
-    let mut file = home::read(path)?;
-    let genesis = Genesis::from_front(&mut &file[..]).or_else(|why| {
-        if let BadGenesis::TooOld(_) = why {
-            file[b"harborline\0".len()] = version::GENESIS[0].1;
-        }
-        Genesis::from_front(&mut &file[..]).map_err(|_| why)
-    });
+    let genesis = Genesis::from_front_of_any_age(&mut &home::read(path)?[..]);
     if let Err(BadGenesis::TooOld(found)) = genesis {
         bail!(
             "{} is of version {found}. This program checks exports against sound genesis files of release 7089d78, \

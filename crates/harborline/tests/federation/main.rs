@@ -25,3 +25,4 @@ mod roll;
 mod sheets;
 mod staleness;
 mod torture;
+mod upgrade;
