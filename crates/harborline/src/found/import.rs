@@ -88,8 +88,10 @@ fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched,
 }
 
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
-    let genesis = Genesis::from_front_of_any_age(&mut &home::read(path)?[..]);
-    if let Err(BadGenesis::TooOld(found)) = genesis {
+    let file = home::read(path)?;
+    let genesis = Genesis::from_front_of_any_age(&mut &file[..]);
+    // A sound file in another layout cannot be told from a damaged one.
+    if let (Err(_), Err(BadGenesis::TooOld(found))) = (&genesis, Genesis::from_front(&mut &file[..])) {
         bail!(
             "{} is of version {found}. This program checks exports against sound genesis files of release 7089d78, \
              which has version 5, and of releases from 882db9df on",

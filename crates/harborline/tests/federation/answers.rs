@@ -303,14 +303,15 @@ fn a_snapshot_whose_header_was_made_up_to_leave_out_a_booking_is_not_imported() 
     accept("later --exported-from west").says(1, "proves nothing");
     accept("later --exported-from genesis").says(1, "the same file");
 
-    // A genesis file of a version that cannot be read is named as that, and is not called damaged.
+    // An export is also the way from a release whose genesis files are of an earlier version.
     let mut genesis = fs::read(old.path("genesis")).unwrap();
     let id = Genesis::from_file(&genesis).unwrap().id();
     genesis[b"harborline\0".len()] = 8;
     fs::write(old.path("older"), genesis).unwrap();
     fs::remove_file(old.path("west")).unwrap();
-    found("later --exported-from older").says(1, "is of version 8");
-    found("later --exported-from genesis")
+    fs::write(old.path("oldest"), b"harborline\0\x04 in another layout").unwrap();
+    found("later --exported-from oldest").says(1, "is of version 4");
+    found("later --exported-from older")
         .says(0, &format!("{id}. later has all 2 keys that had a value at height"));
     old.run("sign west --root new.root").says(0, "has signed");
     accept("later --exported-from genesis").says(0, "Accepted");

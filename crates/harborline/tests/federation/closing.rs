@@ -157,7 +157,7 @@ fn a_read_height_needs_no_federation_after_an_import_of_lines_or_a_recovery_that
 }
 
 /// `scripts/make-old-export` made the files, and has the requests that are repeated here.
-fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
+fn restore_an_export_of(release: &str) {
     let dir = tempfile::tempdir().unwrap();
     for name in ["genesis", "snapshot", "acme.root", "bolt.root"] {
         let copy = dir.path().join(name);
@@ -176,7 +176,7 @@ fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
     }
     let (found, import) =
         ("found west acme.card bolt.card --shards 4 --out west", format!("{IMPORT} --trust-witnesses"));
-    let [mut genesis, export] = ["genesis", "snapshot"].map(|name| fs::read(dir.path().join(name)).unwrap());
+    let export = fs::read(dir.path().join("snapshot")).unwrap();
     for at in (0..export.len()).step_by(211) {
         let mut forged = export.clone();
         forged[at] ^= 1;
@@ -184,11 +184,7 @@ fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
         ran(&format!("{found} {import} --accept-loss unclosed")).says(1, "");
     }
     fs::write(dir.path().join("snapshot"), export).unwrap();
-    for version in genesis_versions {
-        genesis[b"harborline\0".len()] = *version;
-        fs::write(dir.path().join("genesis"), &genesis).unwrap();
-        ran(&format!("{found} {import}")).says(1, "`--accept-loss unclosed` goes ahead");
-    }
+    ran(&format!("{found} {import}")).says(1, "`--accept-loss unclosed` goes ahead");
     ran(&format!("{found} {import} --accept-loss unclosed")).says(0, "Verified as an export of west");
     firms.iter().for_each(|firm| ran(&format!("sign west --root {firm}.root")).says(0, "has signed"));
     let _peers = firms.map(|firm| {
@@ -206,6 +202,9 @@ fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
             json!({"result": "booked", "repeat": true}),
         );
     }
+    for name in ["planted", "taken"] {
+        ran(&format!("get facility/{name}/plan/deed --dir bolt")).says(0, "written by acme");
+    }
     ran("appointment list 2100-01-04 --dir bolt").says(0, "L1");
     ran("trailer show T 2100-01-04 --dir acme").says(0, "L2");
     ran("appointment book F 2100-01-04T08:00:00Z --minutes 30 --door A --load M --dir acme").says(3, "bolt");
@@ -214,10 +213,10 @@ fn restore_an_export_of(release: &str, genesis_versions: &[u8]) {
 
 #[test]
 fn an_export_of_release_7089d78_is_restored_with_its_loads_and_request_keys() {
-    restore_an_export_of("7089d78", &[5]);
+    restore_an_export_of("7089d78");
 }
 
 #[test]
 fn an_export_of_release_882db9df_is_restored_with_its_loads_and_request_keys() {
-    restore_an_export_of("882db9df", &[8, 9]);
+    restore_an_export_of("882db9df");
 }

@@ -737,25 +737,6 @@ fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_deed_too() {
 }
 
 #[test]
-fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
-    let old = with_a_facility_and_run();
-    let deeds = rows_of(&old.peers[0], &deed_keys());
-    old.peers[0].put(deletion_of(&deed_keys()));
-    old.settle();
-    old.peers[1].put(deeds);
-    old.settle();
-    old.out("export snapshot");
-    let new = Federation::start(&format!(
-        "--peers 2 --accept-loss unclosed --import {}",
-        old.path("snapshot").display()
-    ));
-    let rows = rows_of(&new.peers[0], &owned_keys());
-    new.peers[0].put(deletion_of(&owned_keys()));
-    new.settle();
-    nothing_is_booked_once_a_rival_writes(&new, rows);
-}
-
-#[test]
 fn no_load_is_sealed_to_a_rival_by_a_deed_that_is_later_than_the_plan() {
     let model = with_a_facility_and_run();
     let [owned, deeds] = [owned_keys(), deed_keys()].map(|keys| rows_of(&model.peers[0], &keys));

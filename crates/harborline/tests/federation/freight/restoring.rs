@@ -620,12 +620,14 @@ fn open_stream(peer: &Peer, path: &str, headers: &[(&str, &str)]) -> (u16, Strin
 #[test]
 fn an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that() {
     let old = Federation::start("--peers 2 --shards 2");
-    old.close().out("export snapshot");
+    old.out("export snapshot");
     pass(&old.peers[0], 5);
     let id = |peer| open_stream(peer, "watch/dock/", &[]).1.split_once("\nid: ").unwrap().1.to_owned();
     let (lost, height) = (id(&old.peers[0]), old.peers[0].height());
-    let mut new =
-        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+    let mut new = Federation::start(&format!(
+        "--peers 2 --shards 2 --accept-loss unclosed --import {}",
+        old.path("snapshot").display()
+    ));
     let peer = new.peers[0].clone();
     let version = peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]))["version"].clone();
     pass(&peer, height);
