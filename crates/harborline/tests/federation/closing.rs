@@ -86,7 +86,7 @@ fn bookings_that_race_the_closing_are_restored_exactly_if_they_were_confirmed() 
     let old = Federation::start("--peers 2 --shards 2");
     let book_until_closed = |nth: usize| {
         let book = |count| book_once(&old.peers[nth % 2], &format!("dock/race/{nth}-{count}"));
-        let (count, last) = (0..).map(book).enumerate().find(|(_, it)| it["result"] != "booked").unwrap();
+        let (count, last) = (0..500).map(book).enumerate().find(|(_, it)| it["result"] != "booked").unwrap();
         has(&last, json!({"result": "denied"}));
         count
     };
@@ -202,7 +202,7 @@ fn restore_an_export_of(release: &str) {
             json!({"result": "booked", "repeat": true}),
         );
     }
-    for name in ["planted", "taken"] {
+    for name in ["f", "planted", "taken"] {
         ran(&format!("get facility/{name}/plan/deed --dir bolt")).says(0, "written by acme");
     }
     ran("appointment list 2100-01-04 --dir bolt").says(0, "L1");

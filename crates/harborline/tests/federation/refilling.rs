@@ -289,27 +289,6 @@ fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
 }
 
 #[test]
-fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
-    let old = Federation::start("--peers 2 --shards 2");
-    put_facility(&old, "F");
-    put_facility(&old, "G");
-    old.out("trailer put T 2100-01-04 --pallets 4");
-    old.peers[0].put(json!({"facility/f/plan/deed": null, "space/2100-01-04/t/deed": null}));
-    old.settle();
-    old.close().out("export snapshot");
-    let mut new =
-        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
-    drop(old);
-    put_facility(&new, "F --name Second");
-    put_facility(&new, "G --name Second");
-    new.out("trailer put T 2100-01-04 --pallets 6");
-    lose_old_blocks(&mut new);
-    book_at(&new, "F").says(0, "");
-    book_at(&new, "G").says(0, "");
-    new.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
-}
-
-#[test]
 #[should_panic(expected = "no peer holds")]
 fn a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone() {
     let mut federation = Federation::start("--peers 2 --shards 2");
