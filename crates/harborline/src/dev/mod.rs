@@ -56,6 +56,9 @@ pub struct Args {
     pub liars: f64,
     #[command(flatten)]
     pub rows: crate::bulk::Source,
+    /// Import an export despite this loss, which a run without this flag names
+    #[arg(long, value_name = "KIND", requires = "import")]
+    pub accept_loss: Option<crate::bulk::Loss>,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
     #[arg(long)]
     pub epoch_blocks: Option<u64>,
@@ -124,7 +127,8 @@ pub async fn run(args: &Args) -> Result<()> {
         None => {}
     }
     let mut signals = Signals::watch()?;
-    let mut federation = Federation::start(args).await?;
+    let Some(founded) = signals.until_stopped(Federation::found(args)).await else { return Ok(()) };
+    let mut federation = Federation::resume(args, founded?).await?;
     let serve = async {
         let height = federation.ready().await?;
         let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
@@ -153,6 +157,11 @@ pub async fn run(args: &Args) -> Result<()> {
 impl Federation {
     /// Founds the federation if `args.dir` holds none, and starts its peers. If one cannot start, none does.
     pub async fn start(args: &Args) -> Result<Self> {
+        Self::resume(args, Self::found(args).await?).await
+    }
+
+    /// Returns the federation's folder, locked, and any ports that were chosen for it. This may wait for another machine.
+    async fn found(args: &Args) -> Result<(PathBuf, Claims)> {
         let dir = std::path::absolute(&args.dir)?;
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
@@ -160,8 +169,12 @@ impl Federation {
         let mut claims = Claims::default();
         // Only a federation that has run has this list, and one that has run is never founded over.
         if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
-            found::found(args, &dir, &mut claims)?;
+            found::found(args, &dir, &mut claims).await?;
         }
+        Ok((dir, claims))
+    }
+
+    async fn resume(args: &Args, (dir, mut claims): (PathBuf, Claims)) -> Result<Self> {
         let genesis = Arc::new(home::read_genesis(&dir)?);
         found::check_flags(args, &dir, &genesis)?;
 

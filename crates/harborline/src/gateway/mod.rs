@@ -20,7 +20,6 @@ mod once;
 mod parameters;
 mod reads;
 mod rules;
-mod served;
 pub mod shapes;
 mod shares;
 mod stored;
@@ -90,7 +89,6 @@ pub struct Gateway {
     /// The height that the client proved fresh, if a read came before the peer's heartbeat had a receipt.
     proved: OnceCell<Height>,
     freight: freight::Lazy,
-    served: parking_lot::Mutex<served::Served>,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -106,7 +104,7 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (connections, body_bytes, metrics, client, writer, proved, served) = Default::default();
+        let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
         Self {
             peer,
@@ -123,7 +121,6 @@ impl Gateway {
             writer,
             proved,
             freight,
-            served,
         }
     }
 
