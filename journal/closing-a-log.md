@@ -22,7 +22,7 @@ a definite answer without storing one.
 Instead the new registry lists the old brokers first, and those that are gone as removed. The price is that `dev --import` takes only exports whose brokers are b0, b1 and so on, in order.
 
 **Deeds.** Version 1 decided a name's owner by history, which an import drops, and its import gave the name to whoever held the plan. An export does have each key's first height,
-so a deed that is no later than the plan now stands. Version 2 goes by rows alone, so its exports are copied unchanged.
+so a deed that is no later than the plan now stands. The deeds in an export of version 2 keep their writers and their order.
 
 **Lines of JSON.** The program writes none that an import takes, and requiring an end mark would refuse every existing file. An optional end mark is lost with the end of the file.
 So a file may state its number of rows, best on its first line.

@@ -33,8 +33,21 @@ answers "is anyone ready?" and "is everyone?" without a scan. Stake is added up 
 
 Marking unready peers as gone would have reused more code, but would also have moved their shards. They count as absent in the draw only.
 
-`Action::Ready` is the one addition to version 1, and 882db9df cannot decode a block that has one. So for this upgrade the first consent ends the way
-back for every peer. Hiding readiness in an old action, such as a change of address, would have avoided that at the price of a permanent oddity.
+## Readiness under version 1
+
+At first `Action::Ready` was allowed in version 1's blocks. 882db9df cannot decode it, so one stranger's refused action ended the way back for every operator.
+
+| option | verdict |
+| --- | --- |
+| Batchers turn back strangers | One rogue peer or leader still ends it |
+| Seats vote for a `Ready` only with their own operator's consent | Ready leaders lose their rounds until two-thirds consent |
+| An old action that version 1 refuses | It leaves nothing in the state, so no block can count it |
+| A heartbeat whose epoch and read height disagree | It is accepted only at some heights, up to two epochs later |
+| A `Move` to another spelling of the same address | chosen |
+
+Both programs decide that move alike. They first differ when a closing block finds nine-tenths ready, or when all are. The old program moves its peer back by itself.
+The cost is two moves for each peer, once. A direct address gets three zeros before its port. A relay's port must not: a caller has one endpoint for each spelling of a relay, all
+under one key, and by reading the second would displace the first. So an address behind relays gets a last comma, and callers skip the empty name.
 
 ## Measured
 

@@ -82,7 +82,7 @@ impl Core {
         let (began, mut survey) = (Instant::now(), Survey { parked, grace, ..Survey::default() });
         let (mut pause, mut hedge) = (Duration::from_millis(5), None);
         loop {
-            self.unforked()?;
+            self.unhalted()?;
             let now = Instant::now();
             let wait = if let Some(remote) = peers.pick(Load::Questions, &survey.passed) {
                 survey.begin(remote.clone(), now);
@@ -125,7 +125,7 @@ impl Core {
                     for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
                         outrun.standing.blame(Blame::SLOW, *earlier);
                     }
-                    return self.unforked().map(|()| answer);
+                    return self.unhalted().map(|()| answer);
                 }
                 Some((remote, asked, Err(trouble))) => {
                     tracing::debug!(peer = self.name(&remote), %trouble, "turning to another peer");
@@ -156,7 +156,7 @@ impl Core {
             _ => 0,
         });
         let error = worst.map_or(Error::NotHeld, |(remote, trouble)| Error::of(self.name(&remote), trouble));
-        self.unforked().err().unwrap_or(error)
+        self.unhalted().err().unwrap_or(error)
     }
 }
 

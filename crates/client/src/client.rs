@@ -72,7 +72,8 @@ pub struct Core {
     pub canvassed: tokio::sync::Mutex<Option<Instant>>,
     /// How far ahead of our clock the tip was dated when it came, in milliseconds.
     pub lead_ms: AtomicU64,
-    pub fork: OnceLock<Error>,
+    /// Why it has stopped for good: a fork, or a protocol version that it does not know.
+    pub halt: OnceLock<Error>,
     pub freshness: Freshness,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
@@ -159,7 +160,7 @@ impl Client {
             checking: Default::default(),
             canvassed: Default::default(),
             lead_ms: AtomicU64::new(0),
-            fork: OnceLock::new(),
+            halt: OnceLock::new(),
             freshness: Freshness::default(),
             stored,
             remotes: Remotes::new(Hash(random.random())),
@@ -227,8 +228,8 @@ impl Core {
         longest.mul_f64(self.random.lock().random())
     }
 
-    pub fn unforked(&self) -> Result<(), Error> {
-        self.fork.get().cloned().map_or(Ok(()), Err)
+    pub fn unhalted(&self) -> Result<(), Error> {
+        self.halt.get().cloned().map_or(Ok(()), Err)
     }
 }
 

@@ -102,6 +102,8 @@ pub enum Error {
         ours.root, ours.height, theirs.root, theirs.height
     )]
     Fork { ours: BlockId, theirs: BlockId },
+    #[error("Nothing changed: {0}.")]
+    Outdated(proofs::version::Outdated),
     #[error("Nothing changed: this client cannot keep its certified height in {}: {why}.", path.display())]
     HeaderFile { path: PathBuf, why: String },
 }

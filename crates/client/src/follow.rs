@@ -230,7 +230,12 @@ impl Core {
 
     async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
         let advance = self.ask(from, Question::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
-        self.certify(from, advance.header.leaf.header.height, Some(advance)).await
+        let header = self.certify(from, advance.header.leaf.header.height, Some(advance)).await?;
+        // A peer that stands still at an epoch's end may be too old for the next, which only that epoch's roster shows.
+        if header.height == self.height() && header.epoch < self.open_epoch() && self.age(&header) > RECENT {
+            _ = Box::pin(self.walk_to(from, header.epoch.next())).await;
+        }
+        Ok(header)
     }
 
     /// If the tip is old, asks all of `peers` for a newer one: the log may have stalled, or only one peer.
@@ -370,11 +375,12 @@ impl Core {
         if is_newest && tie == Tie::Holds {
             self.lead_ms.store(header.time.since(self.transport.time()).as_millis() as u64, Relaxed);
         }
+        self.halt_if_outdated();
         match tie {
             Tie::Holds => self.tip_moved.notify_waiters(),
             Tie::Unproved => {}
             Tie::Contradicts(ours) => {
-                let fork = self.fork.get_or_init(|| Error::Fork { ours, theirs: header.id() });
+                let fork = self.halt.get_or_init(|| Error::Fork { ours, theirs: header.id() });
                 tracing::error!("{fork}");
                 return Err(BadProof("its log is another").into());
             }
@@ -453,7 +459,23 @@ impl Core {
         let pool = Pool::verify(self.config.genesis.federation(), *roster, naming)?;
         BadProof::unless(pool.epoch() == epoch, "the roster is of another epoch")?;
         self.trust.write().keep_pool(pool.clone());
+        self.halt_if_outdated();
         Ok(pool)
+    }
+
+    /// Stops the client for good if the block after its tip is of a protocol version that it does not know.
+    fn halt_if_outdated(&self) {
+        let open = self.open_epoch();
+        let pool = self.trust.read().pool(open).cloned();
+        _ = pool.map(|pool| self.halt_unless_known(&pool));
+    }
+
+    /// `pool` must be one that a certified header names, and whose epoch has come.
+    pub fn halt_unless_known(&self, pool: &Pool) -> Result<(), BadProof> {
+        pool.check_known().map_err(|why| {
+            _ = self.halt.set(Error::Outdated(why));
+            why.refusal()
+        })
     }
 
     /// A block below the tip. It is saved because the tip extends it, but its votes are unchecked: that would

@@ -80,7 +80,7 @@ impl Core {
             match timeout_at(deadline, until(ended, proof)).await {
                 Ok((_, Err(error))) if error.may_pass() && Instant::now() < deadline => {}
                 Ok((_, proved)) => return proved,
-                Err(_) => return self.unforked().and(Err(Error::Stale { height: self.height() })),
+                Err(_) => return self.unhalted().and(Err(Error::Stale { height: self.height() })),
             }
         }
     }
@@ -118,7 +118,7 @@ impl Core {
         let doubt = Doubt::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
         match self.see_through(&signed, doubt, true, deadline).await {
             (Fate::Included(receipt), _) => Ok(receipt.header().height),
-            _ => self.unforked().and(Err(Error::Stale { height: self.height() })),
+            _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
         }
     }
 }

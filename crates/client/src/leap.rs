@@ -59,6 +59,7 @@ impl Core {
             return Err(Trouble::OFF_THE_POINT);
         };
         let pool = Pool::verify(self.config.genesis.federation(), *roster, &landmark)?;
+        self.halt_unless_known(&pool)?;
         let advance = match self.fetch_header(from, self.settings().closing(epoch)).await {
             Err(Trouble::Cannot(Cannot::Behind(last))) if last > landmark.height => {
                 self.fetch_header(from, last).await

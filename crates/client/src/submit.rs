@@ -152,7 +152,7 @@ impl Core {
             is_searching: false,
             late_receipt: None,
         };
-        while Instant::now() < deadline && self.unforked().is_ok() {
+        while Instant::now() < deadline && self.unhalted().is_ok() {
             if Instant::now() >= chase.send_at {
                 chase.send(deadline);
             }

@@ -113,10 +113,16 @@ fn appointment_receipt() -> Vec<u8> {
     let name = fixtures::claims::dock().name;
     let prove = |key: Key| {
         let scan = Scan::new(vec![(KeyRange::only(&key), None)]).unwrap();
-        (KeyRange::only(&key), List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))))
+        (
+            KeyRange::only(&key),
+            List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))),
+        )
     };
     let (holder, tag, before, skips_evicted) = Default::default();
-    let (scans, pages) = (List::first_of(name.deed_keys().into_iter().map(prove)), List::first_of([fixtures::claims::page(0)]));
+    let (scans, pages) = (
+        List::first_of(name.deed_keys().into_iter().map(prove)),
+        List::first_of([fixtures::claims::page(0)]),
+    );
     let subject = freight::Subject { facility: name.label, holder, tag, pages, before, skips_evicted };
     freight::ClaimReceipt { provenance: provenance(), subject, scans }.to_file()
 }

@@ -36,7 +36,7 @@ use crate::links::HANDSHAKE_TIME_MAX;
 use crate::owner::{Owner, Place, Places};
 use crate::{Fault, files, relay, tcp, tls};
 
-const PREFIX: &str = "via/";
+const PREFIX: &str = proofs::registry::VIA;
 pub const RELAYS_MAX: usize = 4;
 
 const PROTOCOL: &[u8] = b"harborline";

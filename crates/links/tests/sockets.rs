@@ -471,6 +471,23 @@ async fn a_peer_with_no_port_is_called_through_its_relay_by_the_same_key() {
 }
 
 #[tokio::test]
+async fn an_address_with_the_ready_mark_is_dialled_and_its_caller_stays_at_their_relay() {
+    use proofs::registry::{has_ready_mark, with_ready_mark};
+    let relay = End::start(relaying(1));
+    let caller = End::start(behind(&[&relay], 2));
+    for ready in [&relay, &End::start(behind(&[&relay], 3))] {
+        let Contact { key, address: plain } = ready.contact();
+        let address = with_ready_mark(&plain, true);
+        assert!(
+            has_ready_mark(&address) && !has_ready_mark(&plain) && with_ready_mark(&address, false) == plain
+        );
+        caller.links.learn(Contact { key, address });
+        caller.reach(ready).await;
+    }
+    End::start(config(4)).knowing(&caller).reach(&caller).await;
+}
+
+#[tokio::test]
 async fn a_caller_that_can_be_dialled_is_called_back_and_nothing_is_lost_in_the_change() {
     let relay = End::start(relaying(1));
     for (hidden, open) in [(2, 3), (3, 2)] {

@@ -120,6 +120,7 @@ impl Aggregate {
 
     /// Accepts all or none, at about half the cost of one at a time.
     pub fn verify_all(all: &[Self], pool: &Arc<Pool>) -> Result<Vec<Certificate>, BadProof> {
+        pool.check_known().map_err(crate::version::Outdated::refusal)?;
         let claim = |Self { statement, seats, signature }: &Self| {
             BadProof::unless(statement.epoch == pool.epoch(), "the certificate is of another epoch")?;
             BadProof::unless(seats.is_quorum(), "fewer than 134 seats signed")?;

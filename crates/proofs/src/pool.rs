@@ -15,7 +15,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
-use crate::version::extended;
+use crate::version::{Outdated, extended};
 use crate::{
     BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey,
     Protocol, Round,
@@ -273,6 +273,11 @@ impl Pool {
     /// The height of the first block under that version, or 0 if the log was founded on it.
     pub fn protocol_since(&self) -> Height {
         self.roster.protocol_since
+    }
+
+    /// Fails unless this program can decide and check this pool's blocks.
+    pub fn check_known(&self) -> Result<(), Outdated> {
+        Outdated::unless_known(self.protocol(), self.protocol_since())
     }
 
     pub fn roster(&self) -> &Roster {

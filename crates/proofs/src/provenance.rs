@@ -10,6 +10,7 @@ use crate::pool::{Pool, Roster};
 use crate::read::{HistoryProof, ProvenRow, ReadProof};
 use crate::row::Row;
 use crate::transaction::TransactionId;
+use crate::version::Outdated;
 use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Key, Leaf, SealedHeader};
 
 /// A claim that a block is saved: each epoch from genesis or from a landmark, and the block's place under the last of them.
@@ -150,6 +151,7 @@ impl Provenance {
         let (federation, mut trusted) = (genesis.federation(), CertifiedHeader::genesis(genesis));
         let landmark = self.landmark.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
         trusted = landmark.clone().unwrap_or(trusted);
+        Outdated::unless_known(trusted.protocol, trusted.protocol_since).map_err(Outdated::refusal)?;
         let first = trusted.epoch.next();
         for (roster, sealed) in self.epochs {
             let is_closing = trusted.height == federation.settings.closing(trusted.epoch);

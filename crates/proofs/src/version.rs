@@ -27,6 +27,29 @@ impl Protocol {
     }
 }
 
+/// A certified roster names a protocol version that this program does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the log runs protocol version {protocol} from height {since}, and this program knows only versions up to {}. \
+     Install a newer release",
+    Protocol::NEWEST
+)]
+pub struct Outdated {
+    pub protocol: Protocol,
+    pub since: crate::Height,
+}
+
+impl Outdated {
+    pub fn refusal(self) -> crate::BadProof {
+        crate::BadProof("it is of a protocol version that only a newer release can check")
+    }
+
+    /// Fails unless this program knows `protocol`, which a log runs from height `since`.
+    pub(crate) fn unless_known(protocol: Protocol, since: crate::Height) -> Result<(), Self> {
+        if protocol <= Protocol::NEWEST { Ok(()) } else { Err(Self { protocol, since }) }
+    }
+}
+
 /// Whatever names no version is of version 1.
 impl Default for Protocol {
     fn default() -> Self {

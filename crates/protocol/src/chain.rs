@@ -118,6 +118,8 @@ pub struct Chain {
     forgers: BTreeSet<PeerKey>,
     /// The certificate that our seat checked last, which spares a pairing if its header comes from elsewhere.
     pub checked: Option<Certificate>,
+    /// Set once a leap has ended at a pool whose protocol version this program does not know.
+    pub unknown_ahead: Option<proofs::version::Outdated>,
 }
 
 impl Chain {
@@ -144,6 +146,7 @@ impl Chain {
             ask_stranger_at: now,
             forgers: BTreeSet::new(),
             checked: None,
+            unknown_ahead: None,
             stored,
         };
         let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Protocol, Shard, Shards, Value, Writer};
+use proofs::{BrokerId, Height, Key, Position, Protocol, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 
 use super::owners::Owners;
@@ -25,8 +25,8 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 type Scratch = (BufWriter<File>, u32);
 
 /// Protocol version 1 gave a facility or a run to the writer of its deed, unless the deed came after the first plan. An
-/// import drops the heights that show which, so it settles each deed here. Version 2 goes by the rows alone, so
-/// its exports are taken as they are.
+/// import drops the heights that show which, so it settles each deed here. Under version 2 a deed's writer has
+/// claims in its folder, so the deeds in such an export stay, and only [keep their order](keeping_order).
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Entry {
     /// A row of the import, with the height at which the old log wrote it.
@@ -46,6 +46,18 @@ impl Entry {
 /// Its broker matters in a held namespace, where no other may write over it.
 pub(super) fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
     Row { key, value, writer: Writer { broker, ..Writer::default() }, position: Default::default() }
+}
+
+/// A frozen deed that is later than another broker's plan is a rival's, and no load may be sealed to that rival. So a
+/// frozen row that `was` written at some height has that height as its index, in this restore and in all later ones.
+fn keeping_order(mut row: Row, was: Position) -> Row {
+    if freight::NAMESPACES.contains(&row.key.namespace()) {
+        row.position.index = match was.height {
+            Height(0) => was.index,
+            Height(height) => height.try_into().unwrap_or(u32::MAX),
+        };
+    }
+    row
 }
 
 impl Listed {
@@ -73,7 +85,7 @@ impl Listed {
                 let row = first_row(key, value, broker);
                 let entries = match old.leaf.header.protocol {
                     Protocol::V1 => Entry::with_deed(row, Some((first, position.height))),
-                    _ => [None, Some(Entry::Row(row, None))],
+                    _ => [None, Some(Entry::Row(keeping_order(row, position), None))],
                 };
                 listed.add(entries, shards)?;
             }

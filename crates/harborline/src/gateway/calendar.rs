@@ -49,7 +49,11 @@ pub async fn calendar(
         Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
         listed => listed?,
     };
-    listed.appointments.iter().filter_map(|appointment| event(appointment, now)).for_each(|event| feed.add_event(event));
+    listed
+        .appointments
+        .iter()
+        .filter_map(|appointment| event(appointment, now))
+        .for_each(|event| feed.add_event(event));
     Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed.to_string()))
 }
 

@@ -138,6 +138,8 @@ pub fn status_of(gateway: &Gateway) -> Status {
     let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
     let attendance = node.pool.roster().attendance;
+    let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
+    let trouble = trouble.or(outdated);
     Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
@@ -150,9 +152,9 @@ pub fn status_of(gateway: &Gateway) -> Status {
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
         protocol: node.tip.protocol.0,
-        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.ready.0),
+        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.readiness().0),
         // A disk that was rolled back has every shard, as of some old block.
-        serving: serving && gateway.first_height().is_some_and(|first| first <= node.tip.height),
+        serving: serving && trouble.is_none() && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         present_percent: attendance.percent(),

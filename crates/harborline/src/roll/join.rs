@@ -139,8 +139,10 @@ impl Newcomer {
         {
             return Ok(());
         }
-        let hosts = contacts.iter().flat_map(|contact| match links::relays_of(&contact.address) {
-            relays if relays.is_empty() => vec![&*contact.address],
+        let plain = |contact: &Contact| proofs::registry::with_ready_mark(&contact.address, false);
+        let addresses = Vec::from_iter(contacts.iter().map(plain));
+        let hosts = addresses.iter().flat_map(|address| match links::relays_of(address) {
+            relays if relays.is_empty() => vec![&**address],
             relays => relays,
         });
         let check = async |host| links::check_relay(host, &federation).await.ok().map(|()| host.to_owned());

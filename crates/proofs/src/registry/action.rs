@@ -41,7 +41,8 @@ pub enum Action {
     Cosign(Height, BlsSignature),
     /// What it has done for this vault.
     Archive(Shard, Report),
-    /// Its operator has said that it may run this protocol version.
+    /// Its operator has said that it may run this protocol version. Under version 1 a peer
+    /// [marks its address](super::with_ready_mark) instead.
     Ready(Protocol),
     /// Bars a broker from the resources of the signer's broker, or lifts the bar. Signed by any key that may write.
     Bar {
@@ -277,9 +278,7 @@ impl Action {
             }
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
-            Self::Bar { .. } => Protocol::V2,
-            // The only addition to version 1, which had no way to leave it.
-            Self::Ready(_) => Protocol::V1,
+            Self::Ready(_) | Self::Bar { .. } => Protocol::V2,
         }
     }
 

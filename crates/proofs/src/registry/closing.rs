@@ -20,7 +20,11 @@ impl Registry {
     pub fn unless_closed(&self, verdict: Verdict) -> Verdict {
         let commits = match verdict {
             Verdict::Committed { .. } | Verdict::Claimed { .. } => true,
-            Verdict::Conflict { .. } | Verdict::Contested { .. } | Verdict::TooOld | Verdict::Denied(_) | Verdict::Full => false,
+            Verdict::Conflict { .. }
+            | Verdict::Contested { .. }
+            | Verdict::TooOld
+            | Verdict::Denied(_)
+            | Verdict::Full => false,
         };
         if commits && self.closed_at().is_some() { Verdict::Denied(Denial::Closed) } else { verdict }
     }

@@ -53,7 +53,7 @@ impl Index {
         let present = entries.map(|entry| entry.filter(|entry| entry.presence.is_present()));
         refile(&mut self.by_presence, present.map(|entry| Some((entry?.presence, id))));
         refile(&mut self.by_load, present.map(|entry| Some((entry?.peer.broker, entry?.load(), id))));
-        refile(&mut self.by_readiness, present.map(|entry| Some((entry?.ready, id))));
+        refile(&mut self.by_readiness, present.map(|entry| Some((entry?.readiness(), id))));
         refile(&mut self.by_seat, present.map(|entry| entry.map(|_| (seat(id), id))));
     }
 }

@@ -133,7 +133,7 @@ pub struct Entry {
     pub(super) lapses: u16,
     /// The read height of its last word on its presence, so that an older word cannot overrule it.
     pub(super) spoke_at: Height,
-    /// The newest protocol version that it has said it is ready for, or else the one under which it was enrolled.
+    /// The newest protocol version that its `Ready` actions have named, or else the one under which it was enrolled.
     pub ready: Protocol,
 }
 

@@ -7,7 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Draft, Entry, Presence, Refusal, Registry};
+use super::{Draft, Entry, Presence, Refusal, Registry, has_ready_mark};
 #[cfg(doc)]
 use crate::genesis::Settings;
 use crate::{Height, PeerId, Protocol};
@@ -28,6 +28,14 @@ enum Switch {
     Delayed(Height),
     /// Block `at` fixed that the next version begins with block `first`.
     Fixed { at: Height, first: Height },
+}
+
+impl Entry {
+    /// The newest protocol version that the peer is ready for.
+    pub fn readiness(&self) -> Protocol {
+        let is_marked = self.peer.address.as_deref().is_some_and(has_ready_mark);
+        self.ready.max(if is_marked { Protocol::V2 } else { Protocol::V1 })
+    }
 }
 
 impl Registry {
@@ -76,7 +84,7 @@ impl Registry {
             Upgrade { protocol, next: Switch::Fixed { at, .. }, .. } => (protocol.next(), at),
             Upgrade { protocol, since, .. } => (protocol, since),
         };
-        if entry.ready < needed { entry.presence.min(Presence::Gone(from)) } else { entry.presence }
+        if entry.readiness() < needed { entry.presence.min(Presence::Gone(from)) } else { entry.presence }
     }
 
     fn are_all_ready(&self) -> bool {
@@ -94,7 +102,7 @@ impl Registry {
             let voters = Vec::from_iter(entries.filter(|entry| entry.peer.voter.is_some()));
             if !voters.is_empty() {
                 let stake = u128::from(broker.stake) << 32;
-                let count = voters.iter().filter(|entry| entry.ready > self.protocol()).count();
+                let count = voters.iter().filter(|entry| entry.readiness() > self.protocol()).count();
                 ready += (stake * count as u128).div_ceil(voters.len() as u128);
                 present += stake;
             }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use proofs::codec::List;
-use proofs::registry::{Action, Presence};
+use proofs::registry::{Action, Presence, with_ready_mark};
 use proofs::transaction::{Offer, SignedTransaction, Transaction};
 use proofs::{Hash, Height, PeerKey, Protocol, Shard, landmark};
 
@@ -72,10 +72,15 @@ impl Herald {
 
         // Once the log has switched there is no way back, and so nothing left for the operator to decide.
         let ready = self.allowed.max(cx.chain.tip().protocol).min(Protocol::NEWEST);
-        self.readiness.say(cx, place, (entry.ready < ready).then_some(Action::Ready(ready)));
+        let is_due = |action: &Action| entry.ready < ready && action.protocol() <= cx.chain.tip().protocol;
+        let readiness = Some(Action::Ready(ready)).filter(is_due);
+        self.readiness.say(cx, place, readiness);
 
-        let moved =
-            cx.me.options.address.clone().filter(|address| entry.peer.address.as_ref() != Some(address));
+        // The mark stays until that action has taken its place.
+        let is_marked = entry.ready == Protocol::V1 && ready.max(entry.readiness()) > Protocol::V1;
+        let address = cx.me.options.address.as_ref().or(entry.peer.address.as_ref());
+        let moved = address.map(|address| with_ready_mark(address, is_marked));
+        let moved = moved.filter(|address| entry.peer.address.as_ref() != Some(address));
         self.address.say(cx, place, moved.map(Action::Move));
 
         let filling = entry.filling.iter().map(|(shard, _)| *shard);

@@ -385,6 +385,7 @@ impl Journey {
             (Stage::Roster, Answer::Roster(roster)) => {
                 let pool = Pool::verify(federation, *roster, &self.anchor).ok()?;
                 cx.chain.adopt(&pool, cx.out);
+                cx.chain.unknown_ahead = cx.chain.unknown_ahead.or(pool.check_known().err());
                 self.enter(cx, Stage::Header(pool.clone(), settings.closing(pool.epoch())));
             }
             // A guide may say this once in its turn.

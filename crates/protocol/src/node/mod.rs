@@ -140,6 +140,8 @@ pub struct Status {
     pub archive: archive::Status,
     /// The block that closed the log, once this peer has read a registry that says so.
     pub closed_at: Option<Height>,
+    /// Set once the log has reached a protocol version that this program does not know.
+    pub outdated: Option<proofs::version::Outdated>,
 }
 
 pub struct Node {
@@ -247,6 +249,7 @@ impl Node {
             registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
                 .map(|state| state.registry.clone()),
             closed_at: self.roles.place.closed_at,
+            outdated: self.chain.latest_pool().check_known().err().or(self.chain.unknown_ahead),
         }
     }
 

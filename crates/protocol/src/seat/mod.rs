@@ -236,7 +236,8 @@ impl Seat {
         let is_closing =
             cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= HANDOVER_BLOCKS + 2;
         let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
-        let is_in = |epoch| cx.chain.pool(epoch).is_some_and(has_us);
+        let is_in =
+            |epoch| cx.chain.pool(epoch).is_some_and(|pool| has_us(pool) && pool.check_known().is_ok());
         is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
     }
 
@@ -448,7 +449,7 @@ impl Seat {
 
     fn enter_epoch(&mut self, cx: &mut Context) {
         let pool = cx.chain.latest_pool().clone();
-        let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
+        let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some() && pool.check_known().is_ok());
         self.epoch = pool.epoch();
         self.batcher.enter_epoch(cx, &self.held.blocks.tip);
         self.folds.enter_epoch(me.is_some());

@@ -1,6 +1,8 @@
 //! When a log switches protocol versions, and who is drawn once it has.
 
 use fixtures::{Log, card, found_on, secret, settings};
+use harborline_protocol::ledger::Payload;
+use proofs::codec::encode;
 use proofs::genesis::Founding;
 use proofs::registry::{Action, Dropped, Order, Refusal};
 use proofs::{Epoch, Generation, Genesis, Height, Protocol};
@@ -13,7 +15,7 @@ fn on_version_1(brokers: &[(u32, u32)]) -> Log {
 
 /// The first peer of each of these brokers says that it is ready.
 fn ready(log: &mut Log, brokers: std::ops::Range<u32>) {
-    let words = brokers.map(|broker| log.act(&format!("b{broker}.0"), Action::Ready(Protocol::V2)));
+    let words = brokers.map(|broker| log.ready(&format!("b{broker}.0")));
     assert!(log.add(&Vec::from_iter(words)).iter().all(|verdict| *verdict == COMMITTED));
 }
 
@@ -87,19 +89,19 @@ fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
     run_to(&mut log, 40);
     log.submit(log.order(0, Order::Enrol { card: card(&log.genesis, 0, "late"), may_write: true }));
     run_to(&mut log, 100);
-    assert_eq!(log.submit(log.act("late", Action::Ready(Protocol::V2))), COMMITTED);
+    assert_eq!(log.submit(log.ready("late")), COMMITTED);
     run_to(&mut log, 180);
     assert_eq!(log.tip.header().protocol_since, Height(177));
 }
 
 #[test]
 fn only_an_enrolled_peer_is_ready_and_only_once_for_the_next_version() {
-    let mut log = on_version_1(&[(1, 1); 4]);
+    let mut log = Log::default();
     let mut say = |signer, version| log.submit(log.act(signer, Action::Ready(Protocol(version))));
-    assert_eq!(say("stranger", 2), refused(Refusal::NotEnrolled));
-    assert_eq!([say("b0.0", 3), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
-    assert_eq!(say("b0.0", 2), COMMITTED);
-    assert_eq!([0, 1, 2].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
+    assert_eq!(say("stranger", 3), refused(Refusal::NotEnrolled));
+    assert_eq!([say("b0.0", 4), say("b0.0", 255)], [refused(Refusal::NotUpgraded); 2]);
+    assert_eq!(say("b0.0", 3), COMMITTED);
+    assert_eq!([0, 2, 3].map(|version| say("b0.0", version)), [refused(Refusal::Needless); 3]);
 }
 
 #[test]
@@ -111,10 +113,12 @@ fn a_recovery_keeps_the_version_and_forgets_a_switch_that_was_to_come() {
     ready(&mut log, 0..4);
     log.idle(10);
     assert_eq!(log.tip.registry.protocol_drawn(), (Protocol::V2, Height(17)));
-    assert!(recovered(&log).protocol() == Protocol::V1 && !recovered(&log).is_switching());
+    assert_eq!(recovered(&log).protocol_drawn(), (Protocol::V1, Height(0)));
     log.switch();
     assert_eq!((recovered(&log).protocol(), recovered(&log).protocol_since()), (Protocol::V2, Height(17)));
     assert_eq!(recovered(&log).line().len(), 4);
+    ready(&mut log, 0..4);
+    assert!(log.tip.registry.is_switching() && !recovered(&log).is_switching());
 }
 
 #[test]
@@ -133,4 +137,55 @@ fn a_genesis_file_has_the_version_of_the_protocol_that_it_starts_on() {
         let found = restored.map(|it| (it.federation().generation, it.id() == genesis.id()));
         assert_eq!(found, (protocol == Protocol::V2).then_some((Generation(3), false)));
     }
+}
+
+#[test]
+fn until_nine_tenths_are_ready_no_one_can_put_into_the_log_what_the_last_release_cannot_decode() {
+    let mut log = on_version_1(&[(1, 1); 4]);
+    for signer in ["stranger", "b0.0"] {
+        let payload = log.payload(&[log.batch(&[log.act(signer, Action::Ready(Protocol::V2))])]);
+        let (pool, opening) = log.opening();
+        assert!(Payload::check(payload.into(), &pool.committee(opening.round), Default::default()).is_none());
+    }
+    let is_extended = |log: &Log| {
+        let stored = encode(&(&log.tip.leaf, &log.tip.registry));
+        stored.windows(8).any(|bytes| bytes == b"\xa5\xff\xff\xff\xff\xff\xff\xa5")
+    };
+    ready(&mut log, 0..3);
+    run_to(&mut log, 20);
+    assert!(!is_extended(&log) && log.tip.header().quiet == u8::MAX);
+    ready(&mut log, 3..4);
+    run_to(&mut log, 24);
+    assert!(is_extended(&log));
+}
+
+#[test]
+fn a_log_that_is_recovered_at_any_height_around_the_switch_ends_on_version_2_with_every_voter() {
+    for last in 7..=18 {
+        let mut log = on_version_1(&[(1, 1); 4]);
+        ready(&mut log, 0..4);
+        run_to(&mut log, last);
+        let kept = log.tip.clone();
+        let mut log = log.recovered(&kept);
+        assert_eq!(Genesis::from_file(&log.genesis.to_file()).unwrap().id(), log.genesis.id());
+        for _ in 0..18 {
+            log.idle(1);
+            let (header, registry) = (log.tip.header(), &log.tip.registry);
+            assert_eq!(
+                (header.protocol, header.protocol_since),
+                (registry.protocol(), registry.protocol_since())
+            );
+        }
+        assert_eq!((log.tip.header().protocol, log.opening().0.members().len()), (Protocol::V2, 4), "{last}");
+    }
+}
+
+#[test]
+fn no_block_of_an_unknown_version_verifies() {
+    let mut log = Log::default();
+    log.switch();
+    let first = log.tip.id.height.0;
+    assert!(log.sealed(first - 1).verify(log.pool(first - 1)).is_ok());
+    let refused = log.sealed(first).verify(log.pool(first)).unwrap_err();
+    assert!(refused.to_string().contains("a newer release"), "{refused}");
 }

@@ -85,7 +85,9 @@ pub async fn put_facility(
     Body(plan): Body<Plan>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value))
+    Ok(Json(
+        freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value,
+    ))
 }
 
 /// Change only some of a facility's plan, or make the facility.
@@ -110,7 +112,9 @@ pub async fn change_facility(
     Body(changes): Body<PlanChanges>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.change_facility(&id, &changes, replaces, edit.stranding(), once.key.as_deref()).await?.value))
+    Ok(Json(
+        freight.change_facility(&id, &changes, replaces, edit.stranding(), once.key.as_deref()).await?.value,
+    ))
 }
 
 /// Each door and time at which an appointment could start on one day.

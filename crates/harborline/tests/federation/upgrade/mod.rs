@@ -200,3 +200,32 @@ fn a_new_federation_starts_on_the_newest_version_and_only_a_peers_folder_can_be_
     federation.run("upgrade ready --dir p0/data").says(1, "holds no peer and no federation");
     federation.run("upgrade ready --dir nowhere").says(1, "holds no peer and no federation");
 }
+
+#[test]
+fn peers_stop_voting_and_clients_refuse_once_a_certified_roster_names_an_unknown_version() {
+    let mut federation = Federation::start("--peers 2 --shards 2 --epoch-blocks 8");
+    let genesis = proofs::Genesis::from_file(&std::fs::read(federation.path("genesis")).unwrap()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = client::Client::connect(client::Config::new(genesis.into())).unwrap();
+        for peer in &federation.peers {
+            let ready = proofs::registry::Action::Ready(proofs::Protocol::NEWEST.next());
+            client.broker(proofs::SecretKey::from_seed(peer.secret("identity"))).act(ready).await.unwrap();
+        }
+    });
+    let (words, peer) = ("Install a newer release", federation.peers[0].clone());
+    for _ in 0..2 {
+        let status = || peer.is_up().then(|| peer.get("/v1/status"));
+        let status = eventually("the peer says why", || status().filter(|it| it["trouble"].is_string()));
+        let first = status["height"].as_u64().unwrap() + 1;
+        assert!(
+            status["trouble"].to_string().contains(&format!("version 3 from height {first}")),
+            "{status}"
+        );
+        for command in ["get dock/a", "put dock/a 1", "export snapshot"] {
+            federation.run(command).says(1, words);
+        }
+        has(&peer.get("/v1/status"), json!({"height": first - 1, "serving": false}));
+        federation.stop(Signal::TERM);
+        federation.begin_again();
+    }
+}

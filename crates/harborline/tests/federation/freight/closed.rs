@@ -1,0 +1,160 @@
+//! Claims in a log that is closed, and in the federations that are restored from it.
+
+use client::Client;
+use proofs::BrokerId;
+use proofs::registry::Action;
+use serde_json::{Value, json};
+
+use super::{DAY, at, columns, plan, wish};
+use crate::harness::{Federation, Peer, has};
+use crate::upgrade::fixture::Version1;
+
+/// `old` must be closed.
+fn heir_of(old: &Federation) -> Federation {
+    old.out("export last.snapshot");
+    Federation::start(&format!("--peers 4 --shards 2 --import {}", old.path("last.snapshot").display()))
+}
+
+/// Books at F under a request key that is also the load.
+fn book_once(peer: &Peer, clock: &str, load: &str) -> Value {
+    peer.ask("POST /v1/appointments", &[("idempotency-key", load)], &wish("F", clock, 30, load).to_string()).1
+}
+
+fn holdings(federation: &Federation) -> Value {
+    let day = federation.peers[0].get(&format!("/v1/facilities/F/day?day={DAY}"));
+    has(&day, json!({"queued": []}));
+    columns(&day["holdings"], &["id", "holder", "door", "start"])
+}
+
+#[test]
+fn appointments_that_race_the_closing_are_restored_exactly_if_they_were_confirmed() {
+    let old = Federation::start("--peers 4 --shards 2");
+    let doors = Vec::from_iter((0..60).map(|door| door.to_string()));
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&Vec::from_iter(doors.iter().map(|door| &**door))));
+    let book = |federation: &Federation, nth: usize, count: usize| {
+        book_once(&federation.peers[nth % 4], &format!("{:02}:00", 6 + count % 12), &format!("L{count}"))
+    };
+    // Two callers send each request.
+    let until_closed = |nth| {
+        let mut answers = (0..150).map(|count| book(&old, nth, count)).enumerate();
+        let (count, last) = answers.find(|(_, it)| it["result"] != "booked").unwrap();
+        assert!(last["result"] == "denied" && last.to_string().contains("log is closed"), "{last}");
+        count
+    };
+    let counts = std::thread::scope(|scope| {
+        let bookers = Vec::from_iter((0..8).map(|nth| scope.spawn(move || until_closed(nth))));
+        book(&old, 0, 0);
+        old.close();
+        Vec::from_iter(bookers.into_iter().map(|booker| booker.join().unwrap()))
+    });
+    assert_eq!(counts[..4], counts[4..], "one caller was denied what the other had confirmed");
+    let heir = heir_of(&old);
+    assert_eq!(holdings(&heir), holdings(&old));
+    assert_eq!(holdings(&heir).as_array().unwrap().len(), counts[..4].iter().sum::<usize>());
+}
+
+#[test]
+fn claims_their_amendments_bars_and_expulsions_outlast_two_restores() {
+    let mut federation = Federation::start("--peers 5 --shards 2");
+    let [owner, acme, barred, _, expelled] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let [moved, cancelled] = ["08:00", "09:00"].map(|clock| acme.appoint(wish("F", clock, 30, clock)));
+    acme.expect(200, &format!("DELETE /v1/appointments/{cancelled}"), Value::Null);
+    barred.appoint(wish("F", "10:00", 30, "kept"));
+    expelled.appoint(wish("F", "11:00", 60, "gone"));
+    let bar = |federation: &Federation, is_barred| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = Client::connect(federation.client_config()).unwrap();
+            federation.program(&client, 0).await.0.act(Action::Bar { broker: BrokerId(2), is_barred }).await
+        })
+    };
+    bar(&federation, true).unwrap();
+    federation.resolve("--remove b4");
+    for (minute, to) in [("00", "12:00"), ("30", "09:00")] {
+        let before = holdings(federation.close());
+        assert!(bar(&federation, false).unwrap_err().to_string().contains("closed"));
+        let refused =
+            federation.peers[1].expect(200, &format!("DELETE /v1/appointments/{moved}"), Value::Null);
+        has(&refused, json!({"result": "denied"}));
+        federation.peers[0].refuses(403, "PUT /v1/facilities/G", plan(&["A"]), "closed");
+
+        federation = heir_of(&federation);
+        let [_, acme, barred, rival] = &federation.peers[..] else { panic!() };
+        assert_eq!(holdings(&federation), before);
+        rival.refuses(403, "PUT /v1/facilities/F", plan(&["B"]), "belongs to b0");
+        barred.refuses(403, "POST /v1/appointments", wish("F", "15:00", 30, "L"), "barred");
+        has(&rival.post("/v1/appointments", wish("F", "10:00", 30, "L")), json!({"holders": ["b2"]}));
+        rival.appoint(wish("F", &format!("11:{minute}"), 30, minute));
+        let answer = acme.post(&format!("/v1/appointments/{moved}/move"), json!({"start": at(to)}));
+        has(&answer, json!({"result": "booked"}));
+        has(&rival.post("/v1/appointments", wish("F", to, 30, "L")), json!({"holders": ["b1"]}));
+    }
+    for clock in ["08:00", "12:00"] {
+        federation.peers[3].appoint(wish("F", clock, 30, clock));
+    }
+    assert_eq!(holdings(&federation).as_array().unwrap().len(), 6);
+}
+
+fn old_plan(id: &str) -> String {
+    json!({"id": id, "plan": plan(&["A"])}).to_string()
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
+    let old = Version1::open();
+    let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
+    let deeds = ["facility/ord-17/plan/deed", &format!("space/{DAY}/t7/deed")];
+    owner.put(json!({"facility/g/plan": old_plan("G"), "facility/h/plan": old_plan("H"), deeds[0]: null, deeds[1]: null}));
+    rogue.put(json!({"facility/g/plan/deed": "{}", deeds[0]: "{}", deeds[1]: "{}"}));
+    old.federation.switch();
+    let first = heir_of(old.federation.close());
+    drop(old);
+    let check = |heir: &Federation, clock| {
+        let [_, acme, rogue, _] = &heir.peers[..] else { panic!() };
+        for facility in ["G", "ORD-17"] {
+            rogue.ask(
+                &format!("PUT /v1/facilities/{facility}?strand=true"),
+                &[],
+                &plan(&["1", "2"]).to_string(),
+            );
+            acme.refuses(
+                409,
+                "POST /v1/appointments",
+                wish(facility, "17:00", 30, "L"),
+                "b2 has taken its name",
+            );
+        }
+        let run = format!("/v1/trailers/T7/{DAY}");
+        rogue.ask(&format!("PUT {run}"), &[], r#"{"pallets": 26}"#);
+        acme.refuses(
+            409,
+            &format!("POST {run}/space"),
+            json!({"pallets": 1, "load": "L"}),
+            "b2 has taken its name",
+        );
+        // A facility that was exported with no deed is still its maker's.
+        rogue.refuses(403, "PUT /v1/facilities/H", plan(&["A"]), "belongs to b0");
+        acme.appoint(wish("H", clock, 30, "L"));
+    };
+    check(&first, "08:00");
+    check(&heir_of(first.close()), "09:00");
+}
+
+#[test]
+#[should_panic(expected = "the load is sealed to the rival")]
+fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_restore() {
+    let old = Version1::open();
+    let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
+    let rows = json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": "{}"});
+    owner.put(rows.clone());
+    owner.put(json!({"facility/f/plan": null, "facility/f/plan/deed": null}));
+    rogue.put(rows);
+    old.federation.switch();
+    assert_ne!(book_once(&old.federation.peers[1], "08:00", "L1")["result"], "booked");
+    let heir = heir_of(old.federation.close());
+    assert_ne!(
+        book_once(&heir.peers[1], "08:00", "L2")["result"],
+        "booked",
+        "the load is sealed to the rival"
+    );
+}
