@@ -441,6 +441,10 @@ async fn follow_story(seed: u64, steps: usize) {
                     Err(error) => panic!("{error} in {story}"),
                 }
             }
+            (7 | 8, Some((id, (broker, held)))) if held.1 + held.2 <= now => {
+                let refusal = dock.desks[broker].cancel(&id, None, None).await.unwrap_err();
+                assert!(refusal.to_string().contains("has ended"), "{refusal} in {story}");
+            }
             (7, Some((id, (broker, _)))) => {
                 dock.desks[broker].cancel(&id, None, None).await.unwrap();
                 story += &format!("\ncancel {id}");
