@@ -65,3 +65,22 @@ With nine of ten idle peers ready, the log switched and the tenth peer followed 
 - A new genesis encoding changes every draw of the simulation, so a seed that once found a fault would have passed for no reason. Those seeds now run
   on version 1 as well.
 - The fixture is 2.1 MB with gzip and 0.5 MB with xz, whose window spans the four peers' copies of the log.
+
+## What was tried against it
+
+What broke, besides [readiness](#readiness-under-version-1):
+
+- Nothing refused a roster of an unknown version, so this program would have decided version 3's blocks by version 2's rules. Certificates of such a pool now fail
+  in the one function that checks them, the seat takes no duty, and the client halts as it does on a fork. A restarted client at first blamed a stall, since no header made it fetch that roster.
+- This program's `status` failed with "missing field" against a running peer of 882db9df, which is the state just after the program is replaced.
+
+What held, on real peers with eight writers:
+
+- Four peers were killed together 12 times, and resumed by 882db9df and this program in turn. Each `fdatasync` was slowed by 120 ms just before the kill, and a recovery of a copy
+  showed a notarized, uncertified last block in 9 of the 12, four of them 882db9df's. From the fourth kill on, three peers were ready. 882db9df's `audit` replayed all 466 blocks,
+  and its `verify` took this program's receipt. None of 3,616 confirmed bookings was lost by the end of the switch.
+- 882db9df resumed a recovery that this program had drafted. It refuses this program's exports, which have a new format.
+- Ten peers, with one liar and one that was killed and never told to be ready, switched in 14 s. The sleeper served under version 2 a second after it started.
+
+In the ledger, a recovery at each height from before the switch is fixed until after it ends on version 2 with every voter.
+The registry to draw from is never missing: it is set in an epoch's first block, and the draw is no earlier.

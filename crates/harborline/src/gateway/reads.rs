@@ -144,7 +144,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
         federation: gateway.config.genesis.id().to_string(),
-        generation: gateway.config.genesis.federation().generation.0,
+        generation: Some(gateway.config.genesis.federation().generation.0),
         closed_at: (node.registry.as_ref().and_then(|it| it.closed_at()).or(node.closed_at)).map(|at| at.0),
         height: node.tip.height.0,
         root: node.tip.id().root.to_string(),

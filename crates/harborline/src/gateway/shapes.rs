@@ -29,13 +29,18 @@ pub enum Content {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Write(pub Option<Content>);
 
+/// During an upgrade this program's commands ask peers of release 882db9df, which name no version.
+fn first_protocol() -> u8 {
+    proofs::Protocol::V1.0
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
     pub broker: String,
     pub federation: String,
-    /// How many recoveries and restores the log has been through.
-    pub generation: u32,
+    /// How many recoveries and restores the log has been through. A peer of release 882db9df does not say.
+    pub generation: Option<u32>,
     /// Null unless this peer has learned that a resolution closed the log. Then it is the last height that can have a write.
     pub closed_at: Option<u64>,
     /// The newest certified block that this peer has.
@@ -47,6 +52,8 @@ pub struct Status {
     pub epoch: u32,
     pub round: u32,
     /// The protocol version that the log runs at that height.
+    #[serde(default = "first_protocol")]
+    #[schema(required)]
     pub protocol: u8,
     /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
     pub ready_for_protocol: Option<u8>,
@@ -336,4 +343,17 @@ pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>
         Ok((key(&text)?, value.map(Content::into_value).transpose()?))
     };
     writes.into_iter().map(write).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_status_of_a_peer_of_the_last_release_is_read() {
+        let old = r#"{"name": "p0", "broker": "b0", "federation": "f", "height": 1, "root": "r", "age_ms": 1, "epoch": 1,
+            "round": 1, "serving": true, "mending": false, "revoked": false, "present_percent": 100, "shards": [],
+            "archive": {"archived_epoch": 0, "repairing_vaults": 0, "fragile_vaults": 0, "snapshots": 0, "bytes": 0,
+            "filling": 0}}"#;
+        let status: super::Status = serde_json::from_str(old).unwrap();
+        assert_eq!((status.protocol, status.generation), (1, None));
+    }
 }

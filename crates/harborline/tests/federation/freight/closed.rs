@@ -82,7 +82,8 @@ fn claims_their_amendments_bars_and_expulsions_outlast_two_restores() {
         let [_, acme, barred, rival] = &federation.peers[..] else { panic!() };
         assert_eq!(holdings(&federation), before);
         rival.refuses(403, "PUT /v1/facilities/F", plan(&["B"]), "belongs to b0");
-        barred.refuses(403, "POST /v1/appointments", wish("F", "15:00", 30, "L"), "barred");
+        let refused = barred.post("/v1/appointments", wish("F", "15:00", 30, "L"));
+        assert!(refused["result"] == "denied" && refused.to_string().contains("barred"), "{refused}");
         has(&rival.post("/v1/appointments", wish("F", "10:00", 30, "L")), json!({"holders": ["b2"]}));
         rival.appoint(wish("F", &format!("11:{minute}"), 30, minute));
         let answer = acme.post(&format!("/v1/appointments/{moved}/move"), json!({"start": at(to)}));

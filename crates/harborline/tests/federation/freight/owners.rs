@@ -122,7 +122,7 @@ fn a_name_is_still_its_makers_after_a_restore() {
     let old = Federation::start("--peers 3");
     add_facility_and_run(&old.peers[0]);
     old.settle();
-    old.out("export snapshot");
+    old.close().out("export snapshot");
     no_rival_gets_the_names(&Federation::start(&format!(
         "--peers 3 --import {}",
         old.path("snapshot").display()
