@@ -33,8 +33,21 @@ answers "is anyone ready?" and "is everyone?" without a scan. Stake is added up 
 
 Marking unready peers as gone would have reused more code, but would also have moved their shards. They count as absent in the draw only.
 
-`Action::Ready` is the one addition to version 1, and 882db9df cannot decode a block that has one. So for this upgrade the first consent ends the way
-back for every peer. Hiding readiness in an old action, such as a change of address, would have avoided that at the price of a permanent oddity.
+## Readiness under version 1
+
+At first `Action::Ready` was allowed in version 1's blocks. 882db9df cannot decode it, so one stranger's refused action ended the way back for every operator.
+
+| option | verdict |
+| --- | --- |
+| Batchers turn back strangers | One rogue peer or leader still ends it |
+| Seats vote for a `Ready` only with their own operator's consent | Ready leaders lose their rounds until two-thirds consent |
+| An old action that version 1 refuses | It leaves nothing in the state, so no block can count it |
+| A heartbeat whose epoch and read height disagree | It is accepted only at some heights, up to two epochs later |
+| A `Move` to another spelling of the same address | chosen |
+
+Both programs decide that move alike. They first differ when a closing block finds nine-tenths ready, or when all are. The old program moves its peer back by itself.
+The cost is two moves for each peer, once. A direct address gets three zeros before its port. A relay's port must not: a caller has one endpoint for each spelling of a relay, all
+under one key, and by reading the second would displace the first. So an address behind relays gets a last comma, and callers skip the empty name.
 
 ## Measured
 
@@ -52,3 +65,22 @@ With nine of ten idle peers ready, the log switched and the tenth peer followed 
 - A new genesis encoding changes every draw of the simulation, so a seed that once found a fault would have passed for no reason. Those seeds now run
   on version 1 as well.
 - The fixture is 2.1 MB with gzip and 0.5 MB with xz, whose window spans the four peers' copies of the log.
+
+## What was tried against it
+
+What broke, besides [readiness](#readiness-under-version-1):
+
+- Nothing refused a roster of an unknown version, so this program would have decided version 3's blocks by version 2's rules. Certificates of such a pool now fail
+  in the one function that checks them, the seat takes no duty, and the client halts as it does on a fork. A restarted client at first blamed a stall, since no header made it fetch that roster.
+- This program's `status` failed with "missing field" against a running peer of 882db9df, which is the state just after the program is replaced.
+
+What held, on real peers with eight writers:
+
+- Four peers were killed together 12 times, and resumed by 882db9df and this program in turn. Each `fdatasync` was slowed by 120 ms just before the kill, and a recovery of a copy
+  showed a notarized, uncertified last block in 9 of the 12, four of them 882db9df's. From the fourth kill on, three peers were ready. 882db9df's `audit` replayed all 466 blocks,
+  and its `verify` took this program's receipt. None of 3,616 confirmed bookings was lost by the end of the switch.
+- 882db9df resumed a recovery that this program had drafted. It refuses this program's exports, which have a new format.
+- Ten peers, with one liar and one that was killed and never told to be ready, switched in 14 s. The sleeper served under version 2 a second after it started.
+
+In the ledger, a recovery at each height from before the switch is fixed until after it ends on version 2 with every voter.
+The registry to draw from is never missing: it is set in an epoch's first block, and the draw is no earlier.

@@ -26,6 +26,17 @@ impl Greeting {
         Ok(stream.flush().await?)
     }
 
+    /// Greets as no federation, which the other end answers by naming its own.
+    pub async fn ask_federation(
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<FederationId, Fault> {
+        let mut federation = FederationId(proofs::Hash::ZERO);
+        Self::new(&federation).say(stream).await?;
+        let _newest = stream.read_u16_le().await?;
+        stream.read_exact(&mut federation.0.0).await?;
+        Ok(federation)
+    }
+
     /// Reads the other end's greeting, and returns the version that the link speaks.
     pub async fn expect(&self, stream: &mut (impl AsyncRead + Unpin)) -> Result<u16, Fault> {
         let newest = stream.read_u16_le().await?;

@@ -15,7 +15,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
-use crate::version::extended;
+use crate::version::{Outdated, extended};
 use crate::{
     BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey,
     Protocol, Round,
@@ -238,14 +238,18 @@ impl Pool {
         roster: Roster,
         header: &Header,
     ) -> Result<Arc<Self>, BadProof> {
+        let pool = Self::of_any(federation, roster)?;
+        BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool").map(|()| pool)
+    }
+
+    /// Checks only that the roster fills every seat.
+    pub(crate) fn of_any(federation: Federation, roster: Roster) -> Result<Arc<Self>, BadProof> {
         let is_member = |id: &MemberId| usize::from(id.0) < roster.members.len();
         BadProof::unless(
             roster.crews.len() >= SEATS && roster.crews.iter().all(is_member),
             "a seat has no crew",
         )?;
-        let pool = Self::new(federation, roster);
-        BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool")?;
-        Ok(pool)
+        Ok(Self::new(federation, roster))
     }
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
@@ -269,6 +273,11 @@ impl Pool {
     /// The height of the first block under that version, or 0 if the log was founded on it.
     pub fn protocol_since(&self) -> Height {
         self.roster.protocol_since
+    }
+
+    /// Fails unless this program can decide and check this pool's blocks.
+    pub fn check_known(&self) -> Result<(), Outdated> {
+        Outdated::unless_known(self.protocol(), self.protocol_since())
     }
 
     pub fn roster(&self) -> &Roster {

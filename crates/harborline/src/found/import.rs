@@ -3,10 +3,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use proofs::Genesis;
+use anyhow::{Context, Result, bail, ensure};
+use proofs::genesis::BadGenesis;
+use proofs::provenance::Vouched;
+use proofs::registry::Name;
+use proofs::{Federation, Genesis, legacy};
 
-use crate::bulk::{Source, snapshot};
+use crate::bulk::{Inheritance, Loss, Source, snapshot};
 use crate::{home, past};
 
 /// What an export is checked against.
@@ -19,11 +22,20 @@ pub struct Origin {
     /// Believe an export that rests on a landmark. One machine each of brokers with over half of the stake can forge it
     #[arg(long, requires = "exported_from")]
     trust_witnesses: bool,
+    /// Import an export despite this loss, which a run without this flag names
+    #[arg(long, value_name = "KIND", requires = "import")]
+    accept_loss: Option<Loss>,
 }
 
 impl Origin {
     /// Checks `import`, and says what it is of. Nothing is written.
-    pub fn check(&self, import: Option<PathBuf>) -> Result<Source> {
+    pub fn check(&self, import: Option<PathBuf>) -> Result<(Source, Inheritance)> {
+        let source = self.verify(import)?;
+        let inheritance = source.inheritance(self.accept_loss)?;
+        Ok((source, inheritance))
+    }
+
+    fn verify(&self, import: Option<PathBuf>) -> Result<Source> {
         let Some(file) = &import else { return Ok(Source::default()) };
         let shown = file.display();
         let Some(old) = &self.exported_from else {
@@ -43,27 +55,48 @@ impl Origin {
             "nothing changed: {shown} is not a file that `export` wrote, and nothing else can be checked against \
              --exported-from. Get the export itself"
         );
-        let genesis = read_old_genesis(old).context("nothing changed")?;
-        let (block, words) = past::read_snapshot(file, &genesis).with_context(|| {
-            format!("nothing changed: {shown} proves nothing about federation {}", genesis.id())
-        })?;
+        let (name, federation, block, words) = verify_export(file, old).context("nothing changed")?;
         ensure!(
             block.landmark.is_none() || self.trust_witnesses,
             "nothing changed: {shown} rests on a landmark, which a few machines can sign. If the old log still answers, \
-             have `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
+             have its own release's `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
         );
         say!(
-            "Verified as an export of {}, federation {}. {words}\n{}\nA booking that was made later is not in it.",
-            genesis.founding().name.escape_debug(),
-            genesis.id(),
+            "Verified as an export of {}, federation {}. {words}\n{}",
+            name.escape_debug(),
+            federation.id,
             past::whose_word(&block)
         );
-        Ok(Source { keys: None, import, verified: Some(block.header.id().root) })
+        Ok(Source { keys: None, import, verified: Some((block.header.id().root, federation.generation)) })
     }
 }
 
-/// An export is also the way from a release whose federations this one cannot run.
+/// Holds the export in `file` to the genesis file at `path`. Returns whose and which block it is of, and that in words.
+fn verify_export(file: &Path, path: &Path) -> Result<(Name, Federation, Vouched, String)> {
+    let (name, federation, verified) = match legacy::Genesis::read(&home::read(path)?) {
+        Some(genesis) => {
+            (genesis.name().clone(), genesis.federation(), past::read_legacy_snapshot(file, &genesis))
+        }
+        None => {
+            let genesis = read_old_genesis(path)?;
+            (genesis.founding().name.clone(), genesis.federation(), past::read_snapshot(file, &genesis))
+        }
+    };
+    let (block, words) = verified
+        .with_context(|| format!("{} proves nothing about federation {}", file.display(), federation.id))?;
+    Ok((name, federation, block, words))
+}
+
 fn read_old_genesis(path: &Path) -> Result<Genesis> {
     let file = home::read(path)?;
-    Genesis::from_front_of_any_age(&mut &file[..]).with_context(|| format!("cannot use {}", path.display()))
+    let genesis = Genesis::from_front_of_any_age(&mut &file[..]);
+    // A sound file in another layout cannot be told from a damaged one.
+    if let (Err(_), Err(BadGenesis::TooOld(found))) = (&genesis, Genesis::from_front(&mut &file[..])) {
+        bail!(
+            "{} is of version {found}. This program checks exports against sound genesis files of release 7089d78, \
+             which has version 5, and of releases from 882db9df on",
+            path.display()
+        );
+    }
+    genesis.with_context(|| format!("cannot use {}", path.display()))
 }

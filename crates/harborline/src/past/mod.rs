@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use freight::{Appointment, ClaimReceipt, DoorHeld};
 use proofs::claims::Moment;
 use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
-use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Time};
+use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Time, legacy};
 
 use crate::bulk::snapshot;
 use crate::gateway::shapes::Content;
@@ -179,12 +179,24 @@ pub fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)
         keys += 1;
         Ok(())
     };
-    let block = snapshot::read(file, count)?.verify(genesis, Witnesses::Believed)?;
+    let front = snapshot::read(file, count)?;
+    let later = match front.registry.closed_at() {
+        Some(height) => format!("The log was closed at height {height}, so it can have no later write."),
+        None => "The log is not closed there, so it may have later writes.".into(),
+    };
+    let block = front.verify(genesis, Witnesses::Believed)?;
+    let (file, height, date) = (file.display(), block.header.height, date(block.header.time));
+    Ok((block, format!("{file} has all {keys} keys that had a value at height {height}, on {date}. {later}")))
+}
+
+/// The same, for an export of release 7089d78. Its rows are checked only as they are imported.
+pub fn read_legacy_snapshot(file: &Path, genesis: &legacy::Genesis) -> Result<(Vouched, String)> {
+    let export = legacy::Export::read(&mut snapshot::open(file)?);
+    let block = export
+        .context("it is not an export of release 7089d78, which that federation ran")?
+        .verify(genesis)?;
     let (height, date) = (block.header.height, date(block.header.time));
-    Ok((
-        block,
-        format!("{} has all {keys} keys that had a value at height {height}, on {date}.", file.display()),
-    ))
+    Ok((block, format!("{} is of height {height}, on {date}.", file.display())))
 }
 
 pub fn whose_word(block: &Vouched) -> String {
