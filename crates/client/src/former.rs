@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use proofs::bundle::Bundle;
 use proofs::pieces::Gathered;
 use proofs::registry::Topic;
-use proofs::{CertifiedHeader, Contact, Height};
+use proofs::{CertifiedHeader, Contact, Height, Shard};
 use protocol::archive::{ASKED_AT_ONCE, Part, Trail, View, survivors};
 use protocol::message::{Answer, Question};
 use tokio::time::Instant;
@@ -40,10 +40,9 @@ impl Core {
             }
             if !self.follow_trail(&mut trail, &peers, deadline).await {
                 let number = genesis.former_epochs().with(trail.sought().height).ok_or(Error::NotHeld)?;
-                let (bundle, shards) = (Bundle::Former(number), self.settings().shards);
-                let registry = self.registry(Topic::Archivists(bundle.vault(shards)), deadline).await.ok();
-                let view = registry.and_then(|it| View::of(&it, self.height(), bundle.vault(shards), shards));
-                let archivists = view.ok_or(Error::NotHeld)?.archivists(bundle, start).into_iter();
+                let bundle = Bundle::Former(number);
+                let view = self.vault(bundle.vault(self.settings().shards), deadline).await;
+                let archivists = view.or(Err(Error::NotHeld))?.archivists(bundle, start).into_iter();
                 let mut met = BTreeSet::from_iter(peers.iter().map(|peer| peer.key));
                 let others = archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key));
                 if !self.follow_trail(&mut trail, &Vec::from_iter(others), deadline).await {
@@ -51,6 +50,12 @@ impl Core {
                 }
             }
         }
+    }
+
+    /// A vault and its archivists.
+    pub async fn vault(&self, number: Shard, deadline: Instant) -> Result<View, Error> {
+        let registry = self.registry(Topic::Archivists(number), deadline).await?;
+        View::of(&registry, self.height(), number, self.settings().shards).ok_or(Error::NotHeld)
     }
 
     /// Asks `peers` until the trail has gone one step further, or has ended. Returns whether it has.

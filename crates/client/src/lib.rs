@@ -38,6 +38,7 @@ mod fate;
 mod follow;
 mod former;
 mod fresh;
+mod handover;
 mod history;
 mod keepers;
 mod lag;

@@ -22,7 +22,7 @@ use crate::gateway::https::{Certificate, Https};
 use crate::gateway::tokens::Tokens;
 use crate::gateway::webhooks;
 use crate::home::{self, Home, Secrets, Settings};
-use crate::roll::erase;
+use crate::roll::{erase, handover};
 use crate::signals::Signals;
 
 /// A log that is longer than this is set aside, in place of the one before it.
@@ -150,6 +150,7 @@ async fn serve(
         ..client::Config::new(genesis.clone())
     };
     let unstored = client::Config { header_file: None, ..config.clone() };
+    let handing_over = handover::keep_handing_over(&peer, secret.peer_key(), unstored.clone());
     let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
@@ -159,6 +160,7 @@ async fn serve(
     }
     let trouble = tokio::select! {
         trouble = signals.until_stopped(peer.stopped()) => trouble,
+        never = handing_over => match never {},
         () = spent => {
             peer.stop().await;
             home.erase_keys().context("this peer is retired, and cannot erase its keys: delete its secrets.toml")?;

@@ -261,6 +261,7 @@ pub fn samples() -> Vec<Message> {
     let advance = advance.advance(Height(0), advance.tip());
     let (bundle, share) =
         (Bundle::Epoch(epoch), proofs::body::Body::default().code().share([3].into_iter().collect()));
+    let remnant = archive::Remnant::cut(vec![log.sealed(1).leaf], std::slice::from_ref(&share)).remove(0);
     let (volume, pieces) =
         (Volume { vault: Shard(0), bundle, post: Height(1) }, List::first_of([(0, share)]));
     let contents =
@@ -279,6 +280,8 @@ pub fn samples() -> Vec<Message> {
         Question::Archive(archive::Question::Contents(bundle)),
         Question::Archive(archive::Question::Pieces { bundle, first: 0, count: 2 }),
         Question::Archive(archive::Question::Former { block: first, with_pieces: true }),
+        Question::Handover(archive::Handover::Wants(volume)),
+        Question::Handover(archive::Handover::Keep(volume, remnant.into())),
         Question::Outcome { id, after: Height(0) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];
@@ -329,7 +332,8 @@ pub fn samples() -> Vec<Message> {
     let answers = answers()
         .into_iter()
         .chain(keeper::answers().into_iter().map(Answer::Keeper))
-        .chain([Answer::Contents(contents.into()), Answer::Pieces(pieces)]);
+        .chain([Answer::Contents(contents.into()), Answer::Pieces(pieces)])
+        .chain([Answer::Wants(List::first_of([(Height(1), Some(Default::default()))])), Answer::Kept]);
     (questions.map(|question| Message::Ask { id: AskId(7), known: Height(0), question }))
         .chain(answers.map(|answer| Message::Answer { id: AskId(1), advance: Some(advance.clone()), answer }))
         .chain(about_the_registry())

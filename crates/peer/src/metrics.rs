@@ -96,9 +96,11 @@ impl Kind {
             Message::Ask { question: Question::Keeper(_), .. }
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)
-            | Message::Ask { question: Question::Archive(_), .. }
+            | Message::Ask { question: Question::Archive(_) | Question::Handover(_), .. }
             | Message::Answer {
-                answer: Answer::Pieces(_) | Answer::Contents(_) | Answer::Former(_), ..
+                answer:
+                    Answer::Pieces(_) | Answer::Contents(_) | Answer::Former(_) | Answer::Wants(_) | Answer::Kept,
+                ..
             } => Self::Archive,
             Message::Submit { .. }
             | Message::Relay(_)

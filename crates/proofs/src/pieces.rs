@@ -57,6 +57,16 @@ fn walk(seats: &Seats, at: Subtree, known: &mut impl FnMut(Subtree, bool) -> Opt
     Some(node_hash(&left, &walk(seats, Subtree { level, end: at.end }, known)?))
 }
 
+/// The hash of `at`, from `known` subtrees that cover it.
+fn hash_from(known: &[(Subtree, Hash)], at: Subtree) -> Option<Hash> {
+    known.iter().find(|(subtree, _)| *subtree == at).map(|(_, hash)| *hash).or_else(|| {
+        let level = at.level.checked_sub(1)?;
+        let [left, right] =
+            [at.end - (1 << level), at.end].map(|end| hash_from(known, Subtree { level, end }));
+        Some(node_hash(&left?, &right?))
+    })
+}
+
 const WHOLE: Subtree = Subtree { level: LEVELS, end: 1 << LEVELS };
 
 impl Coded {
@@ -84,18 +94,39 @@ impl Coded {
     /// The pieces of `seats`. A peer with more than 50 seats keeps 50, which is already the whole.
     pub fn share(&self, seats: Seats) -> Share {
         let seats: Seats = seats.iter().take(PIECES_NEEDED).collect();
-        let mut siblings = Vec::new();
-        walk(&seats, WHOLE, &mut |subtree, held| {
-            self.tree.subtree(subtree).inspect(|hash| siblings.extend((!held).then_some(*hash)))
-        });
-        let pieces = List::first_of(seats.iter().map(|seat| self.pieces[seat].clone()));
-        Share { seats, pieces, siblings: List::first_of(siblings) }
+        Share::of(seats, |seat| self.pieces.get(seat), |subtree| self.tree.subtree(subtree))
+            .expect("it has every piece and the whole tree")
     }
 }
 
 impl Share {
     pub fn seats(&self) -> Seats {
         self.seats
+    }
+
+    /// Its pieces of `seats` alone, with their proof. Returns nothing if it lacks one of them, or is malformed.
+    pub fn only(&self, seats: Seats) -> Option<Self> {
+        let (mut pieces, mut siblings, mut known) = (self.pieces.iter(), self.siblings.iter(), Vec::new());
+        walk(&self.seats, WHOLE, &mut |subtree, held| {
+            let hash = if held { Hash::of_bulk(pieces.next()?) } else { *siblings.next()? };
+            known.push((subtree, hash));
+            Some(hash)
+        })?;
+        let own = BTreeMap::from_iter(self.seats.iter().zip(&self.pieces));
+        Self::of(seats, |seat| own.get(&seat).copied(), |subtree| hash_from(&known, subtree))
+    }
+
+    fn of<'a>(
+        seats: Seats,
+        piece: impl Fn(usize) -> Option<&'a Bytes>,
+        hash: impl Fn(Subtree) -> Option<Hash>,
+    ) -> Option<Self> {
+        let mut siblings = Vec::new();
+        walk(&seats, WHOLE, &mut |subtree, held| {
+            hash(subtree).inspect(|hash| siblings.extend((!held).then_some(*hash)))
+        })?;
+        let pieces: Vec<_> = seats.iter().map(|seat| piece(seat).cloned()).collect::<Option<_>>()?;
+        Some(Self { seats, pieces: List::first_of(pieces), siblings: List::first_of(siblings) })
     }
 
     pub fn check(&self, coding: Coding) -> Result<(), BadProof> {

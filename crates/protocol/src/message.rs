@@ -119,6 +119,7 @@ pub enum Question {
     Archive(archive::Question),
     /// All of a block that a recovery handed on.
     Inherited(BlockId),
+    Handover(archive::Handover),
 }
 
 impl Question {
@@ -128,6 +129,8 @@ impl Question {
         match self {
             // These are only headers and a roster, which a newcomer needs where no landmark leads.
             Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
+            // A revoked peer needs old headers to prove the pieces that it hands over.
+            Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
             Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
@@ -165,6 +168,8 @@ pub enum Answer {
     Pieces(archive::Pieces),
     Inherited(Box<Leaf>, Share),
     Former(Box<archive::FormerBlock>),
+    Wants(archive::Wants),
+    Kept,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -326,7 +331,7 @@ impl Message {
                 message,
                 Fold(_) | Witness { .. } | Part(_) | Shred { .. } | Step(_) | Snapshot(_) | Rows(_)
             ),
-            Self::Parcel(_) => true,
+            Self::Parcel(_) | Self::Ask { question: Question::Handover(_), .. } => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {
                 matches!(
@@ -338,6 +343,7 @@ impl Message {
                         | Answer::Pieces(_)
                         | Answer::Inherited(..)
                         | Answer::Former(_)
+                        | Answer::Wants(_)
                 )
             }
             _ => false,

@@ -15,17 +15,16 @@ use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
 use protocol::Stored;
-use protocol::archive::has_more_than_heirs;
 use protocol::record::Shelf;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::handover::hand_over;
 use super::retire::{ASKED_AT_ONCE, count_vaults, unarchived_seat};
 use crate::home::{self, Home};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
-/// Between readings of the old blocks that a peer is staying for.
-const READING_GAP: Duration = Duration::from_secs(10);
+/// Between tries at handing over the blocks from before a recovery.
+const HANDOVER_GAP: Duration = Duration::from_secs(10);
 /// After its last seat, a peer that was revoked by mistake can be enrolled again for this long.
 const GRACE_BLOCKS: u64 = 128;
 
@@ -108,8 +107,9 @@ impl Retirement {
         if !self.seems_over().await? {
             return Ok(false);
         }
-        if self.has_more_than_heirs().await? {
-            sleep(READING_GAP).await;
+        let (stored, (_, key)) = (Stored::new(self.client.genesis(), self.shelf.clone()), self.enrolment.of);
+        if !hand_over(&self.client, &stored, key, stored.federation.settings.shards.all().collect()).await {
+            sleep(HANDOVER_GAP).await;
             return Ok(false);
         }
         if self.client.fresh_height().await.is_err() {
@@ -120,24 +120,6 @@ impl Retirement {
             return Ok(false);
         }
         self.seems_over().await
-    }
-
-    /// Whether its disk may have some of the last pieces of a block from before a recovery.
-    async fn has_more_than_heirs(&self) -> Result<bool> {
-        let genesis = self.client.genesis();
-        if genesis.predecessor().is_none() {
-            return Ok(false);
-        }
-        for number in self.shelf.archive().vaults() {
-            let registry = self.client.known_registry(Topic::Vault(number)).await?;
-            let stored = Stored::new(genesis, self.shelf.clone());
-            let compare =
-                move || registry.vault(number).is_some_and(|it| has_more_than_heirs(&stored, number, it));
-            if spawn_blocking(compare).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     async fn seems_over(&mut self) -> Result<bool> {

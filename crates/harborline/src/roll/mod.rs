@@ -6,6 +6,7 @@
 pub mod code;
 pub mod erase;
 mod grant;
+pub mod handover;
 pub mod join;
 mod passphrase;
 mod resolve;

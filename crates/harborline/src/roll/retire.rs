@@ -122,7 +122,7 @@ fn may_have_part(shelf: &dyn Shelf, settings: Settings, key: &PeerKey, epoch: Ep
 }
 
 /// Each reason why the peer that had `key` must stay, in words.
-async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> {
+async fn reasons_to_stay(client: &Client, key: &PeerKey, has_pieces: bool) -> Result<Vec<String>> {
     let (settings, seat) =
         (client.genesis().federation().settings, unarchived_seat(client, key, None).await?);
     let seat = seat.map(|epoch| match client.tip().height < settings.closing(epoch) {
@@ -132,10 +132,11 @@ async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> 
     let count = count_vaults(client, settings.shards.all(), |vault| vault.needs(key)).await?;
     let posts = (count > 0).then(|| format!("{count} of the archive's vaults still need its pieces"));
     // Only the peer can read its disk. It stops by itself once its heirs have all that is there.
-    let may_have_more = client.genesis().predecessor().is_some()
-        && count_vaults(client, settings.shards.all(), |vault| vault.former.has_departed(key)).await? > 0;
+    let may_have_more = has_pieces
+        && client.genesis().predecessor().is_some()
+        && count_vaults(client, settings.shards.all(), |vault| !vault.has_taken_over()).await? > 0;
     let old = may_have_more.then(|| {
-        "it may have the last pieces of a block from before a recovery (it stops by itself once it has none)".into()
+        "it may have the last pieces of a block from before a recovery (it stops by itself once it has handed them over)".into()
     });
     Ok(seat.into_iter().chain(posts).chain(old).collect())
 }
@@ -169,7 +170,8 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         }
     }
     let standing = if is_proved { "is revoked" } else { "may have been revoked" };
-    let reasons = reasons_to_stay(&client, &key).await;
+    let has_pieces = status.archive.bytes > 0 || !home.retired_before(client.genesis()).is_empty();
+    let reasons = reasons_to_stay(&client, &key, has_pieces).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {

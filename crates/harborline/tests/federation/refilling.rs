@@ -1,5 +1,7 @@
 //! What the archive still gives after a recovery.
 
+mod handover;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::RangeInclusive;
@@ -12,6 +14,7 @@ use client::{Client, Config};
 use proofs::bundle::Bundle;
 use proofs::certificate::BlockId;
 use proofs::codec::encode;
+use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
 use proofs::registry::{Missing, Post, Topic, Vault};
@@ -421,13 +424,13 @@ fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_i
     federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
 }
 
-/// The pages that `post` would have gleaned of `heights`, by the old disks.
-fn pages(old: &[Stored], post: &Post, heights: RangeInclusive<u64>) -> Vec<(Height, Vec<u8>)> {
+/// The pages that a post with `places` would have gleaned of `heights`, by the old disks.
+fn pages(old: &[Stored], places: Seats, heights: RangeInclusive<u64>) -> Vec<(Height, Vec<u8>)> {
     let page = |height| {
         let header = old.iter().find_map(|disk| disk.header(height))?;
         let mut pieces = Gathered::new(header.body);
         old.iter().filter_map(|disk| disk.shelf.share(header.id())).for_each(|(_, it)| _ = pieces.add(it));
-        let share = pieces.rebuild().map(|body| Coded::new(body).share(post.places));
+        let share = pieces.rebuild().map(|body| Coded::new(body).share(places));
         Some((height, encode(&(header.leaf(), share.unwrap_or_default()))))
     };
     heights.map(Height).filter_map(page).collect()
@@ -462,19 +465,24 @@ fn genesis_of(federation: &Federation) -> Genesis {
     Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap()
 }
 
-/// Gives a stopped `holder` the blocks from `booked` on. Returns its index, and what that must say for it to find them.
+/// Gives a stopped `holder` the blocks from `booked` on.
+fn write_pages(genesis: &Genesis, holder: &Peer, post: &Post, old: &[Stored], booked: u64) {
+    let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis.id()).unwrap();
+    let (first, last) = genesis.former_epochs().heights(0).unwrap().into_inner();
+    for (height, page) in pages(old, post.places, booked..=last.0) {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
+        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
+    }
+}
+
+/// Likewise, but hides them. Returns its index, and what that must say for it to find them.
 fn plant(genesis: &Genesis, holder: &Peer, post: &Post, old: &[Stored], booked: u64) -> (PathBuf, Vec<u8>) {
     let is_index = |path: &PathBuf| {
         path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
     };
     let index = volumes(holder).find(is_index).unwrap();
     let without = fs::read(&index).unwrap();
-    let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis.id()).unwrap();
-    let (first, last) = genesis.former_epochs().heights(0).unwrap().into_inner();
-    for (height, page) in pages(old, post, booked..=last.0) {
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
-        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
-    }
+    write_pages(genesis, holder, post, old, booked);
     let with = fs::read(&index).unwrap();
     fs::write(&index, without).unwrap();
     (index, with)
@@ -554,10 +562,15 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// It has joined since the recovery, and has the booking's block only once its heirs have let it go. The blocks before
-/// that one are lost for good.
 #[test]
 fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_old_epoch() {
+    let (federation, ..) = after_a_late_holder_has_retired(50);
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// The holder has joined since the recovery, and has so many `pieces` of the booking's block only once its heirs have let
+/// it go. The blocks before that one are lost for good. Also returns the old disks, the block's height and the pieces.
+fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u64, Seats) {
     const EPOCH_BLOCKS: u64 = 64;
     let (federation, old, booked) = recovered_without_old_disks_of(EPOCH_BLOCKS);
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
@@ -571,6 +584,7 @@ fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_
         it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
     });
     let post = vault.posts.iter().find(is_its).unwrap();
+    let post = &with_places(post, post.places.iter().take(pieces));
 
     drop(running);
     let holder = Peer { data: federation.path("p4/data"), ..federation.peers[3].clone() };
@@ -602,7 +616,13 @@ fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_
         hurry(peer);
     }
     drop(running);
-    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    (federation, old, booked, post.places)
+}
+
+fn with_places(post: &Post, places: impl Iterator<Item = usize>) -> Post {
+    let mut post = post.clone();
+    post.places = places.collect();
+    post
 }
 
 /// Whoever replaces disks one at a time waits for that word.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
-use super::{Draft, Duty, Entry, Health, Missing, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
@@ -47,7 +47,7 @@ impl Vault {
     }
 
     /// Whether a quorum holds all of its former epochs, if it has any.
-    pub(super) fn has_taken_over(&self) -> bool {
+    pub fn has_taken_over(&self) -> bool {
         self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
     }
 
@@ -55,12 +55,6 @@ impl Vault {
     pub fn is_scarce(&self, bundle: Bundle, shards: Shards) -> bool {
         matches!(bundle, Bundle::Former(_))
             && !self.vouching(|post| self.holds(post, bundle, shards)).is_quorum()
-    }
-
-    /// Whether a quorum has said that it has every block of the former epochs, but for some that are `missing`.
-    pub fn has_all_but(&self, missing: &Missing) -> bool {
-        self.vouching(|post| self.former.lacked_by(post).is_some_and(|lacks| lacks.is_among(missing)))
-            .is_quorum()
     }
 
     /// Whether a quorum has had `old`'s word that it has none of what they lack of the former epochs. Then each block that

@@ -35,6 +35,11 @@ fn count(stretches: &[Stretch]) -> u64 {
     lengths.fold(0, u64::saturating_add)
 }
 
+/// `stretches` are of one kind, and in order.
+fn covers(stretches: &[Stretch], height: Height) -> bool {
+    stretches.get(stretches.partition_point(|it| it.last < height)).is_some_and(|it| it.first <= height)
+}
+
 impl Missing {
     /// The pieces of each of `blocks`, and its header unless that is said to be had.
     pub fn of(blocks: impl IntoIterator<Item = (Height, bool)>) -> Self {
@@ -61,6 +66,24 @@ impl Missing {
         Self(stretches)
     }
 
+    fn pieces(&self) -> &[Stretch] {
+        &self.0[..self.0.partition_point(|it| !it.is_of_headers)]
+    }
+
+    /// Whether the pieces of the block at `height` are missing.
+    pub fn includes(&self, height: Height) -> bool {
+        covers(self.pieces(), height)
+    }
+
+    /// The inverse of [`Self::of`].
+    pub fn blocks(&self) -> impl Iterator<Item = (Height, bool)> {
+        let (pieces, headers) = self.0.split_at(self.pieces().len());
+        pieces
+            .iter()
+            .flat_map(|it| it.first.through(it.last))
+            .map(|height| (height, !covers(headers, height)))
+    }
+
     pub fn count(&self) -> u32 {
         count(&self.0).try_into().unwrap_or(u32::MAX)
     }
@@ -74,21 +97,23 @@ impl Missing {
 impl Lacks {
     /// Whether `other` is sure to lack all of this too.
     pub fn is_within(&self, other: &Self) -> bool {
-        self == other || self.is_listed_in(&other.first_few)
-    }
-
-    /// Whether all of this is sure to be `missing` too.
-    pub fn is_among(&self, missing: &Missing) -> bool {
-        *self == missing.summary() || self.is_listed_in(&missing.0)
-    }
-
-    fn is_listed_in(&self, stretches: &[Stretch]) -> bool {
         let is_shared = |own: &Stretch| {
-            let mut same_kind = stretches.iter().filter(|it| it.is_of_headers == own.is_of_headers);
+            let mut same_kind = other.first_few.iter().filter(|it| it.is_of_headers == own.is_of_headers);
             same_kind.any(|it| it.first <= own.first && own.last <= it.last)
         };
-        let is_all_listed = count(&self.first_few) == u64::from(self.count);
-        is_all_listed && self.first_few.iter().all(is_shared)
+        self == other || self.is_all_listed() && self.first_few.iter().all(is_shared)
+    }
+
+    /// Whether this shows that the pieces of the block at `height` are not lacking.
+    pub fn excludes(&self, height: Height) -> bool {
+        match self.first_few.iter().find(|it| it.is_of_headers || height <= it.last) {
+            Some(next) => next.is_of_headers || height < next.first,
+            None => self.is_all_listed(),
+        }
+    }
+
+    fn is_all_listed(&self) -> bool {
+        count(&self.first_few) == u64::from(self.count)
     }
 }
 
@@ -104,6 +129,20 @@ mod tests {
 
     proptest::proptest! {
         #[test]
+        fn a_block_is_listed_if_it_is_lacking_and_excluded_only_if_it_is_not(
+            blocks in proptest::collection::vec(0..3u8, 1..40),
+        ) {
+            let missing = missing(&blocks);
+            assert_eq!(Missing::of(missing.blocks()), missing);
+            for (height, lack) in (0..).map(Height).zip(blocks) {
+                assert_eq!(missing.includes(height), lack > 0);
+                if lack > 0 || missing.0.len() <= STRETCHES_MAX {
+                    assert_eq!(missing.summary().excludes(height), lack == 0);
+                }
+            }
+        }
+
+        #[test]
         fn lacks_are_within_others_only_if_every_one_is_shared(
             theirs in proptest::collection::vec(0..3u8, 1..40),
             changes in proptest::collection::vec((0..40usize, 0..3u8), 0..4),
@@ -113,8 +152,6 @@ mod tests {
             let is_subset = own.iter().zip(&theirs).all(|(own, theirs)| own <= theirs);
             let (own, theirs) = (missing(&own), missing(&theirs));
             let is_within = own.summary().is_within(&theirs.summary());
-            let can_tell = own == theirs || own.0.len() <= STRETCHES_MAX;
-            assert_eq!(own.summary().is_among(&theirs), is_subset && can_tell);
             assert!(is_subset || !is_within);
             if own == theirs || own.0.len().max(theirs.0.len()) <= STRETCHES_MAX {
                 assert_eq!(is_within, is_subset);

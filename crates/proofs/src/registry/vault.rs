@@ -68,7 +68,6 @@ pub struct Former {
     /// For each relieved post, the places whose present holders have heard from it that it has none of what they lack.
     pub(super) disclaimed: ByPost<Seats>,
     /// Where to find the holders and elders whose keys have been revoked or replaced, until these epochs are taken over.
-    /// Only its own disk shows whether one has a block that its heirs lack, and it stays while it does.
     pub departed: List<(BrokerId, Contact), POSTS_MAX>,
 }
 
@@ -111,10 +110,6 @@ impl Former {
     pub fn lacked_by(&self, post: &Post) -> Option<&Lacks> {
         static NOTHING: LazyLock<Lacks> = LazyLock::new(|| Missing::default().summary());
         if self.are_held_by(post) { Some(&NOTHING) } else { line_of(&self.gleaned, post) }
-    }
-
-    pub fn has_departed(&self, key: &PeerKey) -> bool {
-        self.departed.iter().any(|(_, contact)| contact.key == *key)
     }
 
     pub(super) fn are_held_by(&self, post: &Post) -> bool {
@@ -412,9 +407,8 @@ impl Vault {
     }
 
     /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
-    /// that the vault is being repaired. No place can be whole if a former epoch is damaged, so there it is enough to
-    /// have all that that peer has. While that peer may have more than it has said, a place is also weak if its own last
-    /// holder may. If its own places are that many, it is needed until a quorum has heard it, or its post could never be let go.
+    /// that the vault is being repaired. Of the former epochs, only those that the peer holds whole count. The log cannot
+    /// tell what it has of the others, so it hands that over by itself.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
         let is_own = |post: &&Post| {
@@ -423,24 +417,14 @@ impl Vault {
         };
         let own = Vec::from_iter(self.posts.iter().filter(is_own));
         let has_enough = |post: &Post| {
+            let mut lacking = post.epochs.lacking(0..self.former.count);
             post.is_whole_from(self.former.count, self)
-                && own.iter().all(|old| {
-                    let mut lacking = post.epochs.lacking(0..self.former.count);
-                    !lacking.any(|order| old.epochs.has(order)) && self.former.lacks_no_more(post, old)
-                })
+                && !lacking.any(|order| own.iter().any(|old| old.epochs.has(order)))
         };
         let whole = self.posts.iter().filter(|post| !is_revoked(post) && has_enough(post));
-        let unsettled = |old: &Post| places(self.posts.iter().map(|heir| self.former.unsettled(heir, old)));
-        let served = places(self.posts.iter().filter(|post| !post.is_relieved).map(|post| post.places));
-        let is_unheard = |old: &Post| unsettled(old).count() > 0 || without(old.places, served).count() > 0;
-        let is_in_doubt = !self.has_taken_over() && own.iter().any(|old| is_unheard(old));
-        let doubted = places(self.posts.iter().filter(|_| is_in_doubt).map(unsettled));
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
-        let is_weak =
-            without(places(whole.map(|post| post.counted)), doubted).count() + WEAK_PLACES_MAX <= SEATS;
-        let is_awaited = |old: &&Post| old.places.count() >= WEAK_PLACES_MAX && !self.has_heard(old);
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
-            && (is_weak || !self.has_taken_over() && own.iter().any(is_awaited))
+            && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

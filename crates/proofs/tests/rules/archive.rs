@@ -13,7 +13,9 @@ use harborline_proofs::registry::{
 };
 use harborline_proofs::succession::Predecessor;
 use harborline_proofs::table::Table;
-use harborline_proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, PeerId, Shard, Shards};
+use harborline_proofs::{
+    CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, PeerId, PeerKey, Shard, Shards,
+};
 
 const VAULT: Shard = Shard(0);
 
@@ -130,6 +132,10 @@ impl Archive {
             .collect::<Vec<_>>();
         assert!(heard.len() <= 16, "a report would leave some out, and they would be kept for that alone");
         (post.peer, Report::Gleaned { post: post.since, lacks, disclaimed: List::first_of(heard) })
+    }
+
+    fn has_departed(&self, key: PeerKey) -> bool {
+        self.vault().former.departed.iter().any(|(_, contact)| contact.key == key)
     }
 
     fn relieved(&self) -> Vec<Height> {
@@ -366,23 +372,23 @@ fn one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed() {
 }
 
 #[test]
-#[should_panic(expected = "it is needed for good")]
 fn four_heirs_that_never_glean_do_not_keep_a_revoked_peer_needed() {
     assert!(!is_needed_beside(4), "it is needed for good");
 }
 
 #[test]
-fn a_replaced_peer_is_needed_while_30_places_lack_more_of_a_damaged_epoch_than_it() {
+fn a_replaced_peer_is_needed_while_30_places_lack_a_former_epoch_that_it_holds_whole() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    archive.glean(5);
+    let post = archive.serving().into_iter().find(|post| post.peer == PeerId(0)).unwrap();
+    archive.block([holds(&post, 1, None)]);
     let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.rotate(PeerId(0), 0);
     archive.work(40);
+    archive.glean(1);
     assert!(archive.vault().needs(&key));
-    archive.glean(6);
-    assert!(archive.vault().needs(&key));
-    archive.glean(5);
+    archive.lost = 0;
+    archive.work(2);
     assert!(!archive.vault().needs(&key));
 }
 
@@ -416,20 +422,13 @@ fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_t
 fn the_holders_of_a_damaged_epoch_are_kept_while_they_may_have_a_block_that_they_have_not_reported() {
     for reported in [None, Some(&[1, 2][..])] {
         let mut archive = replaced_holders(reported);
-        let keys =
-            Vec::from_iter(archive.vault().posts.iter().filter_map(|post| Some(post.former.as_ref()?.key)));
-        let needed = |archive: &Archive| keys.iter().filter(|key| archive.vault().needs(key)).count();
         archive.glean_but(&[1, 2], |_| false);
         archive.work(40);
-        assert_eq!(
-            (archive.relieved().len(), needed(&archive)),
-            (4, 4),
-            "the only holders of a block have been let go"
-        );
+        assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
         archive.glean_but(&[1], |old| old.peer != PeerId(0));
-        assert_eq!((archive.relieved().len(), needed(&archive)), (1, 1));
+        assert_eq!(archive.relieved().len(), 1);
         archive.glean_but(&[1], |_| true);
-        assert_eq!((archive.relieved().len(), needed(&archive)), (0, 0));
+        assert_eq!(archive.relieved().len(), 0);
     }
 }
 
@@ -487,12 +486,6 @@ fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_lat
 }
 
 #[test]
-#[should_panic(expected = "the only holders of a block have been let go")]
-fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_though_its_broker_has_no_room() {
-    assert!(are_kept_among_later_ones(3, 100, 8), "the only holders of a block have been let go");
-}
-
-#[test]
 fn a_broker_that_keeps_changing_its_gleaners_has_three_relieved_posts_for_each_place_that_it_owns() {
     let mut archive = Archive::begin(&[(1, 1); 50], true);
     for sequence in 0..16 {
@@ -503,28 +496,6 @@ fn a_broker_that_keeps_changing_its_gleaners_has_three_relieved_posts_for_each_p
     archive.work(24);
     let vault = archive.vault();
     assert_eq!(vault.posts.iter().filter(|post| post.is_relieved && post.peer == PeerId(0)).count(), 3 * 4);
-}
-
-/// A vault is looked at in its turn, so its places may have no heir for some blocks. Keys are erased for good.
-#[test]
-fn a_holder_that_has_not_been_heard_is_needed_while_its_places_are_between_heirs() {
-    let mut archive = Archive::begin(&[(1, 1); 20], true);
-    archive.work(2);
-    let old = archive.serving()[0].clone();
-    let key = archive.registry.peer(old.peer).unwrap().key;
-    (0..20).for_each(|id| archive.rotate(PeerId(id), 0));
-    archive.work(40);
-    archive.glean_but(&[1], |_| false);
-    let mut vault = archive.vault();
-    assert!(vault.needs(&key));
-    let others = |places: Seats| places.iter().filter(|place| !old.places.contains(*place)).collect();
-    vault.posts = List::first_of(vault.posts.iter().cloned().map(|mut post| {
-        if !post.is_relieved {
-            (post.places, post.counted) = (others(post.places), others(post.counted));
-        }
-        post
-    }));
-    assert!(vault.needs(&key));
 }
 
 /// 50 holders with a place each have block 1, and are cut off before they report it. One of their heirs lies, and so do 65 others.
@@ -551,24 +522,7 @@ fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
     assert_eq!([say(&serving[66..133]), say(&serving[133..134])], [50, 49], "it takes a quorum, and no more");
 }
 
-/// Once it has stopped, no one else can hear it.
-#[test]
-fn a_replaced_holder_of_a_damaged_epoch_is_needed_until_a_quorum_has_heard_it() {
-    let mut archive = Archive::begin(&[(1, 1); 4], true);
-    archive.work(2);
-    let key = archive.registry.peer(PeerId(0)).unwrap().key;
-    archive.rotate(PeerId(0), 0);
-    archive.work(40);
-    archive.block(Vec::from_iter(
-        archive.serving().iter().map(|post| archive.gleaned(post, &[1], |_| post.peer == PeerId(0))),
-    ));
-    assert!(archive.vault().needs(&key));
-    archive.glean_but(&[1], |_| true);
-    assert!(!archive.vault().needs(&key) && archive.relieved().is_empty());
-}
-
-/// None can be heard if a lost header cuts off some blocks, or if the machine with its new keys never starts. Its own disk
-/// tells it whether it may erase its keys.
+/// None can be heard if the machine with its new keys never starts. Its own handover tells it whether it may erase its keys.
 #[test]
 fn a_holder_of_few_places_that_no_one_can_hear_keeps_its_post_but_need_not_keep_its_keys() {
     let mut archive = Archive::begin(&[(1, 1); 8], true);
@@ -657,11 +611,11 @@ fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() 
     archive.work(40);
     archive.glean(5);
     assert_eq!(archive.relieved(), []);
-    assert!(archive.vault().former.has_departed(&key), "no search will ask it");
+    assert!(archive.has_departed(key), "no search will ask it");
 
     archive.lost = 0;
     archive.work(10);
-    assert!(!archive.vault().former.has_departed(&key), "it is listed though the epoch is taken over");
+    assert!(!archive.has_departed(key), "it is listed though the epoch is taken over");
 }
 
 #[test]
@@ -673,20 +627,7 @@ fn a_broker_may_have_three_departed_keys_for_each_place_that_it_owns() {
     archive.revoke(PeerId(1));
     let former = archive.vault().former;
     assert_eq!(former.departed.len(), 3 * 4 + 1);
-    assert!(former.has_departed(&first) && former.has_departed(&other));
-}
-
-/// Liars can neither make a retiring peer go, nor make it stay.
-#[test]
-fn a_block_has_been_handed_on_once_a_quorum_of_places_has_reported_it() {
-    let mut archive = Archive::begin(&[(1, 1); 200], true);
-    archive.work(2);
-    archive.glean_but(&[1, 2], |_| false);
-    let (lost, posts) = (Missing::of([(Height(1), true)]), archive.serving());
-    for (some, is_enough) in [(&posts[..133], false), (&posts[133..134], true)] {
-        archive.block(Vec::from_iter(some.iter().map(|post| archive.gleaned(post, &[1], |_| false))));
-        assert_eq!(archive.vault().has_all_but(&lost), is_enough);
-    }
+    assert!(archive.has_departed(first) && archive.has_departed(other));
 }
 
 #[test]

@@ -155,7 +155,9 @@ impl Chore {
         let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
-        let scarce = Vec::from_iter(spent.extract_if(.., |volume| view.is_scarce(volume)));
+        let scarce = spent.extract_if(.., |volume| view.is_scarce(volume));
+        // Volumes of remnants are still written to, so they are not compared.
+        let scarce = Vec::from_iter(scarce.filter(|volume| !volume.has_remnants()));
         held.compared.retain(|volume| scarce.binary_search(volume).is_ok());
         let is_new = |same: &&[Volume]| same.len() > 1 && same.iter().any(|it| !held.compared.contains(it));
         // One former epoch is read at a time.
@@ -170,8 +172,9 @@ impl Chore {
             self.swept = view.height;
         }
         if !spent.is_empty() || !rivals.is_empty() {
+            let remnants = held.remnants.clone();
             self.work(cx, move |disk| {
-                let freed = spent.into_iter().try_for_each(|volume| disk.remove(volume));
+                let freed = spent.into_iter().try_for_each(|volume| remnants.remove(disk, volume));
                 Outcome::Swept(freed.and_then(|()| thin(disk, &rivals, items.unwrap_or(0))))
             });
         }

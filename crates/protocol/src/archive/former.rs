@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,6 @@ use proofs::codec::{List, decode};
 use proofs::committee::{SEATS, Seats};
 use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
-use proofs::registry::{Missing, Vault};
 use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
@@ -121,7 +121,14 @@ impl Trail {
 
     /// Takes anyone's answer. One about another block is late, or false.
     pub fn hear(&mut self, known: &mut Leaves, answer: FormerBlock) -> Result<(), BadProof> {
-        let header = CertifiedHeader::vouched(answer.leaf, self.next)?;
+        self.step(known, answer.leaf)?;
+        let Some((_, pieces)) = &mut self.found else { return Ok(()) };
+        answer.shares.into_iter().try_for_each(|share| pieces.add(share))
+    }
+
+    /// Takes the header that is sought.
+    pub fn step(&mut self, known: &mut Leaves, leaf: Leaf) -> Result<(), BadProof> {
+        let header = CertifiedHeader::vouched(leaf, self.next)?;
         self.pass(header.leaf());
         if known.0.len() == LEAVES_MAX {
             // Readers go up the log or down it, so the end that they have left behind is dropped.
@@ -132,8 +139,7 @@ impl Trail {
             };
         }
         known.0.insert(header.height, header.leaf().clone());
-        let Some((_, pieces)) = &mut self.found else { return Ok(()) };
-        answer.shares.into_iter().try_for_each(|share| pieces.add(share))
+        Ok(())
     }
 
     pub(super) fn header(&self) -> Option<&CertifiedHeader> {
@@ -158,13 +164,22 @@ fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
     std::iter::once(stored).chain(stored.shelf.retired())
 }
 
+/// Returns a test of whether the reads from now on may have missed something.
+fn watch_reads(stored: &Stored) -> impl Fn() -> bool {
+    let failed_reads = || disks(stored).map(|disk| disk.shelf.archive().failed_reads()).sum::<u64>();
+    let failed_before = failed_reads();
+    move || stored.shelf.has_unopened() || failed_reads() != failed_before
+}
+
+pub fn has_former_volumes(stored: &Stored, vault: Shard) -> bool {
+    stored.shelf.archive().volumes(vault, None).iter().any(|it| matches!(it.bundle, Bundle::Former(_)))
+}
+
 /// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on. A holder is let
 /// go on its word that it lacks a block, so it does not give that word if a read has failed meanwhile, or an old disk
 /// could not be opened.
 pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<Answer> {
-    let failed_reads = || disks(stored).map(|disk| disk.shelf.archive().failed_reads()).sum::<u64>();
-    let (failed_before, mut pieces) = (failed_reads(), Vec::new());
-    let is_unsure = || stored.shelf.has_unopened() || failed_reads() != failed_before;
+    let (is_unsure, mut pieces) = (watch_reads(stored), Vec::new());
     let found = Found::among(stored, block.height..=block.height);
     let Some(leaf) = found.leaves.first().filter(|leaf| leaf.id() == block).cloned() else {
         return is_unsure().then_some(Answer::Cannot(Cannot::Busy));
@@ -181,6 +196,12 @@ pub(crate) fn pieces_at(stored: &Stored, height: Height) -> Option<(Leaf, Vec<Sh
     let (mut found, mut pieces) = (Found::among(stored, height..=height), Vec::new());
     found.add_pieces(height, &mut pieces);
     Some((found.leaves.pop()?, pieces.into_iter().map(|(_, share)| share).collect()))
+}
+
+/// Likewise, but fails unless that is sure to be all.
+pub fn all_pieces_at(stored: &Stored, height: Height) -> io::Result<Option<(Leaf, Vec<Share>)>> {
+    let (is_unsure, found) = (watch_reads(stored), pieces_at(stored, height));
+    if is_unsure() { Err(io::Error::other("a disk could not be read")) } else { Ok(found) }
 }
 
 /// A former epoch's contents, if this peer's disks have all of its headers.
@@ -303,39 +324,6 @@ fn places(disk: &Stored, volume: Volume, items: &Range<u32>) -> Seats {
         held.get_mut(usize::from(nth)).into_iter().for_each(|held| *held |= share.seats());
     }
     held.into_iter().take(items.len()).reduce(|all, held| all & held).unwrap_or_default()
-}
-
-/// Whether this peer's volumes may have a block of `vault`'s former epochs that no quorum has said that it has. The log
-/// cannot tell: it lets a holder go on its heirs' word, which may be false or out of date.
-pub fn has_more_than_heirs(stored: &Stored, number: Shard, vault: &Vault) -> bool {
-    let (disk, shards) = (stored.shelf.archive(), stored.federation.settings.shards);
-    let (failed_before, mut missing, mut has_any) = (disk.failed_reads(), Vec::new(), false);
-    for bundle in (0..vault.former.count).map(|order| vault.epoch(number, order, shards)) {
-        let heights = match bundle {
-            Bundle::Former(epoch) if vault.is_scarce(bundle, shards) => stored.former.heights(epoch),
-            _ => None,
-        };
-        let Some(heights) = heights else { continue };
-        let (mut inventory, mut has_pieces) = (Inventory::default(), BTreeMap::<Height, bool>::new());
-        let catalog = catalog(stored, bundle);
-        for volume in volumes(stored, bundle) {
-            // Heirs that have the contents and some stripes have no way to say so, and glean those blocks if they can.
-            let is_filled = |items| places(stored, volume, items).count() > 0;
-            if catalog.as_ref().is_some_and(|catalog| catalog.stripes().iter().all(is_filled)) {
-                inventory.add_volume(stored, volume);
-            }
-            inventory.add_gleanings(stored, volume);
-        }
-        for (first, count, seats) in inventory.blocks {
-            for nth in 0..count {
-                *has_pieces.entry(first.plus(nth.into())).or_default() |= seats.count() > 0;
-            }
-        }
-        has_any |= !has_pieces.is_empty();
-        let lacked = heights.start().through(*heights.end()).filter(|it| has_pieces.get(it) != Some(&true));
-        missing.push(Missing::of(lacked.map(|height| (height, has_pieces.contains_key(&height)))));
-    }
-    disk.failed_reads() != failed_before || has_any && !vault.has_all_but(&Missing::among(&missing))
 }
 
 impl Inventory {

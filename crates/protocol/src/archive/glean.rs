@@ -2,7 +2,8 @@
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
 //! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only what it lacks,
-//! and which of the relieved holders have answered that they lack that too.
+//! and which of the relieved holders have answered that they lack that too. That only ends their posts: a holder keeps
+//! its pieces whatever it has answered, and [hands them over](super::handover) by itself.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -119,9 +120,7 @@ impl Gleaning {
                     index += 1;
                     continue;
                 };
-                // To lack a header of another epoch says nothing of this one's blocks, which cannot be asked for without it.
-                let is_own = self.heights.contains(&trail.sought().height);
-                disclaiming.retain(|old| is_own && old.has_disclaimed(&shown));
+                disclaiming.retain(|old| old.has_disclaimed(&shown));
                 match trail.header() {
                     // It leads to the blocks before it.
                     Some(header) if !std::mem::replace(&mut lack.has_header, true) => {
@@ -202,7 +201,6 @@ fn keep(
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::cell::Cell;
     use std::sync::atomic::{AtomicU64, Ordering};
     use std::sync::{Arc, Mutex};
 
@@ -313,7 +311,7 @@ pub(super) mod tests {
     }
 
     /// A federation that was recovered after so many `blocks`, and the last of those.
-    fn recovered(members: usize, blocks: u64) -> (Arc<Genesis>, Leaf, Coded) {
+    pub fn recovered(members: usize, blocks: u64) -> (Arc<Genesis>, Leaf, Coded) {
         let settings = fixtures::settings();
         let mut log = Log::new(found(&vec![(1, 1); members], settings));
         log.idle(blocks - 1);
@@ -475,22 +473,8 @@ pub(super) mod tests {
         assert_eq!((gleaned(&disk, VOLUME, 0).unwrap().1.seats().count(), kept.is_ok()), (1, false));
     }
 
-    /// It gets the block after its first few answers, or its files are back by then.
-    #[test]
-    #[should_panic(expected = "the holder has been taken to lack its block")]
-    fn a_holder_that_has_a_block_only_after_it_has_answered_is_not_taken_to_lack_it() {
-        let asked = Cell::new(0);
-        let is_disclaimed = is_disclaimed(|pieces| match asked.replace(asked.get() + 1) {
-            0..10 => Some(Answer::Cannot(Cannot::NotHeld)),
-            _ => Some(pieces((197..200).collect())),
-        });
-        assert!(asked.get() > 10);
-        assert!(!is_disclaimed, "the holder has been taken to lack its block");
-    }
-
     /// Only the header of block 1 leads to block 0.
     #[test]
-    #[should_panic(expected = "a live holder with nothing to give is kept")]
     fn a_holder_can_disclaim_a_block_that_a_lost_header_of_another_epoch_cuts_off() {
         let (_, passes) = glean_of(8, (Height(0), 2), |_, _| Some((ms(0), Answer::Cannot(Cannot::NotHeld))));
         let last = passes.last().unwrap();

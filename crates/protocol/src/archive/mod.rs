@@ -13,6 +13,7 @@ mod fill;
 mod former;
 mod gather;
 mod glean;
+mod handover;
 mod leftovers;
 mod parcels;
 mod read;
@@ -39,9 +40,11 @@ pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
 pub(crate) use self::former::pieces_at;
 pub use self::former::{
-    ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, has_more_than_heirs, survivors,
+    ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, all_pieces_at, has_former_volumes, survivors,
 };
 pub use self::gather::Gathering;
+use self::handover::Receiver;
+pub use self::handover::{Handover, Remnant, Wants};
 use self::parcels::Parcels;
 use self::read::Reader;
 pub use self::read::{Bookmark, Restored};
@@ -51,7 +54,7 @@ pub use self::view::View;
 use crate::effect::Effect;
 use crate::keeper;
 use crate::ledger::State;
-use crate::message::{Answer, AskId};
+use crate::message::{Answer, AskId, Cannot, Message};
 use crate::node::{self, Context, Enrolled, Finished, Wanted};
 use crate::time::{Tick, ms};
 
@@ -239,6 +242,25 @@ impl Archivist {
             if cx.chain.is_member(&cx.me.key) { PARCELS_BYTES_MAX } else { PARCELS_OFF_DUTY_BYTES_MAX };
         self.rest = None;
         self.tools.parcels.add(cx.now.tick, from, parcel, room);
+    }
+
+    pub fn hear_handover(&self, cx: &mut Context, from: PeerKey, id: AskId, question: Handover) {
+        let reply = move |answer| Message::Answer { id, advance: None, answer };
+        let (volume, genesis) = (question.volume(), cx.me.genesis.clone());
+        let held = self.vaults.get(&volume.vault).map(|standing| &standing.held);
+        let shards = cx.federation().settings.shards;
+        let sought = held.and_then(|held| Some((held.missing(volume, shards)?, held.remnants.clone())));
+        let is_started = sought.is_some_and(|(missing, remnants)| {
+            let shelf = cx.chain.stored.shelf.clone();
+            let bytes_max = cx.me.options.archive_bytes_max.unwrap_or(u64::MAX);
+            cx.serve(&from, move || {
+                let (genesis, disk, remnants, missing) = (&*genesis, shelf.archive(), &remnants, &missing);
+                vec![(from, reply(Receiver { genesis, disk, remnants, missing, bytes_max }.answer(question)))]
+            })
+        });
+        if !is_started {
+            cx.out.send(from, reply(Answer::Cannot(Cannot::Busy)));
+        }
     }
 
     pub fn done(&mut self, cx: &mut Context, done: Done) {

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use proofs::bundle::Bundle;
 use proofs::registry::{Lacks, Missing, Orders, Post, PostId};
-use proofs::{Height, PeerId};
+use proofs::{Height, PeerId, Shards};
 
 use super::chore::Outcome;
 use super::disk::Volume;
 use super::fill::{Filling, Step, Work};
 use super::glean::{Gleaning, Pass, missing};
+use super::handover::Remnants;
 use super::view::View;
 use super::{Done, STUCK, Tools};
 use crate::effect::Urgency;
@@ -69,8 +70,13 @@ impl Held {
         let Some(said) = former.lacked_by(post) else { return Vec::new() };
         let damaged = post.epochs.lacking(0..former.count).filter(|order| !self.epochs.has(*order));
         let (seen, unseen): (Vec<_>, Vec<_>) = damaged.partition(|order| self.seen.contains_key(order));
-        let lacks = || Missing::among(seen.iter().map(|order| &self.seen[order])).summary();
-        if seen.is_empty() || !unseen.is_empty() || lacks().is_within(said) { unseen } else { seen }
+        let has_all = || {
+            let lacks = Missing::among(seen.iter().map(|order| &self.seen[order])).summary();
+            // An enrolled peer would report this, and the log would take it in place of what was said.
+            let is_revoked = view.vault.revoked.iter().any(|(id, _)| *id == post.peer);
+            lacks.is_within(said) || is_revoked && former.is_news(post, &lacks)
+        };
+        if seen.is_empty() || !unseen.is_empty() || has_all() { unseen } else { seen }
     }
 }
 
@@ -88,6 +94,7 @@ pub struct Holdings {
     gleanings: BTreeMap<Bundle, Gleaning>,
     /// The volumes whose posts are gone that have been compared with their fellows.
     pub compared: BTreeSet<Volume>,
+    pub remnants: Remnants,
 }
 
 struct Task {
@@ -154,6 +161,15 @@ impl Holdings {
 
     pub fn has_missed(&self, bundle: Bundle) -> bool {
         self.turns_wasted(bundle) >= TURNS_MISSED
+    }
+
+    /// What a post's `volume` of a former epoch lacks, once every block of it has been sought and the rest synced.
+    pub fn missing(&self, volume: Volume, shards: Shards) -> Option<Missing> {
+        let Bundle::Former(number) = volume.bundle else { return None };
+        let held = self.posts.get(&volume.post).filter(|_| volume.bundle.vault(shards) == volume.vault)?;
+        let order = number / shards.count() as u32;
+        let whole = held.epochs.has(order).then(Missing::default);
+        whole.or_else(|| Some(held.gleaned.get(&order)?.missing.clone()))
     }
 
     fn has(&self, view: &View, post: &Post, bundle: Bundle) -> bool {
@@ -426,7 +442,7 @@ mod tests {
     use proofs::registry::{Action, Decree, Deed, Order, Report, Resolution};
     use proofs::succession::Predecessor;
     use proofs::table::Table;
-    use proofs::{BrokerId, CertifiedHeader, Shard, Shards};
+    use proofs::{BrokerId, CertifiedHeader, Shard};
 
     use super::super::chore::Chore;
     use super::*;
@@ -500,10 +516,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is never mended")]
     fn a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said() {
         let stays = |end| stays_in_doubt_after(Some(Order::Revoke(PeerId(0))), (0..end).step_by(2));
-        assert!(!stays(24));
+        assert!(!stays(24) && stays(26));
         assert!(!stays(22), "it is never mended");
     }
 }

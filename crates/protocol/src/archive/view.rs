@@ -1,7 +1,7 @@
 //! A vault as the registry had it at one height, and whom that says to ask.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use proofs::bundle::{Bundle, Catalog, Contents};
 use proofs::committee::SEATS;
@@ -10,7 +10,9 @@ use proofs::registry::{Post, Registry, Topic, Vault};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::Volume;
+use super::former::has_former_volumes;
 use super::glean::Forerunner;
+use crate::Stored;
 use crate::message::Answer;
 
 #[derive(Debug)]
@@ -152,13 +154,48 @@ impl View {
         match volume.bundle {
             Bundle::Snapshot(_, since) if since > self.height || Some(since) == renewal => true,
             bundle @ Bundle::Snapshot(..) if self.digest(bundle).is_none() => false,
-            _ => self.may_have_post(id, volume.post),
+            _ => !volume.has_remnants() && self.may_have_post(id, volume.post),
         }
     }
 
     /// Whether `volume` may have what no post does, and so is kept though its own post is gone.
     pub(super) fn is_scarce(&self, volume: &Volume) -> bool {
         self.vault.is_scarce(volume.bundle, self.shards)
+    }
+
+    /// The posts whose word counts, with their holders.
+    pub fn serving(&self) -> impl Iterator<Item = (&Contact, &Post)> {
+        let counted = self.vault.posts.iter().filter(|post| !post.is_relieved && post.counted.count() > 0);
+        counted.filter_map(|post| Some((self.present(post.peer)?, post)))
+    }
+
+    /// The posts that were given to `key`, though it may have been revoked or replaced since.
+    fn given_to(&self, key: PeerKey) -> impl Iterator<Item = &Post> {
+        self.vault.posts.iter().filter(move |post| {
+            let holder = post.former.as_ref().or_else(|| Some(&self.contacts.get(&post.peer)?.0));
+            holder.is_some_and(|holder| holder.key == key)
+        })
+    }
+
+    /// The scarce former epochs of which the peer with `key` may have something, newest first.
+    pub fn to_hand_over(&self, stored: &Stored, key: PeerKey) -> Vec<(Bundle, RangeInclusive<Height>)> {
+        let has_old_disk = stored.shelf.has_unopened() || !stored.shelf.retired().is_empty();
+        let may_have_some =
+            has_old_disk || has_former_volumes(stored, self.number) || self.given_to(key).next().is_some();
+        let scarce = |order| match self.vault.epoch(self.number, order, self.shards) {
+            bundle @ Bundle::Former(number) if may_have_some && self.vault.is_scarce(bundle, self.shards) => {
+                Some((bundle, stored.former.heights(number)?))
+            }
+            _ => None,
+        };
+        (0..self.vault.former.count).rev().filter_map(scarce).collect()
+    }
+
+    /// Whether the log shows that a post of `key`'s has gleaned the block at `height`.
+    pub fn has_reported(&self, stored: &Stored, key: PeerKey, height: Height) -> bool {
+        let Some(bundle) = stored.former.with(height).map(Bundle::Former) else { return false };
+        let mut gleaners = self.given_to(key).filter(|post| !self.holds(post, bundle));
+        gleaners.any(|post| self.vault.former.lacked_by(post).is_some_and(|lacks| lacks.excludes(height)))
     }
 
     /// The vault's archivists, starting anywhere, with the likeliest first. Each has this many pieces of an item.

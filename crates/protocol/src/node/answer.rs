@@ -121,7 +121,9 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         | Question::Archive(_) => {
             return None;
         }
-        Question::Outcome { .. } | Question::Keeper(_) => return Some(Err(Cannot::NotHeld)),
+        Question::Outcome { .. } | Question::Keeper(_) | Question::Handover(_) => {
+            return Some(Err(Cannot::NotHeld));
+        }
     };
     Some(Ok((None, answer)))
 }

@@ -38,7 +38,7 @@ use crate::chain::{Chain, NEXT_ASK, SKIPPED_ASK, Stored};
 use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
 use crate::mempool::Client;
-use crate::message::{Advance, Answer, AskId, Cannot, Message};
+use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::record::{Record, Shelf, Shelved};
 use crate::resume::Doubt;
 use crate::seat::{self, Seat, SeatStatus};
@@ -312,6 +312,9 @@ impl Roles {
             Message::Seat(message) => self.seat.hear(cx, from, message),
             Message::Submit { known, transactions } => {
                 self.seat.hear_submit(cx, Client { key: from, known }, transactions.into_vec())
+            }
+            Message::Ask { id, question: Question::Handover(question), .. } => {
+                self.archivist.hear_handover(cx, from, id, question)
             }
             Message::Ask { id, known, question } => {
                 self.unopened.open(cx, &mut self.place);
