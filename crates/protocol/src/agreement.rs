@@ -193,8 +193,6 @@ mod tests {
             (0..8).map(cost).min().unwrap()
         };
         let [early, late] = [100, 50_000].map(cost_after);
-        fixtures::may_fail("it has slowed", || {
-            assert!(late < 10 * early, "it has slowed from {early:?} to {late:?}");
-        });
+        fixtures::may_fail(late < 10 * early, format!("it has slowed from {early:?} to {late:?}"));
     }
 }

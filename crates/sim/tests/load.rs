@@ -90,9 +90,9 @@ fn p99_ms(measurement: &Measurement) -> u64 {
 }
 
 /// The eight clients stand for 400, of which none asks for much.
-fn three_times_capacity(literal: bool) {
+fn after_three_times_capacity(literal: bool) -> Measurement {
     let run = |rate| measure(&Load { literal, ..spells(&[(rate, 12), (CAPACITY / 2, 2)]) });
-    let (full, over) = std::thread::scope(|scope| {
+    let (full, mut over) = std::thread::scope(|scope| {
         let full = scope.spawn(|| run(CARRIED));
         let over = run(3 * CAPACITY);
         (full.join().unwrap(), over)
@@ -106,17 +106,18 @@ fn three_times_capacity(literal: bool) {
     let ((_, usual_bytes), (goodput, bytes)) = (minute(&full), minute(&over));
     println!("{goodput}/s at {bytes} bytes a commit, against {CARRIED}/s at {usual_bytes}");
     assert!(goodput > CAPACITY * 85 / 100 && bytes < usual_bytes * 6 / 5);
-    assert_p99(&over[14], ..1000);
+    over.remove(14)
 }
 
 #[test]
 fn three_times_capacity_keeps_goodput_and_bytes_and_leaves_no_trace() {
-    may_fail("the p99 is", || three_times_capacity(false));
+    let after = after_three_times_capacity(false);
+    may_fail(p99_ms(&after) < 1000, after);
 }
 
 #[test]
 fn three_times_capacity_of_literal_bookings_keeps_goodput_and_bytes_and_leaves_no_trace() {
-    three_times_capacity(true);
+    assert_p99(&after_three_times_capacity(true), ..1000);
 }
 
 /// A hundred clients stand for 5,000. They offer two-thirds of capacity, three times capacity for 15 s, and then a third.
@@ -167,7 +168,7 @@ fn after_an_overload_with_batchers_that_swallow(literal: bool) -> Measurement {
 #[test]
 fn batchers_that_swallow_do_not_stall_clients_in_an_overload() {
     let after = after_an_overload_with_batchers_that_swallow(false);
-    may_fail("the p99 is", || assert_p99(&after, ..=5000));
+    may_fail(p99_ms(&after) <= 5000, after);
 }
 
 #[test]
@@ -184,7 +185,8 @@ fn after_a_skipped_round(literal: bool) -> Measurement {
 
 #[test]
 fn one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue() {
-    may_fail("the p99 is", || assert_p99(&after_a_skipped_round(false), ..1000));
+    let after = after_a_skipped_round(false);
+    may_fail(p99_ms(&after) < 1000, after);
 }
 
 #[test]
@@ -208,6 +210,10 @@ fn with_66_faulty_seats(lies: Option<Vec<Lie>>, spells: usize) -> Load {
     load
 }
 
+fn worst_p99_ms(all: &[Measurement]) -> u64 {
+    all.iter().map(p99_ms).max().unwrap()
+}
+
 fn assert_within_five_seconds(all: &[Measurement]) {
     all.iter().for_each(|each| assert_p99(each, ..=5000));
 }
@@ -215,7 +221,8 @@ fn assert_within_five_seconds(all: &[Measurement]) {
 #[test]
 fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
     let all = measure(&with_66_faulty_seats(None, 3));
-    may_fail("the p99 is", || assert_within_five_seconds(&all[1..2]));
+    let p99 = worst_p99_ms(&all[1..2]);
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
     assert_within_five_seconds(&all[2..]);
 }
 
@@ -223,7 +230,8 @@ fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_
 #[test]
 fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     let all = measure(&with_66_faulty_seats(Some(withholding()), 3));
-    may_fail("the p99 is", || assert_within_five_seconds(&all[1..]));
+    let p99 = worst_p99_ms(&all[1..]);
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 #[test]
@@ -239,26 +247,28 @@ fn withholding() -> Vec<Lie> {
 
 #[test]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
-    may_fail("the p99 is", || {
-        assert_within_five_seconds(&measure(&with_66_faulty_seats(Some(withholding()), 1)))
-    });
+    let p99 = worst_p99_ms(&measure(&with_66_faulty_seats(Some(withholding()), 1)));
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 #[test]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
-    may_fail("the p99 is", || assert_within_five_seconds(&measure(&with_66_faulty_seats(None, 1))));
+    let p99 = worst_p99_ms(&measure(&with_66_faulty_seats(None, 1)));
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 #[test]
 fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     let all = measure(&Load { literal: true, ..with_66_faulty_seats(Some(withholding()), 1) });
-    may_fail("the p99 is", || assert_within_five_seconds(&all));
+    let p99 = worst_p99_ms(&all);
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 #[test]
 fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
     let all = measure(&Load { literal: true, ..with_66_faulty_seats(None, 1) });
-    may_fail("the p99 is", || assert_within_five_seconds(&all));
+    let p99 = worst_p99_ms(&all);
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 /// One broker offers three times the capacity of [`small`], and gives each transaction to three batchers.
@@ -284,7 +294,8 @@ fn one_brokers_flood_keeps_out_none_of_the_others_quarter_of_capacity() {
 #[test]
 fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load() {
     let all = beside_a_flood(spells(&[(CAPACITY / 4, 3)]));
-    may_fail("the p99 is", || assert_within_five_seconds(&all[1..]));
+    let p99 = worst_p99_ms(&all[1..]);
+    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
 }
 
 #[test]

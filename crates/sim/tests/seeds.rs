@@ -5,13 +5,21 @@ mod lifetime;
 use std::thread;
 
 use fixtures::may_fail;
-use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
+use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans, run_until};
 use proofs::memo;
 use protocol::liar::{Habits, Lie};
 
 fn pass(plan: Plan) -> Report {
     let name = plan.to_string();
     memo::during(|| run(plan)).unwrap_or_else(|why| panic!("{name}: {why}"))
+}
+
+/// Returns the report unless the run ended early with the known `miss`. It must keep every other promise either way.
+fn pass_until(plan: Plan, miss: &str) -> Option<Report> {
+    let name = plan.to_string();
+    let (has_ended, report) =
+        memo::during(|| run_until(plan, miss)).unwrap_or_else(|why| panic!("{name}: {why}"));
+    has_ended.then_some(report)
 }
 
 /// Four equal, honest peers that each keep every shard, with brokers that do all but overload them, and no faults.
@@ -66,6 +74,18 @@ fn a_seed_replays_exactly_with_or_without_the_memo() {
     let first = pass(plan(1));
     assert_eq!(run(plan(1)), Ok(first.clone()));
     assert_ne!(pass(plan(2)).digest, first.digest);
+}
+
+/// Half of the stake is with peers that never vote.
+#[test]
+fn a_known_miss_excuses_no_other_failure() {
+    let mut plan = calm(1);
+    for peer in &mut plan.peers[2..] {
+        peer.habits = Some(Habits { lies: vec![Lie::NoVote], percent: 100 });
+    }
+    let miss = "in vain for the log to move";
+    assert!(run_until(plan.clone(), "no new client catches up").is_err_and(|why| why.contains(miss)));
+    assert_eq!(pass_until(plan, miss), None);
 }
 
 #[test]
@@ -502,25 +522,29 @@ fn a_keeper_that_has_lost_a_row_makes_no_wrong_snapshot() {
     pass(plan);
 }
 
-fn destroy_a_fifth_three_times(ordeal: Ordeal) {
+fn with_a_fifth_destroyed_three_times(ordeal: Ordeal) -> Plan {
     let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);
     let mut plan =
         Plan { ordeal: Some(ordeal), faults, work, rest_ms: 2000, ..equals(1, 20, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(4).unwrap(), 6);
     (plan.settings.crew, plan.settings.presence_epochs) = (1, 2);
-    assert_eq!(pass(plan).count("peers destroyed"), 4 + 3 + 3);
+    plan
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
-    destroy_a_fifth_three_times(Ordeal::Attrition);
+    assert_eq!(
+        pass(with_a_fifth_destroyed_three_times(Ordeal::Attrition)).count("peers destroyed"),
+        4 + 3 + 3
+    );
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_resolution() {
-    may_fail("in vain for the dead to leave the pool", || {
-        destroy_a_fifth_three_times(Ordeal::UnattendedAttrition)
-    });
+    let miss = "in vain for the dead to leave the pool";
+    let report = pass_until(with_a_fifth_destroyed_three_times(Ordeal::UnattendedAttrition), miss);
+    may_fail(report.is_some(), miss);
+    assert!(report.is_none_or(|report| report.count("peers destroyed") == 4 + 3 + 3));
 }
 
 /// This peer owes pieces of blocks whose other seats have gone.
@@ -643,7 +667,8 @@ fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
 /// No one can walk through a lost epoch, and the founders who could second a leap have gone.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
-    may_fail("no new client catches up", || _ = pass(with_lost_epochs()));
+    let miss = "no new client catches up";
+    may_fail(pass_until(with_lost_epochs(), miss).is_some(), miss);
 }
 
 #[test]

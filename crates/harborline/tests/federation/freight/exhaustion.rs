@@ -124,21 +124,18 @@ async fn a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it
 
 #[test]
 fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() {
-    may_fail("the edit is not saved", || {
-        Runtime::new().unwrap().block_on(async {
-            let (federation, client, _) = with_a_littered_noon().await;
-            let (_, freight) = federation.program(&client, 0).await;
-            let plan = serde_json::from_value(plan(&["A"])).unwrap();
-            let edit = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None);
-            // The traffic is at another facility, so the edit conflicts with none of it.
-            federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
-            let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
-            let saved =
-                amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit))
-                    .await;
-            assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
-        })
-    });
+    Runtime::new().unwrap().block_on(async {
+        let (federation, client, _) = with_a_littered_noon().await;
+        let (_, freight) = federation.program(&client, 0).await;
+        let plan = serde_json::from_value(plan(&["A"])).unwrap();
+        let edit = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None);
+        // The traffic is at another facility, so the edit conflicts with none of it.
+        federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
+        let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
+        let saved =
+            amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
+        may_fail(matches!(saved, Ok(Ok(_))), format!("the edit is not saved: {saved:?}"));
+    })
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,6 @@ use std::process::Command;
 use std::time::Duration;
 
 use client::{Broker, Client, Config, Error, Place};
-use fixtures::may_fail;
 use proofs::read::Watched;
 use proofs::{Genesis, Hash, Height, Key, SecretKey, Value, transaction};
 use rustix::process::Signal;
@@ -383,16 +382,15 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
 }
 
 #[test]
+#[should_panic(expected = "the slot is booked twice")]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
-    may_fail("the slot is booked twice", || {
-        let mut federation = Federation::start("--peers 2 --shards 2");
-        let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
-        let lost = recover_without(&mut federation, || peer.get(&path));
-        book_below(&federation.peers[1], &lost);
-        peer.get(&format!("{path}?height={}", lost["height"]));
-        book_as_read(&peer, &[], SLOT, &bare(&lost));
-        assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
-    });
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
+    let lost = recover_without(&mut federation, || peer.get(&path));
+    book_below(&federation.peers[1], &lost);
+    peer.get(&format!("{path}?height={}", lost["height"]));
+    book_as_read(&peer, &[], SLOT, &bare(&lost));
+    assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
 }
 
 #[test]

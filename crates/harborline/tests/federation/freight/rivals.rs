@@ -291,17 +291,16 @@ fn a_rival_cannot_keep_a_long_appointment_from_being_moved_over_its_old_time_und
 
 #[test]
 fn a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that() {
-    may_fail("larger than 768 KiB", || {
-        let (federation, id) = with_a_crowded_appointment();
-        let move_to = |start: &str| {
-            let start = json!({"start": start}).to_string();
-            federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start).1
-        };
-        has(&move_to("2100-02-01T00:00:00Z"), json!({"result": "booked"}));
-        (0..100).for_each(|_| _ = federation.peers[2].put(json!({"facility/f/tick": "tock"})));
-        let moved = move_to(&format!("{DAY}T00:00:00Z"));
-        assert_eq!(moved["result"], "booked", "{moved}");
-    });
+    let (federation, id) = with_a_crowded_appointment();
+    let move_to = |start: &str| {
+        let start = json!({"start": start}).to_string();
+        federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start).1
+    };
+    has(&move_to("2100-02-01T00:00:00Z"), json!({"result": "booked"}));
+    (0..100).for_each(|_| _ = federation.peers[2].put(json!({"facility/f/tick": "tock"})));
+    let moved = move_to(&format!("{DAY}T00:00:00Z"));
+    assert!(moved["result"] == "booked" || moved.to_string().contains("larger than 768 KiB"), "{moved}");
+    may_fail(moved["result"] == "booked", moved);
 }
 
 fn assert_vacated(acme: &Peer, id: &str) {

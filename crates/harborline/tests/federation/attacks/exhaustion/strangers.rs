@@ -106,15 +106,18 @@ fn stays_within_the_strangers_budget(message: Bytes) {
 
 #[test]
 fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
-    read_amid_strangers(false);
+    let refusals = read_amid_strangers(false);
+    assert!(refusals <= 3, "a reader was first refused {refusals} times");
 }
 
 #[test]
 fn strangers_who_keep_making_links_and_passes_do_not_keep_a_new_reader_from_a_keeper() {
-    fixtures::may_fail("each reader was first refused so often", || read_amid_strangers(true));
+    let refusals = read_amid_strangers(true);
+    fixtures::may_fail(refusals <= 3, format!("a reader was first refused {refusals} times"));
 }
 
-fn read_amid_strangers(are_fresh: bool) {
+/// The most times that any of five readers is refused before it is answered.
+fn read_amid_strangers(are_fresh: bool) -> usize {
     let siege = Siege::start("--shards 2");
     allow_many_files();
     let _kiosk = siege.federation.join("kiosk", "--kiosk");
@@ -156,7 +159,7 @@ fn read_amid_strangers(are_fresh: bool) {
         };
         Vec::from_iter((0..5).map(refusals))
     });
-    assert!(refusals.iter().all(|count| *count <= 3), "each reader was first refused so often: {refusals:?}");
+    refusals.into_iter().max().unwrap()
 }
 
 #[test]
