@@ -152,6 +152,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](gleaning.md)
+- [Holders hand over what is left of a damaged epoch](handover.md)
 
 **Requests and their answers**
 

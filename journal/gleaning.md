@@ -184,6 +184,8 @@ Some stripes of a damaged epoch do not count: every archivist may have them, and
 
 ### What is left
 
+This is how things stood before holders [handed their pieces over](handover.md), which replaced the reading of the disk above, and ended the losses and the waits for keys here.
+
 A holder that loses its post in one of the first two ways here keeps its pieces, and is asked for them, also once it is revoked or its keys have moved to another disk. They are lost if it is switched off or loses its disk,
 or if its files are missing or garbled when it retires, or it has them only in some stripes or on an old disk. They are out of reach if it is outside the pools and its broker has no room among the elders or the departed, or that list is full.
 A second recovery lists none of the departed. A page that is garbled just when its volume is compared with others is taken for lost.

@@ -138,7 +138,7 @@ impl Holder<'_> {
             }
             heir.places
         };
-        let mut answers = stream::iter(heirs.iter().map(|heir| give(heir))).buffer_unordered(ASKED_AT_ONCE);
+        let mut answers = stream::iter(heirs.iter().map(&give)).buffer_unordered(ASKED_AT_ONCE);
         let mut places = Seats::default();
         while !places.is_quorum()
             && let Some(more) = answers.next().await

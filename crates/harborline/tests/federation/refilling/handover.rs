@@ -94,9 +94,9 @@ fn a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reporte
     });
     assert!(!is_handed_over(&cut_off, own), "its files may be missing only for a while");
 
-    peers[2..].iter().for_each(|peer| peer.kill());
+    federation.peers[2..].iter().for_each(|peer| peer.kill());
     assert!(!runtime.block_on(client.hand_over(&whole, own, Shard(0))), "100 places are no quorum");
-    let _running = peers[2].restart();
+    let _running = federation.peers[2].restart();
     eventually("one dead archivist keeps no holder", || is_handed_over(&whole, own).then_some(()));
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
