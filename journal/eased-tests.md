@@ -26,11 +26,19 @@ Seeds 10,015 to 10,042 with at most 16 founders passed too, but for 10024, which
 - **`expect_to_see` is not a retry.** Every seed that it runs must keep every promise, and the first that does not fails the test. It goes on to another seed only while some event has yet to happen,
   and fails if twenty do not bring it about.
 
+## The last three
+
+| test | as eased | now |
+| --- | --- | --- |
+| The plans that seeds draw with churn | No twins, and only faulty peers lied as keepers | They keep the twins and the liars that they drew. A newcomer can fill a shard only from an honest keeper, so one keeper stops lying whenever churn leaves a shard none |
+| A revoked founder | It stayed until 50 honest places held its pieces, which an operator cannot know | It goes as soon as `harborline stop` would let it, whatever the truth is. It still goes at the old moment if that comes first, as with `--force`, since liars can keep the log from ever releasing it |
+| The client's overload | The slowest write's limit had gone from 600 ms to 1,600, and the reads' from 2,500 to 1,000 | Both first limits are back. The reads pass. The slowest write takes 1,072 ms, so that one is an expected failure, beside the test of 1,600 |
+
+A test of tombstones that end a listing was said to have been dropped. The history has none, so `a_rivals_tombstones_do_not_end_a_listing_in_a_transaction` is new.
+
 ## Still eased
 
-- In the plans that seeds draw with churn, only faulty peers lie as keepers, and there are no twins. A newcomer can fill a shard only from an honest keeper, which those plans do not assure.
-- With churn, a revoked founder stays until 50 honest places hold its pieces, which the simulation knows and an operator cannot.
-- The client's tests of overload run against a model, and their limits followed changes of design.
+`sim/tests/load.rs` overloads real clients and peers, for goodput and recovery. Only the model checks that a client which two brokers share spares the quiet one.
 
 The three blows with no resolution between them are a [known issue](dead-brokers.md), in their first form.
 

@@ -442,6 +442,13 @@ mod tests {
         assert!(overload_a_quick_federation().await < Duration::from_millis(1600));
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a write was held for")]
+    async fn overload_of_a_quick_federation_holds_nothing_for_over_600_ms() {
+        let slowest = overload_a_quick_federation().await;
+        assert!(slowest < Duration::from_millis(600), "a write was held for {slowest:?}");
+    }
+
     /// How many of 5,000 operations could begin at once, and then how many if each finished reading at once.
     fn room(admission: &Admission) -> [usize; 2] {
         let enter = |_| admission.enter(PeerKey([0; 32])).now_or_never()?.ok();
@@ -512,7 +519,7 @@ mod tests {
         let (reads, writes): (Vec<_>, Vec<_>) =
             all.join_all().await.into_iter().flatten().partition(|is_read| *is_read);
         let (reads, writes) = (reads.len(), writes.len());
-        assert!(writes > 25_000 && reads > 1000, "{reads} reads and {writes} writes in the last 10 s");
+        assert!(writes > 25_000 && reads > 2500, "{reads} reads and {writes} writes in the last 10 s");
     }
 
     #[tokio::test(start_paused = true)]

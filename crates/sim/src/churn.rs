@@ -1,10 +1,13 @@
 //! Churn: each spare peer joins by invitation while the faults go on, and the founder before it is revoked.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use client::{Client, Error};
+use futures::future::select;
 use proofs::registry::{Action, Card, Invitation, Order, Refusal, Registry, Terms, Topic, Voter};
-use proofs::{BrokerId, Contact, Hash, PeerId, SecretKey, Time};
+use proofs::{BrokerId, Contact, Epoch, Hash, PeerId, PeerKey, SecretKey, Shards, Time};
+use tokio::time::sleep;
 
 use crate::ordeals::await_registry;
 use crate::plan::{WRITERS, text};
@@ -35,8 +38,34 @@ pub async fn replace_founders(sim: &Sim) {
             assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
-        replace(sim, new, old).await;
+        select(pin!(replace(sim, new, old)), pin!(keep_one_keeper_honest(sim))).await;
     }
+}
+
+/// A newcomer can fill a shard only from an honest keeper. So when churn leaves a shard none, one of its keepers that
+/// has honest seats stops lying.
+async fn keep_one_keeper_honest(sim: &Sim) {
+    loop {
+        let registry = sim.oracle().registry().clone();
+        for shard in sim.plan.settings.shards.all() {
+            let entries = registry.keepers(shard).filter_map(|it| registry.entry(registry.find(&it.key)?.0));
+            let filled = entries.filter(|entry| entry.filling.iter().all(|(other, _)| *other != shard));
+            let mut keepers = Vec::from_iter(filled.filter_map(|entry| entry.peer.contact()));
+            sim.with(|world| {
+                keepers.retain(|it| {
+                    world.hosts.iter().any(|host| host.key == it.key && host.is_wanted && !host.is_faulty)
+                });
+                world.reform_one(keepers);
+            });
+        }
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+/// Whether `harborline stop` would let the revoked peer with `key` go. It had no seat after the epoch `last_seated`.
+fn may_stop(registry: &Registry, shards: Shards, key: &PeerKey, last_seated: Epoch) -> bool {
+    registry.archive().archived >= last_seated
+        && shards.all().filter_map(|number| registry.vault(number)).all(|vault| !vault.needs(key))
 }
 
 /// Enrols the spare peer `new`, revokes `old`, and switches `old` off.
@@ -64,9 +93,15 @@ pub async fn replace(sim: &Sim, new: usize, old: usize) {
     let (settings, revoked) = (sim.plan.settings, sim.oracle().saved);
     let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
     sim.wait_until("a revoked peer's seats to pass on", |world| world.outside.oracle.saved >= unseated).await;
-    // This waits only where its going would leave too few honest places for anything to be promised.
+    // It goes once the log says that it may, whatever the truth is. Liars can keep the log from saying so, and then its
+    // operator forces it to stop at the first moment that leaves enough honest places for anything to be promised.
     let is_spare = |World { hosts, outside, .. }: &mut World| {
-        outside.oracle.is_covered_by(|place| hosts[place].peer != old && hosts[place].is_wanted)
+        may_stop(
+            outside.oracle.registry(),
+            settings.shards,
+            &hosts[old].key,
+            settings.epoch_of(revoked).next(),
+        ) || outside.oracle.is_covered_by(|place| hosts[place].peer != old && hosts[place].is_wanted)
     };
     sim.wait_until("a revoked peer to hand on its pieces", is_spare).await;
     sim.with(|World { hosts, outside, .. }| {

@@ -72,6 +72,29 @@ fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
     })
 }
 
+/// A page carries 1,000 tombstones, and a transaction must have every page of a listing within 64 blocks.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the folder cannot be listed")]
+async fn a_rivals_tombstones_do_not_end_a_listing_in_a_transaction() {
+    let federation = Federation::start("");
+    federation.peers[0].put(json!({"dock/day/slot": "load L1"}));
+    for page in 0..40 {
+        for value in [json!("x"), json!(null)] {
+            let rows = (0..1000).map(|nth| (format!("dock/day/~{page:02}{nth:03}"), value.clone()));
+            federation.peers[2].put(Map::from_iter(rows).into());
+        }
+    }
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    let count_keys = async |delay| {
+        let (broker, _) = federation.program(&federation.tapped_client(delay).0, 0).await;
+        let listing = broker.transact(async |tx| Ok(tx.list(&"dock/day/".parse().unwrap()).await?.len()));
+        amid_moves(&federation.peers[1], &id, listing).await.map(|done| done.value)
+    };
+    assert_eq!(count_keys(Duration::ZERO).await, Ok(1));
+    assert_eq!(count_keys(Duration::from_millis(500)).await, Ok(1), "the folder cannot be listed");
+}
+
 /// A federation with a facility whose noon is full of rubbish, a client on a slow link, and the id of
 /// an appointment of b1's.
 async fn with_a_littered_noon() -> (Federation, Client, String) {
