@@ -29,6 +29,8 @@ struct Folder {
     files: Vec<File>,
     names: BTreeMap<String, usize>,
     synced_names: BTreeMap<String, usize>,
+    /// The names that have changed since then, each with the file that it lost.
+    unsynced_names: Vec<(String, Option<usize>)>,
     /// How many copies it is from the original.
     copies: u128,
 }
@@ -65,6 +67,7 @@ impl Folder {
 
     fn file(&mut self, name: &str) -> &mut File {
         let file = *self.names.entry(name.into()).or_insert_with(|| {
+            self.unsynced_names.push((name.into(), None));
             self.files.push(File::default());
             self.files.len() - 1
         });
@@ -82,6 +85,7 @@ impl Folder {
             self.names = self.synced_names.clone();
         }
         self.synced_names = self.names.clone();
+        self.unsynced_names.clear();
         for file in &mut self.files {
             for mut change in file.unsynced.drain(..) {
                 match (&mut change, rng.random_range(0..6)) {
@@ -206,12 +210,14 @@ impl Files for Simulated {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let folder = &mut self.alive()?.folders[self.1];
         let file = folder.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
-        folder.names.insert(to.into(), file);
+        let replaced = folder.names.insert(to.into(), file);
+        folder.unsynced_names.extend([(from.into(), None), (to.into(), replaced)]);
         Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.alive()?.folders[self.1].names.remove(name);
+        let folder = &mut self.alive()?.folders[self.1];
+        folder.unsynced_names.push((name.into(), folder.names.remove(name)));
         Ok(())
     }
 
@@ -219,12 +225,12 @@ impl Files for Simulated {
         let state = &mut *self.alive()?;
         state.syncs += 1;
         let folder = &mut state.folders[self.1];
-        folder.synced_names = folder.names.clone();
-        let named = std::collections::BTreeSet::from_iter(folder.names.values().copied());
-        for (number, file) in folder.files.iter_mut().enumerate() {
-            if !named.contains(&number) {
-                *file = File::default();
-            }
+        for (name, lost) in folder.unsynced_names.drain(..) {
+            lost.into_iter().for_each(|file| folder.files[file] = File::default());
+            match folder.names.get(&name) {
+                Some(file) => folder.synced_names.insert(name, *file),
+                None => folder.synced_names.remove(&name),
+            };
         }
         Ok(())
     }
