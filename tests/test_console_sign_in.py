@@ -39,7 +39,11 @@ def test_a_link_has_no_token_and_signs_one_browser_in_once(own, visit):
         assert token not in link and status_with(page, code) == 401
         page.goto(link)
         expect(page.locator("#who")).to_contain_text("as ann (read only)")
-        assert status_with(page, page.evaluate("localStorage.token"), "/console/session", "POST") == 403
+        kept = page.evaluate("localStorage.token")
+        assert status_with(page, kept, "/console/session", "POST") == 403
+        expect((second := visit(own.run("console", "--as", "ann"))).locator("#who")).to_contain_text("as ann")
+        assert second.evaluate("localStorage.token") == kept, "a second link has reloaded the first tab"
+        second.close()
         with page.expect_event("load"):
             button(page, "Sign out").click()
         expect(visit(link).locator("#trouble")).to_contain_text("code has been used")

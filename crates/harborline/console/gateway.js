@@ -8,7 +8,8 @@ export const token = {
   get: () => localStorage.getItem("token"),
   /** The page keeps only a session, for which it trades a sign-in code or a token. */
   async trade(bearer) {
-    localStorage.setItem("token", await (await send("/console/session", { method: "POST", bearer })).json());
+    const headers = { "harborline-session": token.get() ?? "" };
+    localStorage.setItem("token", await (await send("/console/session", { method: "POST", headers, bearer })).json());
   },
   /** Says whether the peer has ended that session. */
   end: (bearer) => send("/console/session", { method: "DELETE", bearer, signal: AbortSignal.timeout(5000), keepalive: true }).then(() => true, () => false),

@@ -63,6 +63,7 @@ export async function signIn(given) {
     return refuse("That is not this peer's token, or it has been revoked.");
   }
   localStorage.removeItem("signed out");
+  if (token.get() === before) return true;
   if (before) await token.end(before);
   // What the page holds was read, or typed, for whoever had the last session.
   if (!session.broker) return true;

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use proofs::Height;
@@ -82,7 +82,9 @@ pub async fn prove_and_date(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    if !request.method().is_safe() || !READS.contains(&route.as_str().replace("{*", "{")) {
+    if !matches!(*request.method(), Method::GET | Method::HEAD)
+        || !READS.contains(&route.as_str().replace("{*", "{"))
+    {
         return Ok(next.run(request).await);
     }
     let Query(wanted) = Query::<Wanted>::try_from_uri(request.uri())
@@ -111,7 +113,7 @@ pub async fn prove_and_date(
     let height = match json.and_then(height_of) {
         Some(height) => height,
         // An answer that names no block may be stale, so it gets the earliest date that it can be of.
-        _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0))),
+        _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0)).min(client.tip().height)),
         _ => client.tip().height,
     };
     let time = client.block_time(height).await?.0;

@@ -28,9 +28,11 @@ pub const PATH: &str = "/console/session";
 /// Where the command line asks for a code.
 pub const CODES_PATH: &str = "/console/codes";
 
-/// The console knows a code by this.
-const CODE_PREFIX: &str = "hlo_";
+/// The console knows a code by this. A link spells it unescaped, so the code can be copied out of one.
+const CODE_PREFIX: &str = "hlo-";
 const SESSION_PREFIX: &str = "hls_";
+/// The session that a browser has as it signs in again.
+const HELD: &str = "harborline-session";
 const CODE_LIFE: Duration = Duration::from_secs(15 * 60);
 /// Past either limit the oldest gives way.
 const CODES_MAX: usize = 256;
@@ -158,6 +160,12 @@ pub async fn sign_in(
             StatusCode::FORBIDDEN,
             "a session cannot begin another: use a sign-in code".into(),
         ));
+    }
+    // A new session would reload the browser's other tabs, and lose what is typed there.
+    if let Some(held) = headers.get(HELD).and_then(|held| held.to_str().ok())
+        && gateway.tokens.sessions.find(held, caller.is_loopback).is_some_and(|it| it.token == grant.digest)
+    {
+        return Ok(Json(held.into()));
     }
     begin(&gateway.tokens, grant.digest, caller.is_loopback).map(Json)
 }
