@@ -45,7 +45,7 @@ export async function pulse(signal) {
 }
 
 /** A sign-in code works once, and is worth nothing after its peer has stopped. */
-const isCode = (text) => text.startsWith("hlo_");
+const isCode = (text) => text.startsWith("hlo-");
 
 /** Says whether the page can go on as it is. The code or the token is sent once, and never tried again. */
 export async function signIn(given) {
