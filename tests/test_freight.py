@@ -56,7 +56,7 @@ def test_a_feed_goes_on_from_its_place_and_a_receipt_verifies(federation, broker
 
     (tmp_path / "receipt").write_bytes(acme.receipt(booked.id, height=acme.history(booked.id)[0].height))
     verified = federation.run("verify", tmp_path / "receipt", "--genesis", federation.folder / "genesis")
-    assert "2100-01-04T06:00Z a" in verified
+    assert 'So b2 held door "A" at "G" from 2100-01-04T06:00:00+00:00 for 30 minutes' in verified
 
 
 def test_an_edit_is_refused_if_what_it_replaces_has_changed(brokers):
