@@ -13,6 +13,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
+| [range-reads](range-reads.md), [views-by-replay](views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
 | [storage](storage.md) | A keeper's rows on disk |
 | [durability](durability.md) | The journal and the shelf |
 | [links](links.md) | TLS over TCP, with lanes |

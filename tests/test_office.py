@@ -140,3 +140,20 @@ def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_c
     for token in [reader, booker, federation.peers[0]["token"], ""]:
         with pytest.raises(HTTPError, match="401"):
             events(token)
+
+
+def test_an_edit_that_strands_an_appointment_reaches_its_holders_webhook_and_calendar(federation):
+    federation.add_facility("b1", "DTW-3")
+    id = federation.book("b2", "DTW-3", at(2, 15).isoformat(), "L9", door="1")
+    plan = federation.ask("b1", "GET /v1/facilities/DTW-3")
+    plan = {name: plan[name] for name in ["name", "time_zone", "slot_minutes", "doors", "hours"]}
+    token = federation.run("token", "create", "calendar", "--scope", "read", "--broker", "b2")
+    with receiving() as receiver:
+        federation.run("webhook", "add", "tms", f"http://127.0.0.1:{receiver.server_port}/in", "--broker", "b2")
+        for sequence, (kind, doors) in enumerate([("stranded", ["9"]), ("restored", plan["doors"])], start=1):
+            federation.ask("b1", "PUT /v1/facilities/DTW-3?strand=true", plan | {"doors": doors})
+            _, headers, body = receiver.calls.get(timeout=PATIENCE_SECONDS)
+            assert (json.loads(body)["type"], headers["webhook-id"]) == (f"appointment.{kind}", f"{id}-{sequence}")
+            feed = fetch(f"{federation.peers[2]['http']}/v1/calendar.ics?token={token}&facility=DTW-3").read()
+            [event] = Calendar.from_ical(feed).walk("VEVENT")
+            assert (event["sequence"], "MUST BE MOVED" in event["summary"]) == (sequence, kind == "stranded")

@@ -24,8 +24,18 @@ const VERSION: u8 = proofs::version::SEALING;
 const INFO: &[u8] = b"harborline freight";
 
 /// A secret that opens what is sealed to one broker.
-#[derive(Clone, Debug)]
-pub struct SealingKey(SecretKey);
+#[derive(Clone)]
+pub struct SealingKey {
+    key: SecretKey,
+    /// Its X25519 form, which takes a scalar multiplication to get from the library.
+    exchange: [u8; 32],
+}
+
+impl std::fmt::Debug for SealingKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("SealingKey").field(&self.key).finish()
+    }
+}
 
 impl SealingKey {
     /// The key of the broker whose root file holds `root_secret`. The root secret cannot be worked out from it.
@@ -34,16 +44,16 @@ impl SealingKey {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SecretKey::from_seed(seed))
+        Self { key: SecretKey::from_seed(seed), exchange: SigningKey::from_bytes(&seed).to_scalar_bytes() }
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.0.seed()
+        self.key.seed()
     }
 
     /// What others seal to.
     pub fn public(&self) -> PeerKey {
-        self.0.peer_key()
+        self.key.peer_key()
     }
 
     /// What `sealed` holds, if it was sealed to this key to be stored under `place`.
@@ -52,7 +62,7 @@ impl SealingKey {
             return None;
         };
         let secret =
-            Deserializable::from_bytes(&SigningKey::from_bytes(&self.seed()).to_scalar_bytes()).ok()?;
+            Deserializable::from_bytes(&self.exchange).ok()?;
         let aad = place.as_str().as_bytes();
         let unwrap = |(encapsulated, key): &Wrapped| {
             let (mode, encapsulated) = (OpModeR::Base, Deserializable::from_bytes(encapsulated).ok()?);
