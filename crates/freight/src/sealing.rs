@@ -61,8 +61,7 @@ impl SealingKey {
         let Ok((VERSION, wrapped, ciphertext)) = codec::decode::<Envelope>(sealed.as_bytes()) else {
             return None;
         };
-        let secret =
-            Deserializable::from_bytes(&self.exchange).ok()?;
+        let secret = Deserializable::from_bytes(&self.exchange).ok()?;
         let aad = place.as_str().as_bytes();
         let unwrap = |(encapsulated, key): &Wrapped| {
             let (mode, encapsulated) = (OpModeR::Base, Deserializable::from_bytes(encapsulated).ok()?);
