@@ -153,11 +153,13 @@ impl Shown {
     }
 }
 
+/// A run's next path, the run's place, and the indexes of its rows that are left. The newest run at the first path is greatest.
+type Head<'a> = (Reverse<&'a [u8]>, usize, [usize; 2]);
+
 /// A keeper's merge of its tree and its runs, from some path on.
 struct Cursor<'a> {
     runs: &'a [(Link, Run)],
-    /// Each run's next path, the newest run first, with the run's place and the indexes of its rows that are left.
-    heads: BinaryHeap<(Reverse<&'a [u8]>, usize, [usize; 2])>,
+    heads: BinaryHeap<Head<'a>>,
     folded: VecDeque<Kept>,
     /// What is left to read of the tree.
     unread: Option<(Path, Path)>,
