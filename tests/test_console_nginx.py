@@ -22,7 +22,7 @@ def recipe(folder, peer, public, private):
     for old, new in {"listen 443": f"listen 127.0.0.1:{public}", ":7443": f":{private}", "/etc/ssl/dispatch": f"{peer}/https", "/srv/peer": str(peer)}.items():
         server = server.replace(old, new)
     paths = "".join(f"{kind}_temp_path {folder}/{kind};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
-    (folder / "nginx.conf").write_text(f"daemon off; master_process off; pid {folder}/pid; events {{}} http {{ access_log off; {paths} {server} }}")
+    (folder / "nginx.conf").write_text(f"user {folder.owner()} {folder.group()}; daemon off; master_process off; pid {folder}/pid; events {{}} http {{ access_log off; {paths} {server} }}")
     return [NGINX, "-e", "stderr", "-c", folder / "nginx.conf"]
 
 
@@ -34,7 +34,9 @@ def test_the_console_and_streams_work_behind_nginx_and_the_owners_token_does_not
         public, private = one.getsockname()[1], other.getsockname()[1]
         federation.run("https", HOST, "--listen", f"127.0.0.1:{private}")
         token = federation.run("token", "create", "ann", "--scope", "book")
-    nginx = subprocess.Popen(recipe(tmp_path, federation.folder / "p0", public, private))
+    command = recipe(tmp_path, federation.folder / "p0", public, private)
+    subprocess.check_call([*command, "-t"])
+    nginx = subprocess.Popen(command)
     request.addfinalizer(lambda: (nginx.terminate(), nginx.wait()))
     wait_for_port(public)
 

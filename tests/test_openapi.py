@@ -7,13 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 OPTIONS = "--checks all --max-examples 40 --seed 1 --request-timeout 120 --no-color --suppress-health-check too_slow"
-# No schema can say that a time is within a facility's hours, so a plan or a booking that fits may be answered with 422.
+# No schema can say that a time is still to come and within a facility's hours, so a write that fits may be answered with 422.
 OPTIONS_FILE = """
 # A watch has no end, and only its first event is sure to come.
 max-stream-events = 1
 
 [[operations]]
-include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "book_space"]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 """
 

@@ -40,9 +40,7 @@ pub fn raise_freight(error: freight::Error) -> PyErr {
         freight::Error::Invalid(_) => Invalid::new_err(words),
         freight::Error::NotFound(_) => NotFound::new_err(words),
         freight::Error::NotOwner { .. } => Denied::new_err(words),
-        freight::Error::Conflict(_) | freight::Error::Strands(_) => {
-            Refused::new_err(words)
-        }
+        freight::Error::Conflict(_) | freight::Error::Strands(_) => Refused::new_err(words),
     }
 }
 

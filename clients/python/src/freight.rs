@@ -52,8 +52,7 @@ impl Freight {
 
     fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
         request_key.map(client::RequestKey::parse).transpose().map_err(|why| raise_freight(why.into()))?;
-        let open =
-            || freight::Freight::open(self.broker.clone(), self.secret.clone());
+        let open = || freight::Freight::open(self.broker.clone(), self.secret.clone());
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
         let raise = |trouble: Error| raise_freight(trouble.under_key(request_key));
         let (opened, mut least) = (opened.map_err(raise)?, self.min_height);

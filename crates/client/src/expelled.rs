@@ -45,7 +45,9 @@ impl Memberships {
     pub fn new(genesis: &Genesis) -> Self {
         let first = CertifiedHeader::genesis(genesis);
         let staked = genesis.registry().brokers().filter(|(_, broker)| broker.stake > 0);
-        Self(Mutex::new(staked.map(|(id, _)| (id, Membership::Staked(first.brokers, first.height))).collect()))
+        Self(Mutex::new(
+            staked.map(|(id, _)| (id, Membership::Staked(first.brokers, first.height))).collect(),
+        ))
     }
 }
 

@@ -80,15 +80,18 @@ pub use history::Written;
 pub use legible::check_bookable;
 pub use links::entropy;
 pub use offer::Choice;
-pub use once::{Evidence, MarkerPlace, Namer, changed_anything, is_marker, leaves, marker_key, stored_result, unnamed_result};
+pub use once::{
+    Evidence, MarkerPlace, Namer, changed_anything, is_marker, leaves, marker_key, stored_result,
+    unnamed_result,
+};
 pub use place::{BadPlace, Place};
 pub use proofs::read::{KeyRange, Watched};
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::{At, Listing, Rows};
 pub use request::{Broker, Done, Request};
-pub use snapshot::Snapshot;
 pub use request_key::RequestKey;
+pub use snapshot::Snapshot;
 pub use transport::{Inbox, Transport};
 pub use tx::Tx;
 pub use watch::{Changes, Displaced, Watch, Witness};

@@ -119,7 +119,9 @@ impl Request<'_> {
         };
         match value {
             Ended::Refused(error) => Err(error),
-            Ended::Another(at) => Err(Error::key_reused(self.key, Box::pin(self.broker.client.first_use(at)).await)),
+            Ended::Another(at) => {
+                Err(Error::key_reused(self.key, Box::pin(self.broker.client.first_use(at)).await))
+            }
             Ended::Earlier(value, at) => Ok(Done { value, receipt, position: Some(at), is_repeat: true }),
             Ended::New(mut results) => {
                 Ok(Done { value: results.swap_remove(self.chosen), receipt, position, is_repeat: false })
@@ -144,15 +146,22 @@ impl Request<'_> {
         let (broker_name, namer) = (&broker.client.broker_name(broker.id().await?).await?, self.namer);
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
-            let markers = match namer {
-                Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
-                    Marker::new(place.key, &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))))
-                })),
-                None => {
-                    let marker = |spelling| Ok(Marker::new(marker_key(broker_name, spelling)?, forms));
-                    Vec::from_iter(name.spellings()).into_iter().rev().map(marker).collect::<Result<_, Error>>()?
-                }
-            };
+                let markers = match namer {
+                    Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
+                        Marker::new(
+                            place.key,
+                            &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))),
+                        )
+                    })),
+                    None => {
+                        let marker = |spelling| Ok(Marker::new(marker_key(broker_name, spelling)?, forms));
+                        Vec::from_iter(name.spellings())
+                            .into_iter()
+                            .rev()
+                            .map(marker)
+                            .collect::<Result<_, Error>>()?
+                    }
+                };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
                 tx.fetch(if last.is_none() { keys } else { &[] }.iter().chain(&places)).await?;
                 let ending = Marker::ending_among(&markers, &tx, broker, evidence).await?;
@@ -215,7 +224,10 @@ impl Client {
     /// The row that first gave a value to the key whose row is now `newest`. Unless that is `newest` itself, it takes a block.
     pub async fn first_row(&self, newest: &Row) -> Result<Option<Row>, Error> {
         let history = self.history(&newest.key, newest.position.height).await?;
-        if newest.value.is_some() && history.is_whole() && history.heights().first() == Some(&newest.position.height) {
+        if newest.value.is_some()
+            && history.is_whole()
+            && history.heights().first() == Some(&newest.position.height)
+        {
             return Ok(Some(newest.clone()));
         }
         Ok(self.first_value(&newest.key, &history).await?.map(|(row, _)| row))
@@ -313,7 +325,8 @@ impl Client {
     pub async fn markers_in(&self, folder: &Folder, min_height: Height) -> Result<Vec<Key>, Error> {
         let (core, at, mut keys, mut after) = (&self.core, At::AtLeast(min_height), Vec::new(), None);
         loop {
-            let (_, page) = core.proven_page(folder, after.as_ref(), at, ListProof::ROWS_MAX, core.deadline()).await?;
+            let (_, page) =
+                core.proven_page(folder, after.as_ref(), at, ListProof::ROWS_MAX, core.deadline()).await?;
             keys.extend(page.rows().iter().map(|row| &row.key).chain(page.deleted()).cloned());
             after = page.next().cloned();
             if after.is_none() {
@@ -398,7 +411,9 @@ impl Marker {
             endings.retain(is_result);
         }
         if endings.len() > 1 {
-            return Err(unknown("this request key has two records, as a stolen key or two spellings can have left"));
+            return Err(unknown(
+                "this request key has two records, as a stolen key or two spellings can have left",
+            ));
         }
         Ok(endings.pop())
     }
@@ -444,7 +459,9 @@ impl Marker {
                 return Ok(Some(self.stored_in(&newest)));
             }
         }
-        let Some((row, body)) = broker.client.first_value(&self.key, &history).await? else { return Ok(None) };
+        let Some((row, body)) = broker.client.first_value(&self.key, &history).await? else {
+            return Ok(None);
+        };
         let signer = body.transactions[row.position.index as usize].transaction.signer();
         let enrolled =
             if row.writer == newest.writer { enrolled } else { broker.enrolled(row.writer).await? };

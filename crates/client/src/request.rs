@@ -197,7 +197,8 @@ impl<'a> Request<'a> {
             let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());
             let body = |tx| body(tx, refused.clone());
             // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
+            let prepared =
+                permit.read(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
             self.must_be_fresh |= tx.needs_fresh_reads();
             let Some(prepared) = prepared.transpose() else {
                 self.prove_fresh(deadline).await?;
@@ -208,7 +209,9 @@ impl<'a> Request<'a> {
                 Err(error) => error,
             };
             let pause = match error {
-                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => Some(Duration::ZERO),
+                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => {
+                    Some(Duration::ZERO)
+                }
                 Error::Conflict { .. } | Error::TooOld { .. } => {
                     Some(core.up_to(BACKOFF_MIN * ((1 << losses) - 1)))
                 }
@@ -332,7 +335,11 @@ impl<'a> Request<'a> {
             Ok::<_, Error>(Some((value, Some((offer, signed)))))
         };
         match prepared.await {
-            Err(refusal) if matches!(refusal.ending(), Ending::Invalid | Ending::Denied) && has_read_too_soon() => Ok(None),
+            Err(refusal)
+                if matches!(refusal.ending(), Ending::Invalid | Ending::Denied) && has_read_too_soon() =>
+            {
+                Ok(None)
+            }
             prepared => prepared,
         }
     }

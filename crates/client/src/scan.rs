@@ -44,7 +44,9 @@ impl ScanCache {
 
     fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
         let (bytes, halves) = (Self::bytes(rows), &mut *self.0.lock());
-        if bytes > Self::HALF_BYTES_MAX / 4 || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height) {
+        if bytes > Self::HALF_BYTES_MAX / 4
+            || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
+        {
             return;
         }
         let replaced = halves.newer.insert(range.clone(), (height, rows.clone()));
@@ -72,20 +74,21 @@ impl Core {
         };
         let scan = Scan::new(ranges.iter().cloned().zip(heights()).collect()).expect("they make one scan");
         let (header, proven) = self.scan_showing(scan, at, deadline, drop).await?;
-        let complete = |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
-            let rows = match known.filter(|_| is_update) {
-                Some((_, old)) if rows.is_empty() => old,
-                Some((_, old)) => {
-                    let mut all = Vec::from_iter(rows.into_iter().chain(old.iter().cloned()));
-                    all.sort_by(|a, b| a.key.cmp(&b.key));
-                    all.dedup_by(|older, newer| older.key == newer.key);
-                    range.clone().select(all).collect()
-                }
-                None => rows.into(),
+        let complete =
+            |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
+                let rows = match known.filter(|_| is_update) {
+                    Some((_, old)) if rows.is_empty() => old,
+                    Some((_, old)) => {
+                        let mut all = Vec::from_iter(rows.into_iter().chain(old.iter().cloned()));
+                        all.sort_by(|a, b| a.key.cmp(&b.key));
+                        all.dedup_by(|older, newer| older.key == newer.key);
+                        range.clone().select(all).collect()
+                    }
+                    None => rows.into(),
+                };
+                self.scans.put(range, header.height, &rows);
+                rows
             };
-            self.scans.put(range, header.height, &rows);
-            rows
-        };
         let rows = ranges.iter().zip(known).zip(proven).map(complete).collect();
         Ok((header, rows))
     }

@@ -78,7 +78,9 @@ impl Client {
         let (core, folder) = (&self.core, range.folder().hash());
         let scan = &Scan::new(vec![(range, None)]).expect("one range is in order");
         let (header, (proven, _)) = match at {
-            At::AtLeast(height) => self.admit(folder, height, |at, deadline| core.scan_once(scan, at, deadline)).await?,
+            At::AtLeast(height) => {
+                self.admit(folder, height, |at, deadline| core.scan_once(scan, at, deadline)).await?
+            }
             At::Exactly(_) => core.scan_once(scan, at, core.deadline()).await?,
         };
         let mut ranges = Vec::new();

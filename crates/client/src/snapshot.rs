@@ -83,7 +83,8 @@ impl Snapshot {
             return Ok(keys.iter().map(|key| tx.peek(key)).collect());
         }
         // A rival may decide how many keys there are and how large their values, so no one deadline covers them all.
-        let parts = Vec::from_iter(keys.chunks(ReadProof::KEYS_MAX / 2).map(|keys| Box::pin(self.read(keys))));
+        let parts =
+            Vec::from_iter(keys.chunks(ReadProof::KEYS_MAX / 2).map(|keys| Box::pin(self.read(keys))));
         stream::iter(parts).buffered(PROOFS_AT_ONCE / 4).try_concat().await
     }
 
@@ -92,11 +93,14 @@ impl Snapshot {
         let mut sorted = Vec::from_iter(ranges.iter().map(|range| (range.folder().hash(), range)).zip(0..));
         sorted.sort_unstable();
         let (core, mut scans) = (self.core(), Vec::new());
-        let fit = |((a, first), _): &((Hash, &KeyRange), usize), ((b, second), _): &((Hash, &KeyRange), usize)| {
+        let fit = |((a, first), _): &((Hash, &KeyRange), usize),
+                   ((b, second), _): &((Hash, &KeyRange), usize)| {
             core.shard(a) == core.shard(b) && first.ends_before(second)
         };
         for some in sorted.chunk_by(fit).flat_map(|some| some.chunks(Scan::RANGES_MAX)) {
-            scans.push(Box::pin(self.scan_shard(some.iter().map(|((_, range), _)| (*range).clone()).collect())));
+            scans.push(Box::pin(
+                self.scan_shard(some.iter().map(|((_, range), _)| (*range).clone()).collect()),
+            ));
         }
         let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await?;
         let mut placed = Vec::from_iter(sorted.iter().map(|(_, place)| *place).zip(scanned));
@@ -143,14 +147,17 @@ impl Snapshot {
         let scan = |at, deadline| self.core().scan(&ranges, at, deadline);
         let (later, _) = self.ask(ranges[0].folder().hash(), scan).await?;
         let height = self.header().expect("an answer has come").height;
-        if let Some(all) = ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect() {
+        if let Some(all) = ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect()
+        {
             return Ok(all);
         }
         let ((later, _), mut all) = (self.ask(ranges[0].folder().hash(), scan).await?, Vec::new());
         for (range, rows) in ranges.iter().zip(&later) {
             all.push(match as_of(range, rows, height) {
                 Some(rows) => rows,
-                None => with_value(&self.rewind(range.only_key().ok_or(Error::NotHeld)?, height).await?).into_iter().collect(),
+                None => with_value(&self.rewind(range.only_key().ok_or(Error::NotHeld)?, height).await?)
+                    .into_iter()
+                    .collect(),
             });
         }
         Ok(all)
@@ -161,7 +168,11 @@ impl Snapshot {
     }
 
     /// What `ask` gives. If that is of a greater height than the snapshot's, the snapshot's is returned with it.
-    async fn ask<T, F>(&self, folder: Hash, ask: impl Fn(At, Instant) -> F) -> Result<(T, Option<Height>), Error>
+    async fn ask<T, F>(
+        &self,
+        folder: Hash,
+        ask: impl Fn(At, Instant) -> F,
+    ) -> Result<(T, Option<Height>), Error>
     where
         F: Future<Output = Result<(CertifiedHeader, T), Error>>,
     {
@@ -175,7 +186,8 @@ impl Snapshot {
                 Reader::Alone { client, floor, header: fixed } => {
                     let ask = &ask;
                     let exactly_or_later = |later, deadline| async move {
-                        let is_recent = |height: &Height| client.core.height().since(*height) < EXACT_BLOCKS_MAX;
+                        let is_recent =
+                            |height: &Height| client.core.height().since(*height) < EXACT_BLOCKS_MAX;
                         match fixed.get().map(|header| header.height).filter(is_recent) {
                             Some(height) => {
                                 let exactly = ask(At::Exactly(height), deadline);
@@ -187,7 +199,7 @@ impl Snapshot {
                     let (header, answer) = client.admit(folder, *floor, exactly_or_later).await?;
                     let header = client.core.report(header).await?;
                     fixed.get_or_init(|| header.clone());
-(header.height, answer)
+                    (header.height, answer)
                 }
             };
             let height = self.header().expect("the first answer fixes it").height;

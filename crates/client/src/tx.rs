@@ -365,7 +365,10 @@ impl Tx {
     /// Whether there is anything to write or to certify.
     pub(crate) fn has_offer(&self) -> bool {
         let draft = self.0.draft.lock();
-        !draft.writes.is_empty() || !draft.choices.is_empty() || draft.claims.is_some() || draft.needs_certifying
+        !draft.writes.is_empty()
+            || !draft.choices.is_empty()
+            || draft.claims.is_some()
+            || draft.needs_certifying
     }
 
     /// What is to be signed, unless there is nothing to write or to certify.
@@ -376,15 +379,7 @@ impl Tx {
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
             let Draft {
-                named_height,
-                checked,
-                writes,
-                choices,
-                occupied,
-                dropped,
-                restless,
-                overwrites,
-                ..
+                named_height, checked, writes, choices, occupied, dropped, restless, overwrites, ..
             } = &mut *draft.lock();
             let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
             checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));

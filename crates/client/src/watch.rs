@@ -120,18 +120,26 @@ impl Watch {
 
     /// The same, but it also returns, with no change, once it has got to a height for which `is_over`. A call that follows
     /// a cancelled one goes on by that one's `is_over`.
-    pub async fn next_or(&mut self, is_over: impl Fn(Height) -> bool + Send + 'static) -> Result<Changes, Error> {
+    pub async fn next_or(
+        &mut self,
+        is_over: impl Fn(Height) -> bool + Send + 'static,
+    ) -> Result<Changes, Error> {
         let rows = self.next_writes(is_over).await?.into_iter().map(|write| write.row).collect();
         Ok(Changes { rows, to: self.place() })
     }
 
-    async fn next_writes(&mut self, is_over: impl Fn(Height) -> bool + Send + 'static) -> Result<Vec<Displaced>, Error> {
+    async fn next_writes(
+        &mut self,
+        is_over: impl Fn(Height) -> bool + Send + 'static,
+    ) -> Result<Vec<Displaced>, Error> {
         let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.progress.clone());
         let look = async move {
             loop {
                 let progress = *shared.lock();
                 match core.watch_step(&watched, progress).await? {
-                    (writes, progress) if writes.is_empty() && !is_over(progress.place.height()) => *shared.lock() = progress,
+                    (writes, progress) if writes.is_empty() && !is_over(progress.place.height()) => {
+                        *shared.lock() = progress
+                    }
                     found => return Ok(found),
                 }
             }

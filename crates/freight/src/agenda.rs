@@ -25,7 +25,8 @@ const OLD_DAYS_AHEAD: i32 = 92;
 
 /// Each of `days`, and so many before and after it.
 fn around(days: &BTreeSet<Date>, reach: i32) -> BTreeSet<Date> {
-    let near = |day: &Date| Vec::from_iter((-reach..=reach).filter_map(|more| day.checked_add(more.days()).ok()));
+    let near =
+        |day: &Date| Vec::from_iter((-reach..=reach).filter_map(|more| day.checked_add(more.days()).ok()));
     days.iter().flat_map(near).collect()
 }
 
@@ -42,7 +43,11 @@ impl Freight {
     }
 
     /// The same, at one `facility` if that is named.
-    pub async fn appointments_at(&self, facility: Option<&str>, days: &[Date]) -> Result<Appointments, Error> {
+    pub async fn appointments_at(
+        &self,
+        facility: Option<&str>,
+        days: &[Date],
+    ) -> Result<Appointments, Error> {
         let days = days.iter().map(|day| parse_day(&day.to_string())).collect::<Result<BTreeSet<_>, _>>()?;
         require!(!days.is_empty(), "name at least one day");
         let facility = facility.map(|id| Name::new("facility", id)).transpose()?;
@@ -69,25 +74,47 @@ impl Freight {
         self.list(snapshot, None, &around(&days, 2), is_stranded).await
     }
 
-    async fn list(&self, snapshot: &Snapshot, at: Option<&Title>, days: &BTreeSet<Date>, is_wanted: impl Fn(&Placed) -> bool) -> Result<Appointments, Error> {
+    async fn list(
+        &self,
+        snapshot: &Snapshot,
+        at: Option<&Title>,
+        days: &BTreeSet<Date>,
+        is_wanted: impl Fn(&Placed) -> bool,
+    ) -> Result<Appointments, Error> {
         let ids = Vec::from_iter(self.candidates(snapshot, at, days).await?);
         let stories = self.stories(snapshot, &ids).await?.into_iter();
         let mut found = Vec::from_iter(stories.map(|story| story.newest()));
         found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()) && is_wanted(placed));
         found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
-        let (height, day) = (header_of(snapshot).height, days.first().map(Date::to_string).unwrap_or_default());
-        let changed = found.iter().filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time))).collect();
+        let (height, day) =
+            (header_of(snapshot).height, days.first().map(Date::to_string).unwrap_or_default());
+        let changed = found
+            .iter()
+            .filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time)))
+            .collect();
         let opened = self.open_all(found, height).await?.into_iter();
         let now = self.now();
-        Ok(Appointments { height: height.0, day, changed, appointments: opened.map(|(it, load)| it.check(load, now)).collect() })
+        Ok(Appointments {
+            height: height.0,
+            day,
+            changed,
+            appointments: opened.map(|(it, load)| it.check(load, now)).collect(),
+        })
     }
 
     /// The ids of all the appointments that may start on `days`, and of few others.
-    async fn candidates(&self, snapshot: &Snapshot, at: Option<&Title>, days: &BTreeSet<Date>) -> Result<BTreeSet<Id>, Error> {
+    async fn candidates(
+        &self,
+        snapshot: &Snapshot,
+        at: Option<&Title>,
+        days: &BTreeSet<Date>,
+    ) -> Result<BTreeSet<Id>, Error> {
         let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
         let pages = Vec::from_iter(BTreeSet::from_iter(pages));
         let mut ranges: Vec<_> = match at {
-            Some(title) => pages.iter().map(|page| unsieved(copies.at(&title.resource, *page)[0].clone())).collect(),
+            Some(title) => {
+                pages.iter().map(|page| unsieved(copies.at(&title.resource, *page)[0].clone())).collect()
+            }
             None => {
                 let runs = pages.chunk_by(|page: &Page, next| page.day() + 1 == next.day());
                 runs.map(|run| unsieved(copies.own(run[0]..=run[run.len() - 1]))).collect()
@@ -100,15 +127,23 @@ impl Freight {
         }
         let rows = snapshot.scan(&ranges).await?;
         let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
-        for (resource, entry) in rows[..of_claims].iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy) {
+        for (resource, entry) in
+            rows[..of_claims].iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy)
+        {
             if resource.name.kind == Kind::Facility {
-                groups.entry(resource.name.label).or_default().entry((resource.owner, entry.page)).or_default().push(entry);
+                groups
+                    .entry(resource.name.label)
+                    .or_default()
+                    .entry((resource.owner, entry.page))
+                    .or_default()
+                    .push(entry);
             }
         }
         let old = rows[of_claims..].iter().flat_map(|rows| rows.iter()).filter_map(Recorded::parse);
         let old = Vec::from_iter(old.filter(|old| at.is_none_or(|title| title.id == old.facility)));
 
-        let labels = BTreeSet::from_iter(groups.keys().cloned().chain(old.iter().map(|old| old.facility.label())));
+        let labels =
+            BTreeSet::from_iter(groups.keys().cloned().chain(old.iter().map(|old| old.facility.label())));
         let names = Vec::from_iter(labels.iter().filter_map(Name::of_label));
         let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
         let mut zones = BTreeMap::new();
@@ -118,9 +153,12 @@ impl Freight {
 
         let (mut ids, time) = (BTreeSet::new(), header_of(snapshot).time);
         for old in old {
-            let day = zones.get(&old.facility.label()).map_or(old.day, |zone| old.span.start.wall_clock(zone).date());
+            let day = zones
+                .get(&old.facility.label())
+                .map_or(old.day, |zone| old.span.start.wall_clock(zone).date());
             // A move that only shortens an appointment makes no claim, and may put its start on the next day.
-            let end = zones.get(&old.facility.label()).map_or(day, |zone| old.span.end.wall_clock(zone).date());
+            let end =
+                zones.get(&old.facility.label()).map_or(day, |zone| old.span.end.wall_clock(zone).date());
             ids.extend((days.contains(&day) || days.contains(&end)).then_some(old.id));
         }
         for (label, pages) in groups {
@@ -129,7 +167,9 @@ impl Freight {
             for ((owner, page), entries) in pages {
                 for claim in Sheet::new(owner, page, entries, []).at(time).live() {
                     let [first, last] = [claim.area.span.start(), claim.area.span.end()].map(date);
-                    ids.extend(days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)));
+                    ids.extend(
+                        days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)),
+                    );
                 }
             }
         }

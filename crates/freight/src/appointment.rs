@@ -116,7 +116,14 @@ impl State {
 
 /// What a move or a cancellation of such a revision `replaces`.
 pub fn version(id: Id, door: &Name, span: Span, state: State, sequence: u32) -> u64 {
-    version::digest(&(id.to_string(), door.folded(), span.start.in_claim().0, span.minutes(), state, sequence))
+    version::digest(&(
+        id.to_string(),
+        door.folded(),
+        span.start.in_claim().0,
+        span.minutes(),
+        state,
+        sequence,
+    ))
 }
 
 impl Record {
@@ -129,7 +136,20 @@ impl Record {
             (_, 0) => ChangeKind::Booked,
             _ => ChangeKind::Moved,
         };
-        Appointment { id, facility, door, start, minutes, load, details, state, change, sequence, version, stranded }
+        Appointment {
+            id,
+            facility,
+            door,
+            start,
+            minutes,
+            load,
+            details,
+            state,
+            change,
+            sequence,
+            version,
+            stranded,
+        }
     }
 }
 
@@ -165,7 +185,9 @@ impl Placed {
             version: self.version,
             stranded: match self.state {
                 State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
-                State::Queued => Some(format!("an earlier claim has door {} for some of its time", self.door)),
+                State::Queued => {
+                    Some(format!("an earlier claim has door {} for some of its time", self.door))
+                }
                 state => self.loss.clone().or_else(|| self.notice.clone()).filter(|_| state.holds_door()),
             },
         }
@@ -174,14 +196,23 @@ impl Placed {
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
-            Some(published) => published.terms().strands(&self.door, self.span, self.claims.first()?.holder, self.changed, now),
+            Some(published) => published.terms().strands(
+                &self.door,
+                self.span,
+                self.claims.first()?.holder,
+                self.changed,
+                now,
+            ),
             None => Some(format!("{} no longer has a usable plan", self.site.id())),
         };
         if !self.state.holds_door() {
             return self.show(load);
         }
         let is_to_come = self.span.end > now;
-        Appointment { stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(), ..self.show(load) }
+        Appointment {
+            stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(),
+            ..self.show(load)
+        }
     }
 }
 
@@ -213,13 +244,26 @@ impl Freight {
             for write in self.client().writes(&key, heights).await? {
                 let Some(old) = Recorded::parse(&write.row) else { continue };
                 let (transaction, appointment) = (write.id.to_string(), old.record.show(load.clone()));
-                revisions.push(Revision { height: old.written.0, time: write.time.0, transaction, appointment });
+                revisions.push(Revision {
+                    height: old.written.0,
+                    time: write.time.0,
+                    transaction,
+                    appointment,
+                });
             }
         }
         for placed in placed {
-            let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else { continue };
-            let (transaction, appointment) = (format!("{}-{height}-{}", at.generation, at.index), placed.show(load.clone()));
-            revisions.push(Revision { height: height.0, time: placed.moment.time.0, transaction, appointment });
+            let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else {
+                continue;
+            };
+            let (transaction, appointment) =
+                (format!("{}-{height}-{}", at.generation, at.index), placed.show(load.clone()));
+            revisions.push(Revision {
+                height: height.0,
+                time: placed.moment.time.0,
+                transaction,
+                appointment,
+            });
         }
         Ok(AppointmentHistory { height: height.0, revisions })
     }
@@ -238,7 +282,11 @@ impl Freight {
     }
 
     /// Each revision with its load. Version 1 gave a load a row of its own, which is read at `since` or later.
-    pub(crate) async fn open_all(&self, found: Vec<Placed>, since: Height) -> Result<Vec<(Placed, Option<Load>)>, Error> {
+    pub(crate) async fn open_all(
+        &self,
+        found: Vec<Placed>,
+        since: Height,
+    ) -> Result<Vec<(Placed, Option<Load>)>, Error> {
         let each = BTreeMap::from_iter(found.iter().map(|placed| (placed.id, placed.sealed.clone())));
         let (mut new, mut old) = (Vec::new(), Vec::new());
         for (id, sealed) in &each {
@@ -246,7 +294,8 @@ impl Freight {
             old.push(sealed.is_none().then_some((self.broker_id(), *id)));
         }
         let (new, old) = (self.open_loads(new).await?, self.loads(&old, since).await?);
-        let loads = BTreeMap::from_iter(each.into_keys().zip(new.into_iter().zip(old).map(|(new, old)| new.or(old))));
+        let loads =
+            BTreeMap::from_iter(each.into_keys().zip(new.into_iter().zip(old).map(|(new, old)| new.or(old))));
         let loads = Vec::from_iter(found.iter().map(|placed| loads[&placed.id].clone()));
         Ok(found.into_iter().zip(loads).collect())
     }

@@ -105,7 +105,8 @@ impl Freight {
         let survey = self.survey(&self.snapshot().await?, &id, span).await?;
         let holders = survey.views.iter().flat_map(View::live).map(|claim| claim.holder);
         let brokers = BTreeSet::from_iter(holders.chain([survey.site.resource().owner]));
-        let (published, expelled) = (self.published(&survey.site).await?, self.expelled(&survey.header, brokers).await?);
+        let (published, expelled) =
+            (self.published(&survey.site).await?, self.expelled(&survey.header, brokers).await?);
         published.schedule.check_rules(Span::of_day(day, &published.schedule.zone))?;
         Ok((survey, published, expelled))
     }
@@ -115,16 +116,20 @@ impl Freight {
         let day = parse_day(day)?;
         // An appointment that crosses midnight is shown whole.
         let (survey, published, expelled) = self.survey_day(facility, day, [DAY_MINUTES; 2]).await?;
-        let (schedule, owner, height) = (&published.schedule, survey.site.resource().owner, survey.header.height);
+        let (schedule, owner, height) =
+            (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
 
         let mut stretches = survey.stretches();
         let is_ours = |stretch: &Stretch| [owner, stretch.holder].contains(&self.broker_id());
         stretches.extend(survey.late_cancellations().into_iter().filter(is_ours));
         stretches.retain(|it| {
-            it.span.overlaps(whole) && !expelled.contains(&it.holder) && (it.id.is_some() || schedule.doors.contains(&it.door))
+            it.span.overlaps(whole)
+                && !expelled.contains(&it.holder)
+                && (it.id.is_some() || schedule.doors.contains(&it.door))
         });
-        let place = |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
+        let place =
+            |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
             (Vec::from_iter(stretches.iter().map(place)), [const { Vec::new() }; 3]);
         for (load, stretch) in self.loads(&places, height).await?.into_iter().zip(&stretches) {
@@ -134,7 +139,11 @@ impl Freight {
                 State::Cancelled => &mut late_cancellations,
                 _ => &mut holdings,
             };
-            list.push(Holding { load, details, ..self.holding(&published.terms(), stretch, self.now()).await? });
+            list.push(Holding {
+                load,
+                details,
+                ..self.holding(&published.terms(), stretch, self.now()).await?
+            });
         }
         let sheets = whole.pages().into_iter().filter_map(|page| survey.page(page));
         let mut flooders = Vec::new();
@@ -151,7 +160,17 @@ impl Freight {
             slots.push(start);
         }
         let (height, facility, day) = (height.0, self.show_facility(&survey.site).await?, day.to_string());
-        Ok(FacilityDay { height, facility, day, slots, closed, holdings, queued, late_cancellations, flooders })
+        Ok(FacilityDay {
+            height,
+            facility,
+            day,
+            slots,
+            closed,
+            holdings,
+            queued,
+            late_cancellations,
+            flooders,
+        })
     }
 
     /// Follows every change to the plan or the doors of `facility` after `from`.
@@ -174,24 +193,38 @@ impl Freight {
         minutes: Option<u32>,
         moving: Option<&str>,
     ) -> Result<FreeDoors, Error> {
-        let (day, moving) = (parse_day(day)?, moving.and_then(Id::parse).map(|id| (self.broker_id(), id.tag())));
+        let (day, moving) =
+            (parse_day(day)?, moving.and_then(Id::parse).map(|id| (self.broker_id(), id.tag())));
         let reach = minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES);
-        let (survey, Published { schedule, .. }, expelled) = self.survey_day(facility, day, [0, reach]).await?;
-        let (whole, minutes) = (Span::of_day(day, &schedule.zone), minutes.unwrap_or(schedule.plan.slot_minutes));
+        let (survey, Published { schedule, .. }, expelled) =
+            self.survey_day(facility, day, [0, reach]).await?;
+        let (whole, minutes) =
+            (Span::of_day(day, &schedule.zone), minutes.unwrap_or(schedule.plan.slot_minutes));
         schedule.check_length(minutes)?;
         if expelled.contains(&survey.site.resource().owner) {
             let (id, owner) = (&schedule.id, self.name_of(survey.site.resource().owner).await?);
-            return Err(Error::Conflict(format!("{id} takes no bookings, since its owner {owner} has been expelled")));
+            return Err(Error::Conflict(format!(
+                "{id} takes no bookings, since its owner {owner} has been expelled"
+            )));
         }
-        let without = |view: View| view.without(|it| expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving);
+        let without = |view: View| {
+            view.without(|it| expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving)
+        };
         let views = Vec::from_iter(survey.views.into_iter().map(without));
-        let lanes = Vec::from_iter(schedule.doors.iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))));
+        let lanes = Vec::from_iter(
+            schedule.doors.iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
+        );
 
         let (mut free, now) = (Vec::new(), self.now());
-        for span in whole.cells(schedule.cell_minutes()).filter_map(|at| schedule.span(at, minutes, now).ok()) {
-            let (Some(claimed), start) = (span.in_claim(), span.start.in_zone(&schedule.zone)) else { continue };
+        for span in whole.cells(schedule.cell_minutes()).filter_map(|at| schedule.span(at, minutes, now).ok())
+        {
+            let (Some(claimed), start) = (span.in_claim(), span.start.in_zone(&schedule.zone)) else {
+                continue;
+            };
             for (door, lane) in &lanes {
-                if views.iter().all(|view| view.is_free(claimed, *lane)) && schedule.check_no_closure(door, span).is_ok() {
+                if views.iter().all(|view| view.is_free(claimed, *lane))
+                    && schedule.check_no_closure(door, span).is_ok()
+                {
                     free.push(DoorSlot { door: door.to_string(), start: start.clone() });
                 }
             }

@@ -90,7 +90,8 @@ impl Freight {
         let parsed = ("book", facility.folded(), wanted.canonical(), load);
         let ask = &Ask::new(request_key, &parsed, &("book", request))?.sealing();
 
-        let body = |tx: Tx| Box::pin(async move { self.decide_booking(&tx, ask, facility, wanted, load).await });
+        let body =
+            |tx: Tx| Box::pin(async move { self.decide_booking(&tx, ask, facility, wanted, load).await });
         match self.write(ask, &PLACED, body).await? {
             Written::Now(Booking::New(placing), receipt) => placing.saved(receipt, Some(load.clone())),
             Written::Now(Booking::Found(placed), _) => {
@@ -140,7 +141,13 @@ impl Freight {
     }
 
     /// This broker's standing appointment with the very time, load and details that are wanted, and any door named.
-    async fn identical(&self, tx: &Tx, survey: &Survey, wanted: &Wanted, load: &Load) -> Result<Option<Placed>, Error> {
+    async fn identical(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        wanted: &Wanted,
+        load: &Load,
+    ) -> Result<Option<Placed>, Error> {
         let own = survey.stretches().into_iter().filter(|each| each.holder == self.broker_id());
         let alike = own.filter(|each| each.state.holds_door() && wanted.is_met_by(&each.door, each.span));
         let ids = Vec::from_iter(alike.filter_map(|each| each.id));
@@ -158,10 +165,18 @@ impl Freight {
     }
 
     /// The transaction depends on the id's record, so no id is used twice.
-    async fn unused_id(&self, tx: &Tx, survey: &Survey, ask: &Ask<'_>, secret: &SealingKey) -> Result<Id, Error> {
+    async fn unused_id(
+        &self,
+        tx: &Tx,
+        survey: &Survey,
+        ask: &Ask<'_>,
+        secret: &SealingKey,
+    ) -> Result<Id, Error> {
         let claims = survey.views.iter().flat_map(|view| view.claims());
-        let used = BTreeSet::from_iter(claims.filter(|it| it.holder == self.broker_id()).map(|claim| claim.tag));
-        let unseen = Vec::from_iter(ids(ask, secret).filter(|id| !used.contains(&id.tag())).take(IDS_TRIED_MAX));
+        let used =
+            BTreeSet::from_iter(claims.filter(|it| it.holder == self.broker_id()).map(|claim| claim.tag));
+        let unseen =
+            Vec::from_iter(ids(ask, secret).filter(|id| !used.contains(&id.tag())).take(IDS_TRIED_MAX));
         for id in unseen {
             if !tx.was_written(&keys::record(self.broker_name(), id)).await? {
                 return Ok(id);

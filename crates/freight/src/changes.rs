@@ -90,7 +90,11 @@ impl Freight {
         let records = Vec::from_iter(records.iter().filter_map(Recorded::parse));
         let places = Vec::from_iter(records.iter().map(|old| Some((self.broker_id(), old.id))));
         let loads = self.loads(&places, to).await?;
-        Ok(records.into_iter().zip(loads).map(|(old, load)| old.record.show(load).changed_at(old.written)).collect())
+        Ok(records
+            .into_iter()
+            .zip(loads)
+            .map(|(old, load)| old.record.show(load).changed_at(old.written))
+            .collect())
     }
 
     /// The revisions that `copies` made, which were written up to height `to`.
@@ -102,7 +106,9 @@ impl Freight {
             moments.insert(entry.moment());
             _ = match entry.fact {
                 _ if resource.name.kind != Kind::Facility => false,
-                Fact::Claim { tag, .. } | Fact::Amendment { target: Target::Old(tag), .. } => tags.insert(tag),
+                Fact::Claim { tag, .. } | Fact::Amendment { target: Target::Old(tag), .. } => {
+                    tags.insert(tag)
+                }
                 Fact::Amendment { target: Target::Claim(position), .. } => {
                     amended.entry((resource, entry.page)).or_default().insert(Some(position))
                 }
@@ -111,7 +117,9 @@ impl Freight {
         }
         let (snapshot, own) = (&self.at_least(to).snapshot().await?, Copies(self.broker_id()));
         let ranges = amended.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
-        for (rows, ((resource, page), targets)) in snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(&amended) {
+        for (rows, ((resource, page), targets)) in
+            snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(&amended)
+        {
             let is_evicted = targets.contains(&None);
             for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
                 if let Fact::Claim { tag, .. } = entry.fact {
@@ -130,7 +138,9 @@ impl Freight {
         }
         revisions.sort_by_key(|placed| (placed.moment.position, placed.id));
         let opened = self.open_all(revisions, to).await?.into_iter();
-        Ok(opened.map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height)).collect())
+        Ok(opened
+            .map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height))
+            .collect())
     }
 }
 

@@ -36,7 +36,9 @@ fn offset_by(schedule: &Schedule, at: Minute) -> i64 {
 
 /// Whether the two plans' clocks differ on any day of the next years.
 pub fn differ(old: &Schedule, new: &Schedule, now: Minute) -> bool {
-    (0..DAYS_COMPARED).map(|day| now.plus(day * DAY_MINUTES)).any(|at| offset_by(old, at) != offset_by(new, at))
+    (0..DAYS_COMPARED)
+        .map(|day| now.plus(day * DAY_MINUTES))
+        .any(|at| offset_by(old, at) != offset_by(new, at))
 }
 
 impl EarlierClocks {
@@ -45,19 +47,27 @@ impl EarlierClocks {
     }
 
     pub fn time_zones(&self) -> Vec<String> {
-        self.0.iter().filter_map(|clocks| Some(zone::named(&clocks.time_zone).ok()?.iana_name()?.to_owned())).collect()
+        self.0
+            .iter()
+            .filter_map(|clocks| Some(zone::named(&clocks.time_zone).ok()?.iana_name()?.to_owned()))
+            .collect()
     }
 
     /// Adds the clocks of the plan `old`, under which nothing is booked after `until`.
     pub fn push(&mut self, old: &Schedule, until: Time) {
-        self.0.push(Clocks { until: until.0, time_zone: old.plan.time_zone.clone(), rules: old.zone_rules.clone() });
+        self.0.push(Clocks {
+            until: until.0,
+            time_zone: old.plan.time_zone.clone(),
+            rules: old.zone_rules.clone(),
+        });
         self.0.drain(..self.0.len().saturating_sub(EARLIER_MAX));
     }
 
     /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
     pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
         let told = self.0.iter().find(|clocks| changed.0 <= clocks.until)?;
-        let later = offset_by(present, start) - offset(&zone::named(&told.time_zone).ok()?, told.rules.as_ref(), start);
+        let later = offset_by(present, start)
+            - offset(&zone::named(&told.time_zone).ok()?, told.rules.as_ref(), start);
         let (id, at) = (&present.id, start.in_zone(&present.zone));
         let (minutes, way) = (later.abs(), if later > 0 { "later" } else { "earlier" });
         (later != 0).then(|| {

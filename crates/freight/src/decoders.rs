@@ -5,12 +5,12 @@ use serde_json::from_slice;
 
 use crate::booked::{Booked, MovedTo};
 use crate::frozen::{self, Recorded};
-use crate::site::Published;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
-use crate::time::{Minute, Span, parse_day};
 use crate::run::Run;
+use crate::site::Published;
+use crate::time::{Minute, Span, parse_day};
 use crate::{AppointmentRequest, Capacity, MoveRequest, Replaces, SealingKey, SpaceRequest};
 use crate::{keyring, keys, sealing};
 
@@ -66,7 +66,8 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))
         | space.as_ref().is_ok_and(|it| seal(&it.load, it.details.as_ref()))
         | from_slice(bytes).is_ok_and(|to: MoveRequest| book(&to.start, to.minutes.unwrap_or(60)))
-        | from_slice::<crate::PlanChanges>(bytes).is_ok_and(|it| it.tidied("ord", schedule.as_ref().map(|old| &old.plan)).is_ok())
+        | from_slice::<crate::PlanChanges>(bytes)
+            .is_ok_and(|it| it.tidied("ord", schedule.as_ref().map(|old| &old.plan)).is_ok())
         | from_slice::<Capacity>(bytes).is_ok()
         | parse_day(&text).map(|day| schedule.as_ref().map(|it| Span::of_day(day, &it.zone))).is_ok()
         | crate::Hours::default().add(&text).is_ok()

@@ -42,7 +42,11 @@ pub struct Placing {
 
 impl Wanted {
     pub fn parse(start: &str, minutes: Option<u32>, door: Option<&str>) -> Result<Self, Error> {
-        Ok(Self { start: Minute::parse(start)?, minutes, door: door.map(|door| Name::new("door", door)).transpose()? })
+        Ok(Self {
+            start: Minute::parse(start)?,
+            minutes,
+            door: door.map(|door| Name::new("door", door)).transpose()?,
+        })
     }
 
     /// The same for every spelling.
@@ -83,9 +87,15 @@ impl Candidates {
         let doors = Vec::from_iter(doors.into_iter().filter_map(with_lane));
         if doors.is_empty() {
             let id = &schedule.id;
-            return Err(Error::Conflict(format!("the plan of {id} gives door {first} no lane. Ask its owner to save it again")));
+            return Err(Error::Conflict(format!(
+                "the plan of {id} gives door {first} no lane. Ask its owner to save it again"
+            )));
         }
-        Ok(Self { schedule: schedule.clone(), span: span.in_claim().expect("a plan allows a day at most"), doors })
+        Ok(Self {
+            schedule: schedule.clone(),
+            span: span.in_claim().expect("a plan allows a day at most"),
+            doors,
+        })
     }
 
     pub fn preferring(mut self, door: &Name) -> Self {
@@ -99,7 +109,8 @@ impl Candidates {
         let busy = self.doors.iter().take_while(|(_, lane)| !space.is_free(self.span, *lane)).count();
         let (busy, others) = self.doors.split_at(busy);
         let (best, rest) = others.split_at(others.len().min(1));
-        let wish = |doors: &[(Name, Lane)]| Wish::new(self.span, doors.iter().map(|(_, lane)| *lane).collect(), 1);
+        let wish =
+            |doors: &[(Name, Lane)]| Wish::new(self.span, doors.iter().map(|(_, lane)| *lane).collect(), 1);
         [busy, best, rest].into_iter().filter_map(wish).collect()
     }
 }
@@ -110,7 +121,11 @@ impl Placing {
     }
 
     /// The appointment as the transaction of `receipt` left it. A move that took nothing has kept its door.
-    pub fn saved(&self, receipt: Option<Box<Receipt>>, load: Option<Load>) -> Result<Saved<Appointment>, Error> {
+    pub fn saved(
+        &self,
+        receipt: Option<Box<Receipt>>,
+        load: Option<Load>,
+    ) -> Result<Saved<Appointment>, Error> {
         let Self { id, candidates: Candidates { schedule, span, doors }, claims, sequence } = self;
         let Some(Verdict::Claimed(grants)) = receipt.as_deref().map(Receipt::verdict) else {
             return Err(client::Error::unsettled("its verdict names no door").into());
@@ -144,7 +159,12 @@ impl Freight {
         self.published(&survey.site).await
     }
 
-    pub(crate) async fn space_at(&self, survey: &Survey, candidates: &Candidates, own: &[Claim]) -> Result<FreeSpace, Error> {
+    pub(crate) async fn space_at(
+        &self,
+        survey: &Survey,
+        candidates: &Candidates,
+        own: &[Claim],
+    ) -> Result<FreeSpace, Error> {
         let pages = (&survey.sheets[..], &survey.views[..]);
         self.free_space(&survey.header, survey.site.resource(), pages, candidates.span, own).await
     }

@@ -109,7 +109,8 @@ impl PlanChanges {
             let has_door = |door| new.doors.iter().any(|listed| name(listed) == name(door));
             !self.reopen && closure.door.as_ref().is_none_or(has_door) && !new.closures.contains(closure)
         };
-        new.closures = old.iter().flat_map(|old| &old.closures).filter(stays).chain(&new.closures).cloned().collect();
+        new.closures =
+            old.iter().flat_map(|old| &old.closures).filter(stays).chain(&new.closures).cloned().collect();
         Ok(new)
     }
 
@@ -136,12 +137,20 @@ impl Freight {
         let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
         let tidied = match self.tidy_plan(id, plan, request_key).await.and_then(check) {
             // Version 1 took some plans that are now refused, and this may repeat one that it saved.
-            Err(refusal @ Error::Invalid(_)) if request_key.is_some() && check(plan.clone()).is_ok() => Err(refusal),
+            Err(refusal @ Error::Invalid(_)) if request_key.is_some() && check(plan.clone()).is_ok() => {
+                Err(refusal)
+            }
             tidied => Ok(tidied?),
         };
         let parsed = (&verb, name.folded(), tidied.as_ref().unwrap_or(plan), stranding);
         let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?;
-        let edit = Edit { id: name, plan: &|_| tidied.clone(), replaces, stranding, is_blind: replaces == Replaces::Any };
+        let edit = Edit {
+            id: name,
+            plan: &|_| tidied.clone(),
+            replaces,
+            stranding,
+            is_blind: replaces == Replaces::Any,
+        };
         Box::pin(self.edit(ask, &edit, Some(plan))).await
     }
 
@@ -159,23 +168,34 @@ impl Freight {
         let parsed = (replaces.qualify("change facility"), name.folded(), changes.canonical(), stranding);
         // Version 1's command line sent the same flags as a whole plan.
         let as_typed = (replaces.qualify("put facility"), name.folded(), &whole, stranding);
-        let edit = Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
+        let edit =
+            Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
         Box::pin(self.edit(&Ask::new(request_key, &parsed, &as_typed)?, &edit, whole.as_ref())).await
     }
 
     /// `as_typed` is the plan that version 1 saved, if this repeats a request that it stored.
-    async fn edit(&self, ask: &Ask<'_>, edit: &Edit<'_>, as_typed: Option<&Plan>) -> Result<Saved<Facility>, Error> {
+    async fn edit(
+        &self,
+        ask: &Ask<'_>,
+        edit: &Edit<'_>,
+        as_typed: Option<&Plan>,
+    ) -> Result<Saved<Facility>, Error> {
         let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
-        let suspects = &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let suspects =
+            &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), frozen::plan_key(edit.id)];
         let saved_by = |edited| match edited {
             Edited::Saved { plan, dated, .. } => Some((self.terms(edit.id, *plan)?, Some(dated))),
             Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),
         };
         let is_saved = |stored: &Vec<u8>, writes: &[Row]| {
-            let written = writes.iter().filter(|row| places.contains(&row.key)).filter_map(from_row::<StoredPlan>);
+            let written =
+                writes.iter().filter(|row| places.contains(&row.key)).filter_map(from_row::<StoredPlan>);
             let saved = serde_json::from_slice(stored).ok().and_then(saved_by);
-            Some(saved.is_some_and(|(terms, _)| { written }.any(|written| written.plan == terms.schedule.plan)))
+            Some(
+                saved
+                    .is_some_and(|(terms, _)| { written }.any(|written| written.plan == terms.schedule.plan)),
+            )
         };
         let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
         let body = |tx: Tx| Box::pin(async move { self.decide_edit(&tx, edit, suspects).await });
@@ -185,22 +205,35 @@ impl Freight {
         let (since, Position { height, .. }) = (self.at_least(position.height), position);
         let version = self.version_of(height, &terms.schedule.plan);
         let mut facility = Facility::new(&terms, self.broker_name().into(), version);
-        if edit.stranding == Stranding::Refuse && matches!(saved.value, Edited::Saved { has_told_all: true, .. }) {
+        if edit.stranding == Stranding::Refuse
+            && matches!(saved.value, Edited::Saved { has_told_all: true, .. })
+        {
             return Ok(saved.with(facility));
         }
         let survey = since.survey_since(edit.id, suspects, &terms, dated).await;
-        let survey = survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
+        let survey =
+            survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
         let told = since.tell_holders(&survey).await;
-        told.map_err(|_| Error::unfinished("the holders of some appointments that it strands have not been told"))?;
+        told.map_err(|_| {
+            Error::unfinished("the holders of some appointments that it strands have not been told")
+        })?;
         if edit.stranding == Stranding::Allow {
             let moment = dated.map(|dated| dated.moment(position, &survey.sheets)).unwrap_or_default();
-            let stranded = self.stranded(&survey.replay(moment), &terms, None, dated.map_or(self.now(), Dated::minute)).await;
-            facility.stranded = stranded.map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
+            let stranded = self
+                .stranded(&survey.replay(moment), &terms, None, dated.map_or(self.now(), Dated::minute))
+                .await;
+            facility.stranded =
+                stranded.map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
         }
         Ok(saved.with(facility))
     }
 
-    async fn decide_edit(&self, tx: &Tx, edit: &Edit<'_>, suspects: &Suspects) -> Result<Decision<Edited>, Error> {
+    async fn decide_edit(
+        &self,
+        tx: &Tx,
+        edit: &Edit<'_>,
+        suspects: &Suspects,
+    ) -> Result<Decision<Edited>, Error> {
         let (snapshot, resource) = (&tx.snapshot(), self.own_resource(edit.id, Kind::Facility));
         let (site, what) = (self.site(snapshot, edit.id).await?, format!("facility {}", edit.id));
         let (dated, old) = (self.date(tx), site.as_ref().and_then(|site| site.published.as_ref()));
@@ -214,11 +247,13 @@ impl Freight {
         let (mut claims, mut has_told_all) = (Claims::default(), true);
         if site.is_some() {
             let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
-            let has_new_clocks = old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
+            let has_new_clocks =
+                old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
             let may_strand = has_new_clocks || old.is_none_or(|old| new.schedule.may_narrow(&old.schedule));
             let must_not_strand = may_strand && edit.stranding == Stranding::Refuse;
             if must_not_strand {
-                let stranded = self.stranded(&survey, &new, old.map(Published::terms).as_ref(), self.now()).await?;
+                let stranded =
+                    self.stranded(&survey, &new, old.map(Published::terms).as_ref(), self.now()).await?;
                 if !stranded.is_empty() {
                     return Err(Error::Strands(stranded));
                 }
@@ -238,10 +273,13 @@ impl Freight {
         let mut lanes = site.as_ref().map(|site| site.lanes.clone()).unwrap_or_default();
         let lanes = lanes.extend(new.schedule.doors.iter().map(Name::label)).ok_or_else(|| {
             let most = proofs::claims::Lane::COUNT;
-            Error::Conflict(format!("{what} has had {most} names of doors, and can have no more. Use an earlier name"))
+            Error::Conflict(format!(
+                "{what} has had {most} names of doors, and can have no more. Use an earlier name"
+            ))
         })?;
         let Plan { name, time_zone, .. } = stored.plan.clone();
-        let (plan, listing) = (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
+        let (plan, listing) =
+            (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
         claims.plans = list([Publication { name: resource.name, page: None, plan, listing, lanes }])?;
         tx.claim(claims);
         let edited = Edited::Saved { plan: stored.into(), dated, has_told_all };
@@ -249,7 +287,12 @@ impl Freight {
     }
 
     /// The plan that `edit` makes of `old`, if it reads a block of that `time`.
-    fn next_plan(&self, edit: &Edit, old: Option<&Published>, time: Time) -> Result<(StoredPlan, Terms), Error> {
+    fn next_plan(
+        &self,
+        edit: &Edit,
+        old: Option<&Published>,
+        time: Time,
+    ) -> Result<(StoredPlan, Terms), Error> {
         let id = old.map_or(edit.id, |old| &old.schedule.id);
         let mut new = Schedule::new(id.clone(), (edit.plan)(old.map(|old| &old.schedule.plan))?)?;
         let now = crate::time::Minute::of_block(time);
@@ -266,7 +309,8 @@ impl Freight {
                 earlier_clocks.push(old, time);
             }
         }
-        let dropped = old.into_iter().flat_map(Published::doors_ever).filter(|door| !new.doors.contains(door));
+        let dropped =
+            old.into_iter().flat_map(Published::doors_ever).filter(|door| !new.doors.contains(door));
         let dropped = dropped.filter(|door| door.to_string() != door.folded());
         let stored = StoredPlan {
             former_doors: dropped.take(FORMER_DOORS_MAX).map(Name::to_string).collect(),
@@ -274,7 +318,10 @@ impl Freight {
             earlier_clocks: earlier_clocks.clone(),
             ..StoredPlan::new(id.to_string(), new.plan.clone())
         };
-        Ok((stored, Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner: self.broker_id() }))
+        Ok((
+            stored,
+            Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner: self.broker_id() },
+        ))
     }
 
     fn terms(&self, id: &Name, stored: StoredPlan) -> Option<Terms> {
@@ -283,6 +330,10 @@ impl Freight {
     }
 
     pub(crate) async fn check_owner(&self, what: String, owner: BrokerId) -> Result<(), Error> {
-        if owner == self.broker_id() { Ok(()) } else { Err(Error::NotOwner { what, owner: self.name_of(owner).await? }) }
+        if owner == self.broker_id() {
+            Ok(())
+        } else {
+            Err(Error::NotOwner { what, owner: self.name_of(owner).await? })
+        }
     }
 }

@@ -34,15 +34,18 @@ impl Follower {
     /// Waits for a change to the old folder or, after the switch, to `new` if that is known. At the switch it may return with none.
     pub async fn next(&mut self, new: Option<Watched>) -> Result<Changes, client::Error> {
         let new = new.filter(|_| self.has_switched());
-        let (has_switched, wanted) = (new.is_some(), new.unwrap_or_else(|| Watched::Folder(self.old.clone())));
+        let (has_switched, wanted) =
+            (new.is_some(), new.unwrap_or_else(|| Watched::Folder(self.old.clone())));
         self.place = self.place();
         self.watch.take_if(|(watched, _)| *watched != wanted);
-        let (_, watch) = self.watch.get_or_insert_with(|| (wanted.clone(), self.client.watch(wanted, self.place)));
+        let (_, watch) =
+            self.watch.get_or_insert_with(|| (wanted.clone(), self.client.watch(wanted, self.place)));
         if has_switched {
             return watch.next().await;
         }
         let client = self.client.clone();
-        let changes = watch.next_or(move |height| last_old_height(&client).is_some_and(|last| last <= height)).await?;
+        let changes =
+            watch.next_or(move |height| last_old_height(&client).is_some_and(|last| last <= height)).await?;
         if let Some(last) = last_old_height(&self.client).filter(|last| *last < changes.to.height()) {
             (self.place, self.watch) = (self.client.vouched_place(last.max(self.place.height())), None);
         }

@@ -97,7 +97,6 @@ impl Freight {
     pub(crate) fn now(&self) -> Minute {
         Minute::of_block(self.client().tip().time)
     }
-
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {

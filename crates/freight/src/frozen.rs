@@ -134,7 +134,9 @@ pub fn has_deed(key: &Key) -> bool {
     let is_name = |text| Label::new(text).and_then(|label| Name::of_label(&label)).is_some();
     match Vec::from_iter(key.as_str().split('/'))[..] {
         ["facility", facility, "plan"] => is_name(facility),
-        ["space", day, trailer] => day.parse().is_ok_and(|date: Date| date.to_string() == day) && is_name(trailer),
+        ["space", day, trailer] => {
+            day.parse().is_ok_and(|date: Date| date.to_string() == day) && is_name(trailer)
+        }
         _ => false,
     }
 }
@@ -228,15 +230,18 @@ impl<'a> Unmeasured<'a> {
 
     /// Gives each cell the length that it was booked with, and joins them. `records` are those in doubt that exist.
     pub fn measure<'r>(&self, records: impl IntoIterator<Item = &'r Row>) -> Vec<Cells> {
-        let parse = |row: &Row| Recorded::parse(row).map(|recorded| ((row.writer.broker, recorded.id), recorded));
+        let parse =
+            |row: &Row| Recorded::parse(row).map(|recorded| ((row.writer.broker, recorded.id), recorded));
         let (records, mut all) = (BTreeMap::from_iter(records.into_iter().filter_map(parse)), Vec::new());
         for (whose @ (_, holder, id, door), starts) in &self.starts {
             let record = self.doubt(whose, starts).and_then(|appointment| records.get(&appointment));
             let record = record.filter(|it| it.facility == self.title.id && it.door.label() == *door);
             let minutes = record.map_or(self.planned_minutes(starts[0]), |it| it.record.cell_minutes);
-            let starts = Vec::from_iter(starts.iter().copied().filter(|start| start.floor(minutes) == *start));
+            let starts =
+                Vec::from_iter(starts.iter().copied().filter(|start| start.floor(minutes) == *start));
             for some in starts.chunk_by(|cell, next| cell.plus(minutes) == *next) {
-                let (tag, span) = (id.map(Id::tag).unwrap_or_default(), Span::new(some[0], minutes * some.len() as u32));
+                let (tag, span) =
+                    (id.map(Id::tag).unwrap_or_default(), Span::new(some[0], minutes * some.len() as u32));
                 all.push(Cells { holder: *holder, tag, door: door.clone(), span });
             }
         }
@@ -246,8 +251,12 @@ impl<'a> Unmeasured<'a> {
 
 /// `cells` as claims. A door that had left the plan has no lane until its owner names it again, so it borrows one of the
 /// last lanes. Those are returned with their doors.
-pub fn claims_of<'a>(cells: impl IntoIterator<Item = &'a Cells>, lanes: &LaneNames) -> (Vec<Old>, BTreeMap<Lane, Label>) {
-    let (mut spare, mut borrowed) = (Lane::all().rev().filter(|lane| lanes.label(*lane).is_none()), BTreeMap::new());
+pub fn claims_of<'a>(
+    cells: impl IntoIterator<Item = &'a Cells>,
+    lanes: &LaneNames,
+) -> (Vec<Old>, BTreeMap<Lane, Label>) {
+    let (mut spare, mut borrowed) =
+        (Lane::all().rev().filter(|lane| lanes.label(*lane).is_none()), BTreeMap::new());
     let mut last = Lane::all().next_back().expect("there are lanes");
     let mut claims = Vec::new();
     for Cells { holder, tag, door, span } in cells {
@@ -256,7 +265,11 @@ pub fn claims_of<'a>(cells: impl IntoIterator<Item = &'a Cells>, lanes: &LaneNam
             last
         };
         let lane = lanes.lane(door).unwrap_or_else(|| *borrowed.entry(door).or_insert_with(borrow));
-        claims.extend(span.in_claim().map(|span| Old { holder: *holder, tag: *tag, area: Area { span, lanes: lane.into() } }));
+        claims.extend(span.in_claim().map(|span| Old {
+            holder: *holder,
+            tag: *tag,
+            area: Area { span, lanes: lane.into() },
+        }));
     }
     (claims, borrowed.into_iter().map(|(door, lane)| (lane, door.clone())).collect())
 }
@@ -266,13 +279,20 @@ impl Freight {
         let header = snapshot.header().unwrap_or_else(|| self.client().tip());
         match header.protocol {
             Protocol::V1 => Era::Unfrozen,
-            _ if header.protocol_since == Height(0) && self.client().genesis().began_empty() => Era::OnlyClaims,
+            _ if header.protocol_since == Height(0) && self.client().genesis().began_empty() => {
+                Era::OnlyClaims
+            }
             _ => Era::Frozen,
         }
     }
 
     /// The cells of a facility, in the pages from one to another.
-    pub(crate) async fn cells(&self, snapshot: &Snapshot, title: &Title, pages: [Page; 2]) -> Result<Arc<[Cells]>, Error> {
+    pub(crate) async fn cells(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        pages: [Page; 2],
+    ) -> Result<Arc<[Cells]>, Error> {
         let is_frozen = self.era(snapshot) == Era::Frozen;
         let place = (is_frozen && pages[0] == pages[1]).then(|| (title.resource.name.clone(), pages[0]));
         if let Some(known) = place.as_ref().and_then(|place| self.known().cells.get(place)) {
@@ -283,7 +303,8 @@ impl Freight {
             None => At::AtLeast(self.client().tip().height),
         };
         let ([after, before], folder) = (around_cells(&title.id, pages), facility(&title.id));
-        let cells = self.client().sift(&folder, Some((&after, &before)), at, |row| parse_cell(&title.id, &row));
+        let cells =
+            self.client().sift(&folder, Some((&after, &before)), at, |row| parse_cell(&title.id, &row));
         let (cells, mut records) = (Unmeasured::new(title, Box::pin(cells).await?.0), Vec::new());
         for (holder, id) in cells.in_doubt() {
             records.push(record_key(&self.client().broker_name(holder).await?, id));
@@ -294,20 +315,35 @@ impl Freight {
     }
 
     /// The tags of this broker's cells in a page of `resource`.
-    pub(crate) async fn old_tags(&self, snapshot: &Snapshot, resource: &Resource, page: Page) -> Result<Vec<Tag>, Error> {
-        let ids = Vec::from_iter(Name::of_label(&resource.name.label).filter(|_| self.era(snapshot) == Era::Frozen));
+    pub(crate) async fn old_tags(
+        &self,
+        snapshot: &Snapshot,
+        resource: &Resource,
+        page: Page,
+    ) -> Result<Vec<Tag>, Error> {
+        let ids = Vec::from_iter(
+            Name::of_label(&resource.name.label).filter(|_| self.era(snapshot) == Era::Frozen),
+        );
         let title = self.titles(snapshot, &ids, None).await?.pop().flatten();
-        let Some(title) = title.filter(|title| title.is_old && title.resource == *resource) else { return Ok(Vec::new()) };
+        let Some(title) = title.filter(|title| title.is_old && title.resource == *resource) else {
+            return Ok(Vec::new());
+        };
         let cells = self.cells(snapshot, &title, [page; 2]).await?;
         Ok(cells.iter().filter(|cells| cells.holder == self.broker_id()).map(|cells| cells.tag).collect())
     }
 
     /// The pallets of a run as claims, one for each booking. Position 1 is lane 0. They outlast a run that was deleted
     /// with its deed.
-    pub(crate) async fn pallets(&self, snapshot: &Snapshot, title: &Title, page: Page) -> Result<Vec<Old>, Error> {
+    pub(crate) async fn pallets(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        page: Page,
+    ) -> Result<Vec<Old>, Error> {
         let has_any = async {
             let pallets = folder(format!("{}/", run_key(&title.id, page)));
-            let first = self.client().page(&pallets, None, At::AtLeast(self.client().tip().height), 1).await?;
+            let first =
+                self.client().page(&pallets, None, At::AtLeast(self.client().tip().height), 1).await?;
             Ok::<_, Error>(!first.rows.is_empty() || first.next.is_some())
         };
         let is_old = title.is_old || self.era(snapshot) == Era::Frozen && Box::pin(has_any).await?;

@@ -62,7 +62,11 @@ pub fn is_holders(entry: &Entry) -> bool {
 /// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
 pub fn last_changed(claims: &[Claim]) -> Time {
     let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
-    amended.map(|entry| entry.time).chain(claims.iter().filter_map(|claim| claim.time)).max().unwrap_or_default()
+    amended
+        .map(|entry| entry.time)
+        .chain(claims.iter().filter_map(|claim| claim.time))
+        .max()
+        .unwrap_or_default()
 }
 
 /// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
@@ -133,42 +137,61 @@ impl Survey {
     /// The same in other `views` of these pages.
     pub fn stretches_in(&self, views: &[claims::View]) -> Vec<Stretch> {
         let live = views.iter().flat_map(|view| view.live());
-        let areas = live.flat_map(|claim| claim.live.iter().map(move |area| ((), State::of(claim), claim, area.clone())));
+        let areas = live
+            .flat_map(|claim| claim.live.iter().map(move |area| ((), State::of(claim), claim, area.clone())));
         self.join(areas).into_iter().map(|((), stretch)| stretch).collect()
     }
 
     /// The time that holders gave up only once it had begun, in order of start.
     pub fn late_cancellations(&self) -> Vec<Stretch> {
         let all = self.views.iter().flat_map(|view| view.claims());
-        let areas = all.flat_map(|claim| released(claim).map(move |(time, area)| (time, State::Cancelled, claim, area)));
+        let areas = all
+            .flat_map(|claim| released(claim).map(move |(time, area)| (time, State::Cancelled, claim, area)));
         let is_late = |(time, stretch): &(Time, Stretch)| stretch.span.start <= Minute::of_block(*time);
         self.join(areas).into_iter().filter(is_late).map(|(_, stretch)| stretch).collect()
     }
 
     /// Joins the areas that follow each other at one door, and have one holder, one id, one state and one `K`.
-    fn join<'a, K: Copy + Ord>(&self, areas: impl Iterator<Item = (K, State, &'a Claim, Area)>) -> Vec<(K, Stretch)> {
+    fn join<'a, K: Copy + Ord>(
+        &self,
+        areas: impl Iterator<Item = (K, State, &'a Claim, Area)>,
+    ) -> Vec<(K, Stretch)> {
         let mut pieces = Vec::new();
         for (key, state, claim, area) in areas {
             // Claims that hold nothing may overlap without bound, and a modified client's may each name every door.
             let lanes = area.lanes.iter().take(if state.holds_door() { usize::MAX } else { 1 });
-            pieces.extend(lanes.map(|lane| ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), claim)));
+            pieces.extend(
+                lanes.map(|lane| {
+                    ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), claim)
+                }),
+            );
         }
         pieces.sort_by_key(|(whose, span, _)| (*whose, span.start));
         let (mut doors, mut stretches) = (BTreeMap::new(), Vec::new());
         for some in pieces.chunk_by(|a, b| a.0 == b.0 && a.1.end == b.1.start) {
             let ((holder, tag, lane, state, key), first, _) = some[0];
             let Some(door) = doors.entry(lane).or_insert_with(|| self.door(lane)).clone() else { continue };
-            let (span, claims) = (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
-            stretches.push((key, Stretch { door, lane, span, holder, id: Id::in_tag(tag), state, claims: claims.collect() }));
+            let (span, claims) =
+                (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
+            stretches.push((
+                key,
+                Stretch { door, lane, span, holder, id: Id::in_tag(tag), state, claims: claims.collect() },
+            ));
         }
-        stretches.sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
+        stretches
+            .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
         stretches
     }
 }
 
 impl Freight {
     /// `stretch` with its holder named, held to `terms` as of `now`, and without its load.
-    pub(crate) async fn holding(&self, terms: &Terms, stretch: &Stretch, now: Minute) -> Result<Holding, Error> {
+    pub(crate) async fn holding(
+        &self,
+        terms: &Terms,
+        stretch: &Stretch,
+        now: Minute,
+    ) -> Result<Holding, Error> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
         Ok(Holding {
             door: door.to_string(),

@@ -143,7 +143,10 @@ impl Freight {
     }
 
     /// Opens each sealed load, which comes with the key that it is bound to.
-    pub(crate) async fn open_loads(&self, sealed: Vec<Option<(Key, Value)>>) -> Result<Vec<Option<Load>>, Error> {
+    pub(crate) async fn open_loads(
+        &self,
+        sealed: Vec<Option<(Key, Value)>>,
+    ) -> Result<Vec<Option<Load>>, Error> {
         let loads = open_each(self.keyring(), &sealed).await;
         if loads.iter().flatten().count() == sealed.iter().flatten().count() {
             return Ok(loads);
@@ -168,7 +171,8 @@ impl Freight {
             if booked.is_none() && record.row().is_some() {
                 let deadline = *search_ends.get_or_insert_with(|| Instant::now() + SEARCH_TIME_MAX);
                 if Instant::now() < deadline {
-                    booked = timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
+                    booked =
+                        timeout_at(deadline, self.booked(record)).await.ok().and_then(|found| found.ok()?);
                 }
             }
             let old = old.value().map(|value| (old.key().clone(), value.clone()));

@@ -42,7 +42,8 @@ impl Filed {
     /// The claim that version 1's record stands for, whether or not its cells bear that out.
     fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
         let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
-        let lane = survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
+        let lane =
+            survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
         Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
     }
 }
@@ -67,8 +68,10 @@ impl Freight {
     pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<Story>, Error> {
         let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
         let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
-        let keys = ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
-        let (rows, mut facilities) = (snapshot.get(&Vec::from_iter(keys)).await?, BTreeMap::<_, Vec<_>>::new());
+        let keys =
+            ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
+        let (rows, mut facilities) =
+            (snapshot.get(&Vec::from_iter(keys)).await?, BTreeMap::<_, Vec<_>>::new());
         for (id, rows) in ids.iter().zip(rows.chunks(each)) {
             let (booked, old) = (self.booked(&rows[0]).await?, rows.get(2).and_then(|old| old.row()));
             if let Some(filed) = Filed::new(booked, rows[1].row(), old) {
@@ -78,7 +81,9 @@ impl Freight {
 
         let names = Vec::from_iter(facilities.values().map(|all| all[0].1.facility.clone()));
         let mut wanted = Vec::new();
-        for ((title, id), all) in self.titles(snapshot, &names, None).await?.into_iter().zip(names).zip(facilities.values()) {
+        for ((title, id), all) in
+            self.titles(snapshot, &names, None).await?.into_iter().zip(names).zip(facilities.values())
+        {
             // Version 1 let an owner delete a facility whole, and its appointments' records outlast that.
             let resource = Resource { name: id.of_kind(Kind::Facility), owner: self.broker_id() };
             let is_owned = title.is_some();
@@ -88,8 +93,11 @@ impl Freight {
         }
 
         let (mut stories, generation) = (Vec::new(), self.client().genesis().federation().generation.0);
-        for (survey, all) in self.surveys(snapshot, &wanted).await?.into_iter().zip(facilities.into_values()) {
-            let old = Vec::from_iter(all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)));
+        for (survey, all) in self.surveys(snapshot, &wanted).await?.into_iter().zip(facilities.into_values())
+        {
+            let old = Vec::from_iter(
+                all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)),
+            );
             let (mut claims, survey) = (self.own_claims(snapshot, &survey, &old).await?, Arc::new(survey));
             for (id, Filed { pages, booked, old, .. }) in all {
                 let mut claims = claims.remove(&id.tag()).unwrap_or_default();
@@ -101,25 +109,38 @@ impl Freight {
     }
 
     /// This broker's claims in `survey`, with those that its `old` records stand for in place of its cells.
-    async fn own_claims(&self, snapshot: &Snapshot, survey: &Survey, old: &[Old]) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
-        let (own, resource, mut claims) = (self.broker_id(), survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
+    async fn own_claims(
+        &self,
+        snapshot: &Snapshot,
+        survey: &Survey,
+        old: &[Old],
+    ) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
+        let (own, resource, mut claims) =
+            (self.broker_id(), survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let evicted = sheet.evicted(own).map(claims::Target::Claim);
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
             let mut found = Vec::new();
             if evicted.is_some() || !old.is_empty() {
-                let mut entries = Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == own).cloned());
+                let mut entries =
+                    Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == own).cloned());
                 // A page is read without the rows that were evicted, but the holder's copies have them.
                 if evicted.is_some() {
                     let [signed, by_owner] = Copies(own).at(resource, sheet.page());
-                    let by_owner = KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
+                    let by_owner =
+                        KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
                     let rows = Box::pin(snapshot.scan(&[unsieved(signed), by_owner])).await?;
-                    entries.extend(rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1));
+                    entries.extend(
+                        rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1),
+                    );
                 }
-                let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned()).at(survey.header.time);
+                let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
+                    .at(survey.header.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
             }
-            found.extend(view.claims().iter().filter(|claim| claim.holder == own && is_in_page(claim)).cloned());
+            found.extend(
+                view.claims().iter().filter(|claim| claim.holder == own && is_in_page(claim)).cloned(),
+            );
             found.into_iter().for_each(|claim: Claim| claims.entry(claim.tag).or_default().push(claim));
         }
         Ok(claims)

@@ -53,10 +53,13 @@ fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = clai
 
 /// What leaves `claim` only the time within `kept`. One that loses nothing gets an empty note.
 fn trim(claim: &Claim, kept: Option<claims::Span>) -> Vec<Edit> {
-    let Some(kept) = kept.filter(|kept| claim.live.iter().any(|area| area.span.intersection(*kept).is_some())) else {
+    let Some(kept) =
+        kept.filter(|kept| claim.live.iter().any(|area| area.span.intersection(*kept).is_some()))
+    else {
         return vec![Edit::Release(None)];
     };
-    let lost = claim.live.iter().flat_map(|area| outside(area.span, kept).map(|span| Area { span, ..area.clone() }));
+    let lost =
+        claim.live.iter().flat_map(|area| outside(area.span, kept).map(|span| Area { span, ..area.clone() }));
     let releases = Vec::from_iter(lost.map(|area| Edit::Release(Some(area))));
     if releases.is_empty() { vec![Edit::Note(Note::default())] } else { releases }
 }
@@ -64,7 +67,10 @@ fn trim(claim: &Claim, kept: Option<claims::Span>) -> Vec<Edit> {
 impl Placed {
     /// The amendments that give up all of the appointment's time but `kept`.
     fn giving_up(&self, kept: Option<claims::Span>) -> impl Iterator<Item = Amendment> {
-        let edits = self.claims.iter().flat_map(move |claim| trim(claim, kept).into_iter().map(move |it| (claim, it)));
+        let edits = self
+            .claims
+            .iter()
+            .flat_map(move |claim| trim(claim, kept).into_iter().map(move |it| (claim, it)));
         edits.map(|(claim, edit)| amend(self.site.resource(), claim, edit))
     }
 
@@ -73,7 +79,9 @@ impl Placed {
     fn lacks(&self, space: &FreeSpace, lane: Lane, span: claims::Span) -> Option<Vec<Wish>> {
         let is_whole = self.state.holds_door() && self.loss.is_none();
         let has = self.span.in_claim().filter(|has| is_whole && has.intersection(span).is_some())?;
-        outside(span, has).map(|part| Wish::new(part, lane.into(), 1).filter(|_| space.is_free(part, lane))).collect()
+        outside(span, has)
+            .map(|part| Wish::new(part, lane.into(), 1).filter(|_| space.is_free(part, lane)))
+            .collect()
     }
 }
 
@@ -87,7 +95,11 @@ impl Freight {
     ) -> Result<Saved<Appointment>, Error> {
         let (id, wanted) = (self.parse_id(id)?, &Wanted::parse(&to.start, to.minutes, to.door.as_deref())?);
         let parsed = ("move", id.to_string(), wanted.canonical(), to.replaces);
-        let ask = &Ask::new(request_key, &parsed, &("move", frozen::record_key(self.broker_name(), id).as_str(), to))?;
+        let ask = &Ask::new(
+            request_key,
+            &parsed,
+            &("move", frozen::record_key(self.broker_name(), id).as_str(), to),
+        )?;
         let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to.replaces).await });
         match self.write(ask, &PLACED, body).await? {
             Written::Now((placing, load), receipt) => placing.saved(receipt, load),
@@ -128,7 +140,11 @@ impl Freight {
         let mut space = self.space_at(&survey, &candidates, &old.claims).await?;
         // An answer of "taken" rests on the appointment's door and length, too.
         let (resource, against) = (old.site.resource(), Against::RowsOf(self.broker_id()));
-        space.rest_on(old.claims.iter().map(|claim| Guard { resource: resource.clone(), page: page_of(claim), against }));
+        space.rest_on(old.claims.iter().map(|claim| Guard {
+            resource: resource.clone(),
+            page: page_of(claim),
+            against,
+        }));
         let (taking, kept) = match old.lacks(&space, *lane, span).filter(|_| *best == old.door) {
             Some(parts) => (space.take_each(id, parts)?, Some(span)),
             None => (self.take_door(tx, &survey, space, &candidates, id).await?, None),
@@ -146,12 +162,15 @@ impl Freight {
         let place = keys::pages(self.broker_name(), old.id);
         let row = tx.rows(std::slice::from_ref(&place)).await?.remove(0);
         let MovedTo(filed) = row.as_ref().and_then(MovedTo::parse).unwrap_or_default();
-        let is_new = |page: &_| !filed.contains(page) && old.claims.iter().all(|claim| page_of(claim) != *page);
+        let is_new =
+            |page: &_| !filed.contains(page) && old.claims.iter().all(|claim| page_of(claim) != *page);
         let new = Vec::from_iter(span.pages().map(|(page, _)| page).filter(is_new));
         if !new.is_empty() {
             let pages = List::new([&filed[..], &new].concat()).map_err(|_| {
                 let (id, most) = (old.id, MovedTo::PAGES_MAX);
-                Error::Conflict(format!("appointment {id} has been moved to {most} days. Book a new one, and cancel it"))
+                Error::Conflict(format!(
+                    "appointment {id} has been moved to {most} days. Book a new one, and cancel it"
+                ))
             })?;
             tx.put(place, MovedTo(pages).to_value());
         }
@@ -167,7 +186,8 @@ impl Freight {
         replaces: Option<u64>,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
-        let (id, verb) = (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
+        let (id, verb) =
+            (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
         let old_record = frozen::record_key(self.broker_name(), id);
         let ask = &Ask::new(request_key, &(&verb, id.to_string()), &(&verb, old_record.as_str()))?;
         let body = |tx: Tx| async move {
@@ -194,7 +214,9 @@ impl Freight {
     fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Error> {
         if placed.span.end <= self.now() {
             let id = placed.id;
-            return Err(Error::Conflict(format!("appointment {id} has ended, so it can no longer be moved or cancelled")));
+            return Err(Error::Conflict(format!(
+                "appointment {id} has ended, so it can no longer be moved or cancelled"
+            )));
         }
         self.check_revision(placed, replaces)
     }

@@ -17,8 +17,7 @@ use crate::write::Ask;
 use crate::{Error, Freight, SealingKey, keys};
 
 const FOLDERS_AT_ONCE: usize = 16;
-const LACKS_KEY: &str =
-    "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
+const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
 
 /// The markers that the broker had when one sealing key was announced. Every request with a key reads the announcement,
 /// so no marker under another key has been stored since.
@@ -34,7 +33,8 @@ fn fingerprint(marker: &Key) -> u128 {
 
 impl EarlierMarkers {
     fn contains(&self, marker: &Key) -> bool {
-        let folder = keys::marker_folder_of(marker).and_then(|folder| self.folders[usize::from(folder)].get());
+        let folder =
+            keys::marker_folder_of(marker).and_then(|folder| self.folders[usize::from(folder)].get());
         folder.is_some_and(|folder| folder.contains(&fingerprint(marker)))
     }
 }
@@ -115,7 +115,8 @@ impl Freight {
 
     async fn list_markers(&self, earlier: &EarlierMarkers, folder: u8, height: Height) -> Result<(), Error> {
         let list = || async {
-            let markers = self.client().markers_in(&keys::marker_folder(self.broker_name(), folder), height).await?;
+            let markers =
+                self.client().markers_in(&keys::marker_folder(self.broker_name(), folder), height).await?;
             Ok::<_, Error>(markers.iter().map(fingerprint).collect())
         };
         Box::pin(earlier.folders[usize::from(folder)].get_or_try_init(list)).await.map(drop)

@@ -24,7 +24,8 @@ pub async fn receipt(
 
 fn booked_in(writes: &[Row]) -> Result<Vec<Recorded>, BadProof> {
     let records = writes.iter().filter(|row| row.value.is_some() && frozen::is_record(&row.key));
-    let is_sound = |recorded: &Recorded| recorded.record.state == State::Cancelled || recorded.is_held_by(writes);
+    let is_sound =
+        |recorded: &Recorded| recorded.record.state == State::Cancelled || recorded.is_held_by(writes);
     let recorded: Option<Vec<_>> = records.map(|row| Recorded::parse(row).filter(is_sound)).collect();
     let recorded =
         recorded.ok_or(BadProof("it tells of an appointment whose door its transaction did not take"))?;
@@ -60,7 +61,9 @@ pub fn appointments_in(
                 return Err(BadProof("it tells of an appointment in cells that its facility did not use"));
             }
             Held::Unknown => {
-                return Err(BadProof("it lacks the plan that would prove its door: ask for the appointment's receipt again"));
+                return Err(BadProof(
+                    "it lacks the plan that would prove its door: ask for the appointment's receipt again",
+                ));
             }
         }
         let shown = recorded.record.show(None);

@@ -46,9 +46,16 @@ impl Title {
         let owner = if run.is_some() { old_owner.or(new_owner) } else { new_owner.or(old_owner) }?;
         let is_old = old_owner == Some(owner);
         let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
-        let is_late = |(plan, deed): (&Row, &Row)| plan.writer.broker != owner && plan.position < deed.position;
+        let is_late =
+            |(plan, deed): (&Row, &Row)| plan.writer.broker != owner && plan.position < deed.position;
         let is_contested = is_old && row(1).zip(row(2)).is_some_and(is_late);
-        Some(Self { id: id.clone(), resource: Resource { name: name_of(id, run), owner }, is_old, old_plan, is_contested })
+        Some(Self {
+            id: id.clone(),
+            resource: Resource { name: name_of(id, run), owner },
+            is_old,
+            old_plan,
+            is_contested,
+        })
     }
 }
 
@@ -64,17 +71,28 @@ pub fn deed_for(row: &Row) -> Option<Row> {
 
 impl Freight {
     /// The owner of the facility `id`, or of the trailer `id`'s run on the page `run`.
-    pub(crate) async fn title(&self, snapshot: &Snapshot, id: &Name, run: Option<Page>) -> Result<Option<Title>, Error> {
+    pub(crate) async fn title(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        run: Option<Page>,
+    ) -> Result<Option<Title>, Error> {
         Ok(self.titles(snapshot, std::slice::from_ref(id), run).await?.remove(0))
     }
 
     /// Fails if `title`, which is that of `what`, is contested.
-    pub(crate) async fn check_uncontested(&self, title: &Title, what: impl FnOnce() -> String) -> Result<(), Error> {
+    pub(crate) async fn check_uncontested(
+        &self,
+        title: &Title,
+        what: impl FnOnce() -> String,
+    ) -> Result<(), Error> {
         if !title.is_contested {
             return Ok(());
         }
         let (what, rival) = (what(), self.name_of(title.resource.owner).await?);
-        Err(Error::Conflict(format!("another broker made {what}, and {rival} has taken its name. It needs another name")))
+        Err(Error::Conflict(format!(
+            "another broker made {what}, and {rival} has taken its name. It needs another name"
+        )))
     }
 
     /// The owners of many names, in one round of reads at most.
@@ -89,7 +107,8 @@ impl Freight {
         let mut titles = Vec::from_iter(ids.iter().map(recall));
         let unknown = Vec::from_iter(ids.iter().zip(&mut titles).filter(|(_, title)| title.is_none()));
         let each = if self.era(snapshot) == Era::OnlyClaims { 1 } else { 3 };
-        let keys = Vec::from_iter(unknown.iter().flat_map(|(id, _)| Title::keys(id, run).into_iter().take(each)));
+        let keys =
+            Vec::from_iter(unknown.iter().flat_map(|(id, _)| Title::keys(id, run).into_iter().take(each)));
         let rows = snapshot.rows(&keys).await?;
         for ((id, title), rows) in unknown.into_iter().zip(rows.chunks(each)) {
             *title = Title::new(id, run, rows);

@@ -4,12 +4,12 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Error;
 use crate::error::{quoted, require};
 use crate::name::Name;
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
 use crate::week::Week;
 use crate::zone::{self, ZoneRules};
-use crate::Error;
 
 pub const DOORS_MAX: usize = 256;
 const CLOSURES_MAX: usize = 100;
@@ -288,11 +288,15 @@ impl Schedule {
         let is_of = |which: &Option<Name>, door: &Name| which.as_ref().is_none_or(|which| which == door);
         let opens = |door: &Name, from: Minute| {
             let closed = own.iter().filter(|(_, which)| is_of(which, door));
-            closed.fold(from, |opens, (span, _)| if span.start <= opens { opens.max(span.end) } else { opens })
+            closed
+                .fold(from, |opens, (span, _)| if span.start <= opens { opens.max(span.end) } else { opens })
         };
         let is_dropped = |(closure, (span, which)): &(&Closure, &(Span, Option<Name>))| {
             !self.plan.closures.contains(closure)
-                && self.doors.iter().any(|door| is_of(which, door) && opens(door, span.start.max(now)) < span.end)
+                && self
+                    .doors
+                    .iter()
+                    .any(|door| is_of(which, door) && opens(door, span.start.max(now)) < span.end)
         };
         old.plan.closures.iter().zip(&old.closures).find(is_dropped).map(|(closure, _)| closure)
     }
@@ -329,7 +333,8 @@ mod tests {
     fn book(schedule: &Schedule, start: &str, minutes: u32) -> Result<Vec<String>, String> {
         let now = Minute::parse("2024-01-01T00:00:00Z").unwrap();
         let span = Minute::parse(start).and_then(|start| schedule.span(start, minutes, now));
-        span.map(|span| span.cells(schedule.cell_minutes()).map(Minute::in_key).collect()).map_err(|why| why.to_string())
+        span.map(|span| span.cells(schedule.cell_minutes()).map(Minute::in_key).collect())
+            .map_err(|why| why.to_string())
     }
 
     #[test]

@@ -87,15 +87,25 @@ enum Unproved {
 const NEVER_STOOD: Unproved = Unproved::Untrue("its rows do not show that the appointment held a door");
 
 impl Evidence {
-    fn add(&mut self, header: &CertifiedHeader, range: KeyRange, proofs: &[ScanProof]) -> Result<(), BadProof> {
+    fn add(
+        &mut self,
+        header: &CertifiedHeader,
+        range: KeyRange,
+        proofs: &[ScanProof],
+    ) -> Result<(), BadProof> {
         let rows = alone(&range).check_all(header.table, proofs)?.remove(0).rows;
         self.0.insert(range, rows.into_iter().filter(|row| row.value.is_some()).collect());
         Ok(())
     }
 
     fn ranges(&self, ranges: impl IntoIterator<Item = KeyRange>) -> Result<Vec<Arc<[Row]>>, Unproved> {
-        let (had, lacked): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|range| self.0.contains_key(range));
-        if lacked.is_empty() { Ok(had.iter().map(|range| self.0[range].clone()).collect()) } else { Err(Unproved::Lacks(lacked)) }
+        let (had, lacked): (Vec<_>, Vec<_>) =
+            ranges.into_iter().partition(|range| self.0.contains_key(range));
+        if lacked.is_empty() {
+            Ok(had.iter().map(|range| self.0[range].clone()).collect())
+        } else {
+            Err(Unproved::Lacks(lacked))
+        }
     }
 
     fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Unproved> {
@@ -111,7 +121,12 @@ impl Evidence {
         name.map(|name| frozen::record_key(&name, id)).ok_or(Unproved::LacksRecord(holder, id))
     }
 
-    fn survey(&self, genesis: &Genesis, header: &CertifiedHeader, subject: &Subject) -> Result<Survey, Unproved> {
+    fn survey(
+        &self,
+        genesis: &Genesis,
+        header: &CertifiedHeader,
+        subject: &Subject,
+    ) -> Result<Survey, Unproved> {
         let id = Name::of_label(&subject.facility).ok_or(NEVER_STOOD)?;
         let title = Title::new(&id, None, &self.rows(&Title::keys(&id, None))?).ok_or(NEVER_STOOD)?;
         let (mut cells, mut rows) = (Vec::new(), Vec::new());
@@ -124,7 +139,8 @@ impl Evidence {
             let old = old.measure(self.rows(&records.collect::<Result<Vec<_>, _>>()?)?.iter().flatten());
             let sieve = if subject.skips_evicted { Sieve::counted } else { Sieve::first };
             let its = self.ranges([counted(&title.resource, [page; 2], old.len(), sieve)])?.remove(0);
-            let is_whole = || Sieve::first(Limits::PROTOCOL.counted_rows).skips_none(its.iter().map(|row| &row.key));
+            let is_whole =
+                || Sieve::first(Limits::PROTOCOL.counted_rows).skips_none(its.iter().map(|row| &row.key));
             if !subject.skips_evicted && !is_whole() {
                 return Err(Unproved::Flooded);
             }
@@ -137,10 +153,19 @@ impl Evidence {
     }
 
     /// The prover calls this too, to learn what else the verifier will need.
-    fn replay(&self, genesis: &Genesis, header: &CertifiedHeader, subject: &Subject) -> Result<DoorHeld, Unproved> {
+    fn replay(
+        &self,
+        genesis: &Genesis,
+        header: &CertifiedHeader,
+        subject: &Subject,
+    ) -> Result<DoorHeld, Unproved> {
         let survey = self.survey(genesis, header, subject)?;
         let (holder, tag) = (subject.holder, subject.tag);
-        let own = survey.views.iter().flat_map(View::claims).filter(|claim| (claim.holder, claim.tag) == (holder, tag));
+        let own = survey
+            .views
+            .iter()
+            .flat_map(View::claims)
+            .filter(|claim| (claim.holder, claim.tag) == (holder, tag));
         let mut changes = own.flat_map(|claim| &claim.amendments).map(Entry::moment);
         let mut end = |position| changes.find(|moment| moment.position == Some(position));
         let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
@@ -156,7 +181,10 @@ impl Evidence {
             let now = end.map_or(header.time, |end| end.time);
             let view = earlier.at(now);
             let live = view.live().filter(|claim| (claim.holder, claim.tag) == (holder, tag));
-            for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target)).into_iter().take(CLAIMS_MAX) {
+            for target in std::collections::BTreeSet::from_iter(live.map(|claim| claim.target))
+                .into_iter()
+                .take(CLAIMS_MAX)
+            {
                 tenures.push(earlier.tenure(holder, target, now, shown).ok_or(NEVER_STOOD)?);
             }
         }
@@ -164,7 +192,8 @@ impl Evidence {
         let areas = tenures.into_iter().flat_map(|tenure| tenure.areas).collect();
         let (lane, span): (_, Span) = crate::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
         let door = survey.door(lane).ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
-        let zone = survey.site.published.as_ref().map_or(TimeZone::UTC, |published| published.schedule.zone.clone());
+        let zone =
+            survey.site.published.as_ref().map_or(TimeZone::UTC, |published| published.schedule.zone.clone());
         Ok(DoorHeld {
             holder,
             id: Id::of_tag(tag).to_string(),
@@ -202,9 +231,14 @@ impl ClaimReceipt {
     }
 
     /// What `file` proves, and the block that all of that rests on.
-    pub fn verify(file: &[u8], genesis: &Genesis, witnesses: Witnesses) -> Result<(Vouched, DoorHeld), BadProof> {
+    pub fn verify(
+        file: &[u8],
+        genesis: &Genesis,
+        witnesses: Witnesses,
+    ) -> Result<(Vouched, DoorHeld), BadProof> {
         let claim = file.strip_prefix(Self::MAGIC).and_then(|rest| codec::decode::<Self>(rest).ok());
-        let Self { provenance, subject, scans } = claim.ok_or(BadProof("it is damaged, or is not a receipt"))?;
+        let Self { provenance, subject, scans } =
+            claim.ok_or(BadProof("it is damaged, or is not a receipt"))?;
         let (under, mut evidence) = (provenance.verify(genesis, witnesses)?, Evidence::default());
         scans.into_iter().try_for_each(|(range, proofs)| evidence.add(&under.header, range, &proofs))?;
         match evidence.replay(genesis, &under.header, &subject) {
@@ -219,18 +253,22 @@ impl Freight {
     /// Proves the door and the time of the appointment's newest revision, or of the one at `height`, to anyone who has the
     /// genesis file. For an appointment that has ended, it proves what that held until then. The load stays sealed.
     pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<Receipt, Error> {
-        let none = || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
+        let none =
+            || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
         match self.client().reach(height.unwrap_or_default()).await {
             Err(client::Error::TooNew { .. }) => return Err(none()),
             reached => reached?,
         }
-        let (id, snapshot) = (self.parse_id(id)?, &self.at_least(height.unwrap_or_default()).snapshot().await?);
+        let (id, snapshot) =
+            (self.parse_id(id)?, &self.at_least(height.unwrap_or_default()).snapshot().await?);
         let story = self.story(snapshot, id).await?;
         let moments = Vec::from_iter(story.moments());
-        let index = moments.iter().rposition(|moment| height.is_none_or(|_| self.height_of(*moment) == height));
+        let index =
+            moments.iter().rposition(|moment| height.is_none_or(|_| self.height_of(*moment) == height));
         let placed = index.map(|index| (index, story.revision(index)));
         let has_claims = |placed: &crate::story::Placed| {
-            placed.moment.position.is_some() || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
+            placed.moment.position.is_some()
+                || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
         };
         let Some((index, placed)) = placed.filter(|(_, placed)| has_claims(placed)) else {
             let (key, heights) = self.old_heights(id, header_of(snapshot).height).await?;
@@ -239,7 +277,8 @@ impl Freight {
             return Ok(Receipt::Transaction(Box::new(receipt.ok_or_else(none)?)));
         };
         let has_ended = matches!(placed.state, State::Cancelled | State::Evicted);
-        let (before, [first, last]) = (if has_ended { Some(placed.moment) } else { story.moved_after(index) }, placed.span.pages());
+        let (before, [first, last]) =
+            (if has_ended { Some(placed.moment) } else { story.moved_after(index) }, placed.span.pages());
         let subject = Subject {
             facility: placed.site.id().label(),
             holder: self.broker_id(),
@@ -263,7 +302,11 @@ impl Freight {
                 Err(Unproved::LacksRecord(holder, id)) => {
                     let record = KeyRange::only(&frozen::record_key(&self.name_of(holder).await?, id));
                     let is_new = !evidence.0.contains_key(&record);
-                    vec![is_new.then_some(record).ok_or_else(|| refusal("an old cell's length cannot be shown"))?]
+                    vec![
+                        is_new
+                            .then_some(record)
+                            .ok_or_else(|| refusal("an old cell's length cannot be shown"))?,
+                    ]
                 }
                 Err(Unproved::Flooded) => {
                     (subject.skips_evicted, evidence, scans) = (true, Evidence::default(), Vec::new());

@@ -16,7 +16,8 @@ use crate::write::Ask;
 use crate::{Appointment, Error, Freight, Saved, Taken};
 
 /// For a result that the caller holds to the claims itself.
-pub const BY_CLAIMS: Evidence<Vec<u8>> = Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
+pub const BY_CLAIMS: Evidence<Vec<u8>> =
+    Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
 
 /// The same for a booking or a move, unless version 1 stored it. Its transaction must then have taken its cells.
 pub const PLACED: Evidence<Vec<u8>> = Evidence {
@@ -74,7 +75,8 @@ impl Dated {
 impl Freight {
     /// The date of an edit that has read something.
     pub(crate) fn date(&self, tx: &Tx) -> Dated {
-        let (header, generation) = (header_of(&tx.snapshot()), self.client().genesis().federation().generation.0);
+        let (header, generation) =
+            (header_of(&tx.snapshot()), self.client().genesis().federation().generation.0);
         Dated { generation, read: header.height.0, time: header.time.0 }
     }
 
@@ -100,14 +102,18 @@ impl Freight {
             let snapshot = &self.snapshot_for_repeat(ask).await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
             let load = match load {
-                None => self.loads(&[Some((self.broker_id(), id))], header_of(snapshot).height).await?.remove(0),
+                None => {
+                    self.loads(&[Some((self.broker_id(), id))], header_of(snapshot).height).await?.remove(0)
+                }
                 known => known,
             };
             Ok::<_, Error>((story, load))
         };
         let (story, load) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let value = match first {
-            Placement::Recorded(old) => wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load.clone())),
+            Placement::Recorded(old) => {
+                wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load.clone()))
+            }
             Placement::Revision(_, nth) => (story.as_ref().filter(|story| nth < story.moments().count()))
                 .map(|story| story.revision(nth))
                 .filter(|placed| wanted.is_met_by(&placed.door, placed.span))
@@ -115,7 +121,8 @@ impl Freight {
         };
         let value = value.ok_or_else(|| ask.planted())?;
         let current = story.map(|story| story.newest().check(load, self.now()));
-        let current = current.filter(|current| current.version != value.version || current.stranded.is_some());
+        let current =
+            current.filter(|current| current.version != value.version || current.stranded.is_some());
         Ok(Saved { current, ..Saved::earlier(value, height) })
     }
 }

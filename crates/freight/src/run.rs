@@ -150,7 +150,8 @@ impl Freight {
     /// A run and its bookings, with the loads that this broker may open.
     pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
         let which = &Which::new(trailer, day)?;
-        let survey = self.run_survey(&self.snapshot().await?, which).await?.ok_or_else(|| which.not_offered())?;
+        let survey =
+            self.run_survey(&self.snapshot().await?, which).await?.ok_or_else(|| which.not_offered())?;
         let run = self.run(which, &survey).await?;
         let view = self.without_expelled(&survey, survey.view.clone()).await?;
         self.show_run(which, survey.title.resource.owner, &run, &view, survey.header.height).await
@@ -174,7 +175,13 @@ impl Freight {
         let mut bookings = Vec::new();
         for (load, ((holder, id), lanes)) in self.loads(&places, height).await?.into_iter().zip(lanes) {
             let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
-            bookings.push(Space { id, holder: self.name_of(holder).await?, pallets: lanes.len() as u16, load, details });
+            bookings.push(Space {
+                id,
+                holder: self.name_of(holder).await?,
+                pallets: lanes.len() as u16,
+                load,
+                details,
+            });
         }
         Ok(TrailerRun {
             height: height.0,
@@ -189,7 +196,12 @@ impl Freight {
     }
 
     /// Which load to open for a booking, if this broker is its holder or the `owner` of its resource.
-    pub(crate) fn may_open(&self, owner: BrokerId, holder: BrokerId, id: Option<Id>) -> Option<(BrokerId, Id)> {
+    pub(crate) fn may_open(
+        &self,
+        owner: BrokerId,
+        holder: BrokerId,
+        id: Option<Id>,
+    ) -> Option<(BrokerId, Id)> {
         Some((holder, id?)).filter(|_| [owner, holder].contains(&self.broker_id()))
     }
 
@@ -199,19 +211,36 @@ impl Freight {
         let parse = |row: &Row| Run::parse(row).map(|run| (run.trailer, run.pallets));
         let (runs, height) = self.listed(&frozen::runs(page_of(day)), Some(page_of(day)), parse).await?;
         let entry = |(trailer, owner, pallets)| TrailerEntry { trailer, owner, pallets };
-        Ok(TrailerRuns { height: height.0, day: day.to_string(), trailers: runs.into_iter().map(entry).collect() })
+        Ok(TrailerRuns {
+            height: height.0,
+            day: day.to_string(),
+            trailers: runs.into_iter().map(entry).collect(),
+        })
     }
 
     /// There is none if no one owns the trailer or the run.
-    pub(crate) async fn run_survey(&self, snapshot: &Snapshot, which: &Which) -> Result<Option<RunSurvey>, Error> {
-        let Some(title) = self.title(snapshot, &which.trailer, Some(which.page)).await? else { return Ok(None) };
+    pub(crate) async fn run_survey(
+        &self,
+        snapshot: &Snapshot,
+        which: &Which,
+    ) -> Result<Option<RunSurvey>, Error> {
+        let Some(title) = self.title(snapshot, &which.trailer, Some(which.page)).await? else {
+            return Ok(None);
+        };
         Ok(Some(self.run_survey_under(snapshot, which, title).await?))
     }
 
-    pub(crate) async fn run_survey_under(&self, snapshot: &Snapshot, which: &Which, title: Title) -> Result<RunSurvey, Error> {
+    pub(crate) async fn run_survey_under(
+        &self,
+        snapshot: &Snapshot,
+        which: &Which,
+        title: Title,
+    ) -> Result<RunSurvey, Error> {
         let (resource, page) = (&title.resource, which.page);
-        let ranges = [KeyRange::only(&resource.plan_key(Some(page))), counted(resource, [page; 2], 0, Sieve::counted)];
-        let (rows, old) = try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
+        let ranges =
+            [KeyRange::only(&resource.plan_key(Some(page))), counted(resource, [page; 2], 0, Sieve::counted)];
+        let (rows, old) =
+            try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
         let plan = rows[0].first().or(title.old_plan.as_ref()).cloned();
         let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), old.len()).await?;
         let (sheet, header) = (sheets(resource.owner, [page], &[rows], old).remove(0), header_of(snapshot));

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::clocks::EarlierClocks;
-use crate::stranding::Terms;
 use crate::freight::from_row;
 use crate::name::Name;
 use crate::owner::Title;
 use crate::plan::{Schedule, is_title};
+use crate::stranding::Terms;
 use crate::time::Minute;
 use crate::zone::ZoneRules;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, frozen};
@@ -127,7 +127,8 @@ impl Published {
     pub fn parse(id: &Name, row: Row) -> Option<Self> {
         let mut stored: StoredPlan = from_row(&row)?;
         let earlier_clocks = Arc::new(std::mem::take(&mut stored.earlier_clocks));
-        let former_doors = stored.former_doors.iter().filter_map(|door| Name::new("door", door).ok()).collect();
+        let former_doors =
+            stored.former_doors.iter().filter_map(|door| Name::new("door", door).ok()).collect();
         Some(Self { schedule: Arc::new(stored.schedule(id)?), earlier_clocks, former_doors, row })
     }
 
@@ -150,7 +151,8 @@ impl Site {
     }
 
     pub fn new(title: Title, namings: &[Row], plan: Option<&Row>) -> Self {
-        let old_doors = title.old_plan.iter().filter_map(from_row::<StoredPlan>).flat_map(|old| old.plan.doors);
+        let old_doors =
+            title.old_plan.iter().filter_map(from_row::<StoredPlan>).flat_map(|old| old.plan.doors);
         let old_doors = old_doors.filter_map(|door| Some(Name::new("door", &door).ok()?.label()));
         let (lanes, plan) = (LaneNames::new(old_doors, namings), plan.or(title.old_plan.as_ref()).cloned());
         let published = plan.clone().and_then(|row| Published::parse(&title.id, row));
@@ -178,7 +180,19 @@ impl Facility {
         let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
         let (id, stranded) = (schedule.id.to_string(), Vec::new());
         let earlier_time_zones = earlier_clocks.time_zones();
-        Self { id, owner, name, time_zone, earlier_time_zones, slot_minutes, doors, hours, closures, version, stranded }
+        Self {
+            id,
+            owner,
+            name,
+            time_zone,
+            earlier_time_zones,
+            slot_minutes,
+            doors,
+            hours,
+            closures,
+            version,
+            stranded,
+        }
     }
 }
 
@@ -204,7 +218,8 @@ impl Freight {
     pub async fn facilities(&self) -> Result<Facilities, Error> {
         let parse = |row: &Row| {
             let StoredEntry { id, name, time_zone } = from_row(row)?;
-            (is_title(&name) && is_title(&time_zone)).then_some((Name::new("facility", &id).ok()?, (name, time_zone)))
+            (is_title(&name) && is_title(&time_zone))
+                .then_some((Name::new("facility", &id).ok()?, (name, time_zone)))
         };
         let (entries, height) = self.listed(&frozen::facilities(), None, parse).await?;
         let entry = |(id, owner, (name, time_zone))| FacilityEntry { id, owner, name, time_zone };
@@ -296,7 +311,9 @@ impl Freight {
             (None, None) => Err(no_facility(site.id())),
             (None, Some(_)) => {
                 let (owner, id) = (self.name_of(site.resource().owner).await?, site.id());
-                Err(Error::Conflict(format!("{owner} holds facility {id}, and has not given it a usable plan")))
+                Err(Error::Conflict(format!(
+                    "{owner} holds facility {id}, and has not given it a usable plan"
+                )))
             }
         }
     }

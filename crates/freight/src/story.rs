@@ -109,16 +109,25 @@ pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
 
 impl Story {
     /// There is none if the appointment has never had a claim, or a record of version 1.
-    pub fn new(id: Id, survey: Arc<Survey>, (booked, old): (Option<Booked>, Option<Recorded>), claims: Vec<Claim>, generation: u32) -> Option<Self> {
+    pub fn new(
+        id: Id,
+        survey: Arc<Survey>,
+        (booked, old): (Option<Booked>, Option<Recorded>),
+        claims: Vec<Claim>,
+        generation: u32,
+    ) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
         for moment in claims.iter().map(made).chain(old.as_ref().map(|_| Moment::default())) {
             steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
         }
         for claim in &claims {
             let end = claim.ending().map(|entry| entry.position);
-            for entry in claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.position <= end)) {
+            for entry in
+                claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.position <= end))
+            {
                 let notice = Notice::in_entry(entry);
-                let is_owners_note = matches!(entry.fact, Fact::Amendment { by: Party::Owner, edit: Edit::Note(_), .. });
+                let is_owners_note =
+                    matches!(entry.fact, Fact::Amendment { by: Party::Owner, edit: Edit::Note(_), .. });
                 if notice.is_some() || !is_owners_note {
                     let step = steps.entry(entry.moment()).or_default();
                     step.by_holder |= is_holders(entry);
@@ -128,12 +137,28 @@ impl Story {
             }
         }
         let releases = |claim: &Claim| {
-            claim.amendments.iter().filter(|entry| is_release(entry)).take(RELEASES_REPLAYED_MAX).cloned().collect()
+            claim
+                .amendments
+                .iter()
+                .filter(|entry| is_release(entry))
+                .take(RELEASES_REPLAYED_MAX)
+                .cloned()
+                .collect()
         };
         let releases = claims.iter().map(releases).collect();
-        let mut story = Self { id, survey, sealed: booked.map(|booked| booked.sealed), old, claims, releases, steps: Vec::new(), generation };
+        let mut story = Self {
+            id,
+            survey,
+            sealed: booked.map(|booked| booked.sealed),
+            old,
+            claims,
+            releases,
+            steps: Vec::new(),
+            generation,
+        };
         for (moment, mut step) in steps {
-            (step.moment, step.sequence) = (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
+            (step.moment, step.sequence) =
+                (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
             match story.steps.last().filter(|_| !step.by_holder) {
                 Some(last) => {
                     step.notice = step.notice.or_else(|| last.notice.clone());
@@ -148,8 +173,11 @@ impl Story {
 
     /// The sequence of one more revision, if that is made in `generation`.
     fn sequence_in(&self, generation: u32) -> u32 {
-        let Some(last) = self.steps.last() else { return self.old.as_ref().map_or(0, |old| old.record.sequence) };
-        let was_imported = last.moment.position.is_none() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
+        let Some(last) = self.steps.last() else {
+            return self.old.as_ref().map_or(0, |old| old.record.sequence);
+        };
+        let was_imported =
+            last.moment.position.is_none() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
         let leaps = generation.saturating_sub(last.moment.position.unwrap_or_default().generation);
         last.sequence.saturating_add(leaps.max(was_imported.into()).saturating_mul(LEAP).max(1))
     }
@@ -187,7 +215,8 @@ impl Story {
     /// The state of `claim`, which was live after revision `index`. Only the whole page can show that it was queued.
     fn state_of(&self, claim: &Claim, index: usize) -> State {
         let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
-        let Some((sheet, view)) = self.survey.page(page_of(claim)).filter(|_| index + 1 < self.steps.len()) else {
+        let Some((sheet, view)) = self.survey.page(page_of(claim)).filter(|_| index + 1 < self.steps.len())
+        else {
             return State::of(claim);
         };
         let overlaps = |other: &Claim| {
@@ -195,7 +224,8 @@ impl Story {
                 && claim.area.lanes.iter().any(|lane| other.area.lanes.contains(lane))
                 && other.ending().is_none_or(|entry| entry.moment() > made(claim))
         };
-        let is_confirmation = |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. });
+        let is_confirmation =
+            |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. });
         let was_hold = claim.hold.is_some() || claim.amendments.iter().any(is_confirmation);
         if !was_hold && !view.claims().iter().take_while(|other| !is_it(other)).any(overlaps) {
             return State::Booked;
@@ -205,7 +235,12 @@ impl Story {
 
     /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
     /// appointment then does not have all of `stretch` to itself.
-    fn old_loss(&self, door: &Name, stretch: Option<(claims::Lane, Span)>, live: &mut [Claim]) -> Option<String> {
+    fn old_loss(
+        &self,
+        door: &Name,
+        stretch: Option<(claims::Lane, Span)>,
+        live: &mut [Claim],
+    ) -> Option<String> {
         let mut is_disputed = false;
         live.iter().find(|claim| claim.time.is_none())?;
         for claim in live.iter_mut().filter(|claim| claim.time.is_none()) {
@@ -223,13 +258,16 @@ impl Story {
 
     pub fn revision(&self, index: usize) -> Placed {
         let (step, live) = (&self.steps[index], self.live_after(index));
-        let stretch = |live: Vec<(_, Vec<Area>)>| first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect());
+        let stretch = |live: Vec<(_, Vec<Area>)>| {
+            first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect())
+        };
         let state = match live.iter().map(|(claim, _)| self.state_of(claim, index)).max() {
             Some(state) => state,
             None if step.by_holder => State::Cancelled,
             None => State::Evicted,
         };
-        let stretch = stretch(live).or_else(|| (0..index).rev().find_map(|earlier| stretch(self.live_after(earlier))));
+        let stretch =
+            stretch(live).or_else(|| (0..index).rev().find_map(|earlier| stretch(self.live_after(earlier))));
         let old_door = self.old.as_ref().map(|old| old.door.clone());
         let door = stretch.and_then(|(lane, _)| self.survey.door(lane)).or(old_door.clone());
         let door = door.unwrap_or_else(|| Name::new("door", "unnamed").expect("it is a name"));
@@ -238,7 +276,8 @@ impl Story {
         let span = span.unwrap_or_else(|| Span::of_claim(self.claims[0].area.span));
 
         let is_newest = index + 1 == self.steps.len();
-        let mut claims = Vec::from_iter(self.claims.iter().filter(|claim| is_newest && claim.is_live()).cloned());
+        let mut claims =
+            Vec::from_iter(self.claims.iter().filter(|claim| is_newest && claim.is_live()).cloned());
         let cut = step.is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
         let notice = if let Some(Notice::Stranded(why)) = &step.notice { Some(why.clone()) } else { None };
         let change = match state {
@@ -262,7 +301,10 @@ impl Story {
             state,
             change,
             sequence: step.sequence,
-            next_sequence: self.steps.get(index + 1).map_or_else(|| self.sequence_in(self.generation), |it| it.sequence),
+            next_sequence: self
+                .steps
+                .get(index + 1)
+                .map_or_else(|| self.sequence_in(self.generation), |it| it.sequence),
             version,
             moment: step.moment,
             changed: step.changed,

@@ -57,7 +57,14 @@ fn ahead(now: Minute) -> Span {
 
 impl Terms {
     /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
-    pub fn strands(&self, door: &Name, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
+    pub fn strands(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
         self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
     }
 
@@ -75,7 +82,10 @@ impl Terms {
     /// Whether they strand what is left of `stretch` by the rules that they were saved with, whatever this program's are.
     fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
         let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..*span };
-        self.schedule.strands(door, rest).or_else(|| self.shift(*span, *holder, last_changed(claims), now)).is_some()
+        self.schedule
+            .strands(door, rest)
+            .or_else(|| self.shift(*span, *holder, last_changed(claims), now))
+            .is_some()
     }
 
     /// What the holder of `stretch` has yet to be told.
@@ -97,15 +107,20 @@ impl Freight {
         terms: &(dyn Fn(&Site, Time) -> Result<Terms, Error> + Sync),
     ) -> Result<Suspects, Error> {
         let snapshot = &self.at_least(self.client().tip().height).snapshot().await?;
-        if self.title(snapshot, id, None).await?.is_none_or(|title| title.resource.owner != self.broker_id()) {
+        if self.title(snapshot, id, None).await?.is_none_or(|title| title.resource.owner != self.broker_id())
+        {
             return Ok(Suspects(None));
         }
         let (now, survey) = (self.now(), self.survey(snapshot, id, ahead(self.now())).await?);
         let (height, time) = (survey.header.height, survey.header.time);
         let is_slow = self.client().latest().await?.height.since(height) > QUICK_BLOCKS_MAX;
-        let Some(terms) = is_slow.then(|| terms(&survey.site, time).ok()).flatten() else { return Ok(Suspects(None)) };
+        let Some(terms) = is_slow.then(|| terms(&survey.site, time).ok()).flatten() else {
+            return Ok(Suspects(None));
+        };
         let mut affected = survey.stretches();
-        affected.retain(|each| terms.strands_stretch(each, now).is_some() || terms.notice_due(each, now).is_some());
+        affected.retain(|each| {
+            terms.strands_stretch(each, now).is_some() || terms.notice_due(each, now).is_some()
+        });
         let pages = affected.iter().flat_map(|each| each.span.pages()).collect();
         Ok(Suspects(Some((terms.schedule.plan.clone(), Followed { pages, height }.into()))))
     }
@@ -125,8 +140,11 @@ impl Freight {
         let site = self.site(snapshot, id).await?.ok_or_else(|| no_facility(id))?;
         let (followed, client) = (&mut *followed.lock().await, self.client());
         while followed.height < header_of(snapshot).height {
-            let changes = client.changes(&site.resource().folder(), client.vouched_place(followed.height)).await?;
-            followed.pages.extend(changes.rows().iter().filter_map(Entry::parse).map(|(_, entry)| entry.page));
+            let changes =
+                client.changes(&site.resource().folder(), client.vouched_place(followed.height)).await?;
+            followed
+                .pages
+                .extend(changes.rows().iter().filter_map(Entry::parse).map(|(_, entry)| entry.page));
             followed.height = changes.to();
         }
         let pages = followed.pages.iter().map(|page| [*page; 2]).collect();
@@ -141,13 +159,21 @@ impl Freight {
         terms: &Terms,
         dated: Option<Dated>,
     ) -> Result<Survey, Error> {
-        self.survey_ahead(&self.snapshot().await?, id, suspects, terms, dated.map_or(self.now(), Dated::minute)).await
+        self.survey_ahead(
+            &self.snapshot().await?,
+            id,
+            suspects,
+            terms,
+            dated.map_or(self.now(), Dated::minute),
+        )
+        .await
     }
 
     /// The surveyed appointments, less those of brokers that have been expelled.
     async fn members_stretches(&self, survey: &Survey) -> Result<Vec<Stretch>, Error> {
         let mut stretches = survey.stretches();
-        let expelled = self.expelled(&survey.header, stretches.iter().map(|each| each.holder).collect()).await?;
+        let expelled =
+            self.expelled(&survey.header, stretches.iter().map(|each| each.holder).collect()).await?;
         stretches.retain(|each| each.id.is_some() && !expelled.contains(&each.holder));
         Ok(stretches)
     }
@@ -162,7 +188,9 @@ impl Freight {
     ) -> Result<Vec<Holding>, Error> {
         let mut stranded = Vec::new();
         for stretch in self.members_stretches(survey).await? {
-            if new.strands_stretch(&stretch, now).is_some() && !old.is_some_and(|old| old.had_stranded(&stretch, now)) {
+            if new.strands_stretch(&stretch, now).is_some()
+                && !old.is_some_and(|old| old.had_stranded(&stretch, now))
+            {
                 stranded.push(self.holding(new, &stretch, now).await?);
             }
         }
@@ -177,9 +205,14 @@ impl Freight {
             let Some(notice) = terms.notice_due(&stretch, now) else { continue };
             let party = if stretch.holder == self.broker_id() { Party::Holder } else { Party::Owner };
             for claim in &stretch.claims {
-                let has_room = survey.page(page_of(claim)).is_some_and(|(sheet, _)| sheet.has_room(claim.holder, party));
+                let has_room =
+                    survey.page(page_of(claim)).is_some_and(|(sheet, _)| sheet.has_room(claim.holder, party));
                 let noted = noted.entry((page_of(claim), claim.holder)).or_default();
-                if has_room && notes.len() < NOTES_MAX && noted.len() < NOTES_PER_PAGE_MAX && noted.insert(claim.target) {
+                if has_room
+                    && notes.len() < NOTES_MAX
+                    && noted.len() < NOTES_PER_PAGE_MAX
+                    && noted.insert(claim.target)
+                {
                     let note = amend(survey.site.resource(), claim, Edit::Note(notice.encode()));
                     notes.push(Amendment { is_guarded: false, ..note });
                 }
@@ -192,7 +225,9 @@ impl Freight {
     /// appointments that were booked while it was on its way. Once that plan is replaced, the later edit does so.
     pub(crate) async fn tell_holders(&self, survey: &Survey) -> Result<(), Error> {
         let place = &[survey.site.resource().plan_key(None)];
-        let Some(published) = survey.site.published.as_ref().filter(|it| it.row.key == place[0]) else { return Ok(()) };
+        let Some(published) = survey.site.published.as_ref().filter(|it| it.row.key == place[0]) else {
+            return Ok(());
+        };
         for notes in self.notes_due(survey, &published.terms()).await?.chunks(NOTES_AT_ONCE) {
             let body = |tx: Tx| async move {
                 if tx.rows(place).await?[0].as_ref() == Some(&published.row) {

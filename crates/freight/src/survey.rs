@@ -39,12 +39,22 @@ pub struct Survey {
 
 /// The rows that count in the pages from one to another, where version 1 has left `old` claims. One more row of each
 /// section shows who has flooded it.
-pub fn counted(resource: &Resource, [first, last]: [Page; 2], old: usize, sieve: fn(usize) -> Sieve) -> KeyRange {
+pub fn counted(
+    resource: &Resource,
+    [first, last]: [Page; 2],
+    old: usize,
+    sieve: fn(usize) -> Sieve,
+) -> KeyRange {
     KeyRange::from(resource.pages(first..=last)).sieved(sieve(Limits::PROTOCOL.counted_rows + old + 1))
 }
 
 /// A sheet for each page that has any of `rows` or `old`, and for each of `pages`.
-pub fn sheets(owner: BrokerId, pages: impl IntoIterator<Item = Page>, rows: &[Arc<[Row]>], old: Vec<Old>) -> Vec<Sheet> {
+pub fn sheets(
+    owner: BrokerId,
+    pages: impl IntoIterator<Item = Page>,
+    rows: &[Arc<[Row]>],
+    old: Vec<Old>,
+) -> Vec<Sheet> {
     let mut all = BTreeMap::from_iter(pages.into_iter().map(|page| (page, (Vec::new(), Vec::new()))));
     for (_, entry) in rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse) {
         all.entry(entry.page).or_default().0.push(entry);
@@ -68,7 +78,13 @@ impl Survey {
     ) -> Self {
         let (old, borrowed) = frozen::claims_of(cells, &site.lanes);
         let sheets = sheets(site.resource().owner, pages, rows, old);
-        Self { views: sheets.iter().map(|sheet| sheet.at(header.time)).collect(), site, sheets, header, borrowed }
+        Self {
+            views: sheets.iter().map(|sheet| sheet.at(header.time)).collect(),
+            site,
+            sheets,
+            header,
+            borrowed,
+        }
     }
 
     pub fn page(&self, page: Page) -> Option<(&Sheet, &View)> {
@@ -100,7 +116,9 @@ impl Freight {
     pub(crate) async fn survey(&self, snapshot: &Snapshot, id: &Name, span: Span) -> Result<Survey, Error> {
         let title = self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?;
         let ranges = match span.pages() {
-            [first, last] if last.day() - first.day() < PAGES_APART_MAX => first.through(last).map(|it| [it; 2]).collect(),
+            [first, last] if last.day() - first.day() < PAGES_APART_MAX => {
+                first.through(last).map(|it| [it; 2]).collect()
+            }
             all => vec![all],
         };
         Ok(self.surveys(snapshot, &[(title, ranges)]).await?.remove(0))
@@ -130,7 +148,8 @@ impl Freight {
                 its_rows.push(self.recount(snapshot, &title.resource, *pages, rows, old.len()).await?);
                 its_cells.push(old);
             }
-            let (pages, cells) = (some.iter().map(|pages| pages[0]), its_cells.iter().flat_map(|old| old.iter()));
+            let (pages, cells) =
+                (some.iter().map(|pages| pages[0]), its_cells.iter().flat_map(|old| old.iter()));
             surveys.push(Survey::new(site, header_of(snapshot), pages, &its_rows, cells));
         }
         Ok(surveys)

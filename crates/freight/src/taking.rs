@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use client::Tx;
 use proofs::claims::{
-    self, Against, Amendment, Asked, Attempt, Change, Claim, Claims, Edit, Guard, Kind, Lane, Page, Resource, Span, Take, View, Wish,
+    self, Against, Amendment, Asked, Attempt, Change, Claim, Claims, Edit, Guard, Kind, Lane, Page, Resource,
+    Span, Take, View, Wish,
 };
 use proofs::codec::List;
 use proofs::registry::Sharing;
@@ -76,8 +77,12 @@ impl FreeSpace {
     }
 
     fn take(&self, id: Id, takes: impl IntoIterator<Item = Vec<Wish>>) -> Result<Claims, Error> {
-        let take =
-            |wishes| Take { resource: self.resource.clone(), tag: id.tag(), hold: None, wishes: List::first_of(wishes) };
+        let take = |wishes| Take {
+            resource: self.resource.clone(),
+            tag: id.tag(),
+            hold: None,
+            wishes: List::first_of(wishes),
+        };
         let (takes, amendments) = (list(takes.into_iter().map(take))?, list(self.evictions.iter().cloned())?);
         Ok(Claims { takes, amendments, ..Claims::default() })
     }
@@ -100,7 +105,8 @@ impl Freight {
                 resource.name
             )));
         }
-        let is_in_the_way = |claim: &&Claim| claim.live.iter().any(|area| area.span.intersection(span).is_some());
+        let is_in_the_way =
+            |claim: &&Claim| claim.live.iter().any(|area| area.span.intersection(span).is_some());
         let in_the_way = views.iter().flat_map(View::live).filter(is_in_the_way);
         let mut evicted = BTreeSet::from_iter(in_the_way.map(|claim| (page_of(claim), claim.holder)));
         let brokers = evicted.iter().map(|(_, holder)| *holder).chain([resource.owner]).collect();
@@ -116,8 +122,12 @@ impl Freight {
                 || own.iter().any(|own| (own.holder, own.target) == (claim.holder, claim.target))
         };
         let views = views.iter().map(|view| view.clone().without(is_ended)).collect();
-        let evict = |(page, holder)| {
-            Amendment { resource: resource.clone(), page, holder, change: Change::Evict, is_guarded: false }
+        let evict = |(page, holder)| Amendment {
+            resource: resource.clone(),
+            page,
+            holder,
+            change: Change::Evict,
+            is_guarded: false,
         };
         let evictions = evicted.into_iter().map(evict).collect();
         Ok(FreeSpace { resource: resource.clone(), views, evictions, grounds: Vec::new() })
@@ -144,7 +154,9 @@ impl Freight {
         let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
         if ask.key.is_none() {
             if tx.was_written(&place).await? {
-                return Err(Error::Conflict(format!("the id {id}, which was drawn at random, is in use. Ask anew")));
+                return Err(Error::Conflict(format!(
+                    "the id {id}, which was drawn at random, is in use. Ask anew"
+                )));
             }
             tx.put(place, client::unnamed_result(&record)?);
         }
@@ -164,7 +176,8 @@ impl Freight {
             return Ok(());
         }
         if let Some(deed) = tx.snapshot().rows(std::slice::from_ref(&place)).await?.remove(0)
-            && let Some(first) = self.client().first_row(&deed).await?.filter(|first| first.writer.broker != *owner)
+            && let Some(first) =
+                self.client().first_row(&deed).await?.filter(|first| first.writer.broker != *owner)
         {
             let (maker, holder) = (self.name_of(first.writer.broker).await?, self.name_of(*owner).await?);
             return Err(Error::Conflict(format!(

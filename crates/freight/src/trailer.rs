@@ -95,12 +95,17 @@ impl Freight {
             self.own_resource(&which.trailer, Kind::Trailer).plan_key(Some(which.page)),
             frozen::run_key(&which.trailer, which.page),
         ];
-        let is_saved = |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
-        let evidence =
-            Evidence { places: &|_| places.to_vec(), is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)) };
+        let is_saved =
+            |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
+        let evidence = Evidence {
+            places: &|_| places.to_vec(),
+            is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)),
+        };
         let body = |tx: Tx| Box::pin(async move { self.decide_size(&tx, which, pallets, replaces).await });
         let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
-        let run = Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position)).await;
+        let run =
+            Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position))
+                .await;
         Ok(saved.with(run.map_err(|_| Error::unfinished("the run's bookings could not be listed"))?))
     }
 
@@ -112,7 +117,8 @@ impl Freight {
         replaces: Replaces,
     ) -> Result<Decision<Resized>, Error> {
         let (snapshot, resource) = (&tx.snapshot(), self.own_resource(&which.trailer, Kind::Trailer));
-        let (title, mut claims) = (self.title(snapshot, &which.trailer, Some(which.page)).await?, Claims::default());
+        let (title, mut claims) =
+            (self.title(snapshot, &which.trailer, Some(which.page)).await?, Claims::default());
         match &title {
             Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
@@ -127,17 +133,22 @@ impl Freight {
         let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
         replaces.check(survey.plan.as_ref().map(version), &which.title())?;
 
-        let (count, title) = (sold(&self.without_expelled(&survey, survey.view.clone()).await?), which.title());
-            if count > pallets.into() {
-                return Err(Error::Conflict(format!("{count} pallets are sold on {title}. Have some given back first")));
+        let (count, title) =
+            (sold(&self.without_expelled(&survey, survey.view.clone()).await?), which.title());
+        if count > pallets.into() {
+            return Err(Error::Conflict(format!(
+                "{count} pallets are sold on {title}. Have some given back first"
+            )));
         }
         if old.is_none_or(|old| pallets < old.pallets) {
-            claims.guards = list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
+            claims.guards =
+                list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         }
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
         let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
         let (page, listing) = (Some(which.page), Some(plan.clone()));
-        claims.plans = list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
+        claims.plans =
+            list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
         tx.claim(claims);
         let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx)) };
         Ok(Decision::storing(resized.clone(), &resized))
@@ -150,8 +161,10 @@ impl Freight {
         }
         let near = |page: Page| page.day().saturating_sub(OLD_RUNS_DAYS)..=page.day() + OLD_RUNS_DAYS;
         let pages = near(which.page).chain(near(self.now().page())).filter_map(Page::new);
-        let deeds = Vec::from_iter(pages.map(|page| frozen::deed_key(&frozen::run_key(&which.trailer, page))));
-        let owners = Vec::from_iter(snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker));
+        let deeds =
+            Vec::from_iter(pages.map(|page| frozen::deed_key(&frozen::run_key(&which.trailer, page))));
+        let owners =
+            Vec::from_iter(snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker));
         match owners.first().filter(|_| !owners.contains(&self.broker_id())) {
             Some(owner) => self.check_owner(format!("trailer {}", which.trailer), *owner).await,
             None => Ok(()),
@@ -174,11 +187,16 @@ impl Freight {
         let run = Run { pallets, written: position.height, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
-            return if resized.dated.is_some() || is_unchanged { Ok(shown) } else { Err(which.not_offered()) };
+            return if resized.dated.is_some() || is_unchanged {
+                Ok(shown)
+            } else {
+                Err(which.not_offered())
+            };
         };
         let space = |(id, holder, pallets): (Option<String>, String, u16)| {
             let opened = shown.bookings.iter().find(|each| (&each.id, &each.holder) == (&id, &holder));
-            let (load, details) = opened.map(|each| (each.load.clone(), each.details.clone())).unwrap_or_default();
+            let (load, details) =
+                opened.map(|each| (each.load.clone(), each.details.clone())).unwrap_or_default();
             Space { id, holder, pallets, load, details }
         };
         let free = listed.iter().fold(pallets, |left, (.., sold)| left.saturating_sub(*sold));
@@ -202,7 +220,9 @@ impl Freight {
         let of_version_1 = |stored: &[u8]| serde_json::from_slice::<Result<String, Taken>>(stored).ok();
         let old_id = |stored: &[u8]| of_version_1(stored)?.ok();
         let evidence = Evidence::<Vec<u8>> {
-            places: &|stored| old_id(stored).map_or(Vec::new(), |_| frozen::pallet_keys(&which.trailer, which.page)),
+            places: &|stored| {
+                old_id(stored).map_or(Vec::new(), |_| frozen::pallet_keys(&which.trailer, which.page))
+            },
             is_borne_out: &|stored, writes| {
                 let held = writes.iter().filter(|row| row.key.as_str().starts_with(&which.canonical()));
                 let held = held.filter_map(|row| Id::held_in(row.value.as_ref()?));
@@ -218,16 +238,21 @@ impl Freight {
         match self.write(ask, &evidence, body).await? {
             Written::Now(id, receipt) => Ok(Saved::now(space(id, pallets), receipt.as_deref())),
             Written::Earlier(stored, marker) => {
-                let old = of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
+                let old =
+                    of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
                 let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
                 let id = id.ok_or_else(|| ask.planted())?;
                 let survey = async { self.offered(&self.snapshot_for_repeat(ask).await?, which).await };
                 let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
                 let view = survey.view.without(|claim| !self.is_own(claim, id));
-                if old.is_none() && view.claims().is_empty() && survey.sheet.evicted(self.broker_id()).is_none() {
+                if old.is_none()
+                    && view.claims().is_empty()
+                    && survey.sheet.evicted(self.broker_id()).is_none()
+                {
                     return Err(ask.planted());
                 }
-                let current = Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
+                let current =
+                    Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
                 Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.height) })
             }
         }
@@ -243,7 +268,8 @@ impl Freight {
     ) -> Result<Decision<Id>, Error> {
         let (secret, survey) = try_join(self.present_key(tx), self.offered(&tx.snapshot(), which)).await?;
         let id = ask.key.as_ref().map_or_else(Id::random, |request_key| secret.id_for(request_key));
-        let (run, resource, span) = (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
+        let (run, resource, span) =
+            (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
         self.check_to_come(which)?;
         tx.depend_on_key(&resource.plan_key(Some(which.page)));
 
@@ -285,7 +311,8 @@ impl Freight {
         let body = |tx: Tx| async move {
             let survey = Box::pin(self.offered(&tx.snapshot(), which)).await?;
             let own = survey.view.live().filter(|claim| self.is_own(claim, id));
-            let amendments = list(own.map(|claim| amend(&survey.title.resource, claim, Edit::Release(None))))?;
+            let amendments =
+                list(own.map(|claim| amend(&survey.title.resource, claim, Edit::Release(None))))?;
             if amendments.is_empty() {
                 return Err(none());
             }
@@ -294,7 +321,9 @@ impl Freight {
             Ok(Decision::storing((), &()))
         };
         let (saved, Position { height, .. }) = self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?;
-        if saved.is_repeat && Box::pin(self.holds_space(which, id, height)).await.map_err(|it| it.under_key(ask.key()))? {
+        if saved.is_repeat
+            && Box::pin(self.holds_space(which, id, height)).await.map_err(|it| it.under_key(ask.key()))?
+        {
             return Err(ask.planted());
         }
         Ok(saved)

@@ -15,9 +15,9 @@ use std::str::FromStr;
 use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 
-use crate::story::Placed;
 use crate::error::quoted;
 use crate::freight::json;
+use crate::story::Placed;
 use crate::{Error, Freight};
 
 /// A digest is above every height and sequence, and below 2^53, so JavaScript can hold it.
@@ -60,7 +60,6 @@ impl Freight {
         let found = if is_sequence { placed.sequence.into() } else { placed.version };
         Replaces::Version(read).check(Some(found), &what)
     }
-
 }
 
 impl Replaces {

@@ -67,7 +67,11 @@ impl<T> Saved<T> {
 }
 
 impl<'a> Ask<'a> {
-    pub fn new(request_key: Option<&'a str>, parsed: &impl Serialize, as_typed: &impl Serialize) -> Result<Self, Error> {
+    pub fn new(
+        request_key: Option<&'a str>,
+        parsed: &impl Serialize,
+        as_typed: &impl Serialize,
+    ) -> Result<Self, Error> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
         let key = request_key.map(RequestKey::parse).transpose()?;
@@ -162,7 +166,8 @@ impl Freight {
             })
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
-        let request = ask.key.iter().filter_map(|key| key.spellings().next()).fold(request, client::Request::key);
+        let request =
+            ask.key.iter().filter_map(|key| key.spellings().next()).fold(request, client::Request::key);
         let request = if ask.is_fresh && is_upgraded { request.fresh() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {

@@ -12,7 +12,9 @@ use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Receipt, Search, Searched};
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::{Pool, Roster};
-use proofs::read::{ChangesProof, HistoryProof, KeyRange, ListProof, ReadProof, Scan, ScanProof, Sieve, View, Watched};
+use proofs::read::{
+    ChangesProof, HistoryProof, KeyRange, ListProof, ReadProof, Scan, ScanProof, Sieve, View, Watched,
+};
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
 use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
 use protocol::ledger::{Payload, Snapshot, Step};

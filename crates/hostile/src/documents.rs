@@ -95,10 +95,16 @@ fn appointment_receipt() -> Vec<u8> {
     let name = fixtures::claims::dock().name;
     let prove = |key: Key| {
         let scan = Scan::new(vec![(KeyRange::only(&key), None)]).unwrap();
-        (KeyRange::only(&key), List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))))
+        (
+            KeyRange::only(&key),
+            List::first_of(HISTORY.log.view(key.as_str(), |view| ScanProof::prove(view, &scan))),
+        )
     };
     let (holder, tag, before, skips_evicted) = Default::default();
-    let (scans, pages) = (List::first_of(name.deed_keys().into_iter().map(prove)), List::first_of([fixtures::claims::page(0)]));
+    let (scans, pages) = (
+        List::first_of(name.deed_keys().into_iter().map(prove)),
+        List::first_of([fixtures::claims::page(0)]),
+    );
     let subject = freight::Subject { facility: name.label, holder, tag, pages, before, skips_evicted };
     freight::ClaimReceipt { provenance: provenance(), subject, scans }.to_file()
 }
@@ -109,7 +115,10 @@ pub fn export_seeds() -> Vec<Vec<u8>> {
     assert!(!exported(&true_export()).unwrap().is_empty());
     // Its key is unchanged since, written before and since, written only since, and written in its own block.
     let premises = [("dock/1", 5), ("dock/0", 4), ("dock/0", 2), ("dock/0", TIP)];
-    [true_export(), receipt, appointment_receipt()].into_iter().chain(premises.map(|(key, at)| receipt_with(key, at))).collect()
+    [true_export(), receipt, appointment_receipt()]
+        .into_iter()
+        .chain(premises.map(|(key, at)| receipt_with(key, at)))
+        .collect()
 }
 
 fn salvage(peer: &str, disk: Simulated) -> Salvage {

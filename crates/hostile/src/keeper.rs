@@ -6,7 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::chunk::Chunk;
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, KeyRange, KnownRuns, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched};
+use proofs::read::{
+    ChangesProof, HistoryProof, KeyRange, KnownRuns, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched,
+};
 use proofs::{Height, PeerId, PeerKey, Time};
 use protocol::keeper::{Answer, At, Effect, Feed, Input, Keeper, Lane, MemoryDisk, Question};
 use protocol::message::{self as wire, AskId, Message};

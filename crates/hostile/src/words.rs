@@ -127,7 +127,10 @@ pub fn freight_row_seeds() -> Vec<Vec<u8>> {
     let mut seeds = seeds(is_freight_row, rows);
     seeds.push([&b"@b1/load||"[..], &sealed].concat());
     let pages = List::<_, 2>::first_of([fixtures::claims::page(0)]);
-    let (owner, sealed) = ("b0".parse::<proofs::registry::Name>().expect("it is a name"), Value::new(sealed).expect("it is short"));
+    let (owner, sealed) = (
+        "b0".parse::<proofs::registry::Name>().expect("it is a name"),
+        Value::new(sealed).expect("it is short"),
+    );
     let record = encode(&(2_u8, [1_u8; 10], fixtures::claims::dock().name, owner, pages, sealed));
     seeds.push([&b"@b1/.requests/01/01||"[..], &encode(&([0_u8; 16], record))].concat());
     seeds

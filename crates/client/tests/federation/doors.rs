@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freight::{
@@ -11,9 +11,12 @@ use freight::{
     Stranding,
 };
 use harborline_client::{Broker, Client};
-use proofs::{BrokerId, Height};
-use proofs::claims::{Amendment, Area, Change, Claims, Entry, Fact, Kind, Lane, Minute, Name, Page, Publication, Resource, Span, Tag, Take, Target, Wish};
+use proofs::claims::{
+    Amendment, Area, Change, Claims, Entry, Fact, Kind, Lane, Minute, Name, Page, Publication, Resource,
+    Span, Tag, Take, Target, Wish,
+};
 use proofs::codec::List;
+use proofs::{BrokerId, Height};
 use protocol::Message;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -52,7 +55,10 @@ pub fn place(door: &str, start: &str, minutes: u32) -> Place {
 
 /// The first plan's doors are lanes 0 and 1.
 pub fn area(lane: u16, start: u32, minutes: u32) -> Area {
-    Area { span: Span::new(Minute(DAY_BEGINS as u32 + start), minutes).unwrap(), lanes: Lane::new(lane).unwrap().into() }
+    Area {
+        span: Span::new(Minute(DAY_BEGINS as u32 + start), minutes).unwrap(),
+        lanes: Lane::new(lane).unwrap().into(),
+    }
 }
 
 fn resource() -> Resource {
@@ -117,7 +123,8 @@ impl Dock {
 
     pub async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
         // With an earlier call's load, this would find that call's appointment.
-        let request = AppointmentRequest::new("F", &time(start), minutes, &format!("L{}", self.federation.time().0));
+        let request =
+            AppointmentRequest::new("F", &time(start), minutes, &format!("L{}", self.federation.time().0));
         Ok(self.desks[broker].book(&AppointmentRequest { door: Some(door), ..request }, None).await?.value)
     }
 
@@ -132,11 +139,17 @@ impl Dock {
     }
 
     pub async fn take(&self, broker: usize, tag: Tag, Area { span, lanes }: Area) {
-        let take = Take { resource: resource(), tag, hold: None, wishes: List::first_of(Wish::new(span, lanes, 1)) };
+        let take =
+            Take { resource: resource(), tag, hold: None, wishes: List::first_of(Wish::new(span, lanes, 1)) };
         self.sign(broker, fixtures::claims::taking([take])).await.unwrap();
     }
 
-    pub async fn amend(&self, broker: usize, holder: u32, changes: Vec<Change>) -> Result<(), harborline_client::Error> {
+    pub async fn amend(
+        &self,
+        broker: usize,
+        holder: u32,
+        changes: Vec<Change>,
+    ) -> Result<(), harborline_client::Error> {
         let (page, holder) = (Page::of(Minute(DAY_BEGINS as u32)), BrokerId(holder));
         let amendment = |change| Amendment { resource: resource(), page, holder, change, is_guarded: false };
         self.sign(broker, fixtures::claims::amending(changes.into_iter().map(amendment))).await
@@ -145,7 +158,8 @@ impl Dock {
     /// The owner saves a plan that makes no sense.
     async fn spoil(&self) {
         let (name, plan) = (resource().name, value("{"));
-        let plans = List::first_of([Publication { name, page: None, plan, listing: None, lanes: List::default() }]);
+        let plans =
+            List::first_of([Publication { name, page: None, plan, listing: None, lanes: List::default() }]);
         self.sign(0, Claims { plans, ..Claims::default() }).await.unwrap();
     }
 
@@ -156,7 +170,8 @@ impl Dock {
 
     /// Every claim that `holder` has made, oldest first.
     pub async fn targets(&self, holder: u32) -> Vec<Target> {
-        let is_its = |entry: &Entry| entry.holder == BrokerId(holder) && matches!(entry.fact, Fact::Claim { .. });
+        let is_its =
+            |entry: &Entry| entry.holder == BrokerId(holder) && matches!(entry.fact, Fact::Claim { .. });
         self.entries().await.into_iter().filter(is_its).map(|entry| Target::Claim(entry.position)).collect()
     }
 
@@ -180,7 +195,10 @@ async fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appo
     dock.edit(&["A"], 5, Stranding::Refuse).await.unwrap();
     dock.wait_until(52).await;
     dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
-    assert!(matches!(dock.book(2, ("B".into(), 55, 5)).await, Err(Error::Taken(_))), "the door is given twice");
+    assert!(
+        matches!(dock.book(2, ("B".into(), 55, 5)).await, Err(Error::Taken(_))),
+        "the door is given twice"
+    );
     dock.book(2, ("B".into(), 60, 5)).await.unwrap();
 }
 
@@ -273,7 +291,9 @@ async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(
     let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
     let noted = is_held_up.clone();
     wire.tamper(move |_, message| match &message {
-        Message::Submit { transactions, .. } if transactions.iter().any(|it| it.transaction.claims().is_some()) => {
+        Message::Submit { transactions, .. }
+            if transactions.iter().any(|it| it.transaction.claims().is_some()) =>
+        {
             noted.store(true, Relaxed);
             Vec::new()
         }
@@ -479,7 +499,9 @@ async fn a_no_show_cannot_erase_itself() {
     let to = MoveRequest { start: time(600), door: None, minutes: None, replaces: None };
     for [on, off] in [[None; 2], [Some("on"), Some("off")]] {
         let acme = &dock.desks[1];
-        for refusal in [acme.move_to(&id, &to, on).await.unwrap_err(), acme.cancel(&id, None, off).await.unwrap_err()] {
+        for refusal in
+            [acme.move_to(&id, &to, on).await.unwrap_err(), acme.cancel(&id, None, off).await.unwrap_err()]
+        {
             assert!(matches!(&refusal, Error::Conflict(why) if why.contains("has ended")), "{refusal}");
         }
     }

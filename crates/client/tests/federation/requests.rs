@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Booking, Broker, Choice, Done, Ending, Error, Evidence, FirstUse, Outcome, Tx, Won};
+use harborline_client::{
+    Booked, Booking, Broker, Choice, Done, Ending, Error, Evidence, FirstUse, Outcome, Tx, Won,
+};
 use parking_lot::Mutex;
 use proofs::outcome::Verdict;
 use proofs::read::HolderProof;
@@ -219,7 +221,10 @@ async fn a_request_key_books_once_however_it_is_asked() {
     let saved = FirstUse::Saved(together[0].position.unwrap().height);
     assert_eq!(ask("first", &taken).await.unwrap_err(), Error::key_reused(Some("first"), saved));
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
-    assert_eq!(ask("second", &slots).await.unwrap_err(), Error::key_reused(Some("second"), FirstUse::NotSaved));
+    assert_eq!(
+        ask("second", &slots).await.unwrap_err(),
+        Error::key_reused(Some("second"), FirstUse::NotSaved)
+    );
     federation.broker(1).0.request().put(&[(key("dock/a/0800"), None)]).await.unwrap();
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
 }
@@ -237,7 +242,10 @@ async fn a_repeat_is_known_in_any_order_of_also_that_writes_the_same() {
     let again = ask([driver, draft, seal]).await.unwrap();
     assert_eq!((again.position, again.is_repeat), (first.position, true));
     // The last write to a key is the one that stands.
-    assert_eq!(ask([driver, seal, draft]).await.unwrap_err(), Error::key_reused(Some("L1"), FirstUse::Saved(first.position.unwrap().height)));
+    assert_eq!(
+        ask([driver, seal, draft]).await.unwrap_err(),
+        Error::key_reused(Some("L1"), FirstUse::Saved(first.position.unwrap().height))
+    );
 }
 
 #[tokio::test(start_paused = true)]

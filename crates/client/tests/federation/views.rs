@@ -28,7 +28,9 @@ impl Dock {
     }
 
     async fn receipt(&self, broker: usize, id: &str, height: Option<Height>) -> ClaimReceipt {
-        let Receipt::Claims(receipt) = self.desks[broker].receipt(id, height).await.unwrap() else { panic!() };
+        let Receipt::Claims(receipt) = self.desks[broker].receipt(id, height).await.unwrap() else {
+            panic!()
+        };
         *receipt
     }
 
@@ -52,7 +54,10 @@ async fn all_that_an_owner_does_reaches_the_holders_list_feed_and_history_and_ra
         let shown = &change.appointment;
         assert_eq!((change.kind, shown.state, shown.minutes), (kind, state, minutes));
         assert_eq!(shown.sequence as usize, told.len());
-        assert_eq!(shown.stranded.as_ref().map(|why| why.contains(stranded.unwrap())), stranded.map(|_| true));
+        assert_eq!(
+            shown.stranded.as_ref().map(|why| why.contains(stranded.unwrap())),
+            stranded.map(|_| true)
+        );
         assert_eq!(acme.appointments(DAY).await.unwrap().appointments, std::slice::from_ref(shown));
         assert_eq!(acme.appointment(&id).await.unwrap(), *shown);
         told.push((change.height, shown.clone()));
@@ -89,7 +94,8 @@ async fn a_claim_on_a_taken_door_is_queued_in_every_view_and_gets_no_receipt_unt
     dock.amend(2, 2, vec![Change::Of(old, Edit::Release(None))]).await.unwrap();
 
     let day = dock.desks[0].day("F", DAY).await.unwrap();
-    let ids = |holdings: &[freight::Holding]| Vec::from_iter(holdings.iter().map(|it| it.id.clone().unwrap()));
+    let ids =
+        |holdings: &[freight::Holding]| Vec::from_iter(holdings.iter().map(|it| it.id.clone().unwrap()));
     assert_eq!((ids(&day.holdings), ids(&day.queued)), (vec![first.clone()], vec![id.clone()]));
     assert_eq!(rogue.appointment(&id).await.unwrap().state, State::Queued);
     assert_eq!(rogue.appointments(DAY).await.unwrap().appointments[0].state, State::Queued);
@@ -102,7 +108,8 @@ async fn a_claim_on_a_taken_door_is_queued_in_every_view_and_gets_no_receipt_unt
     (forged.subject.holder, forged.subject.tag) = (BrokerId(2), tag(&id));
     assert!(dock.verify(&honest).is_ok() && dock.verify(&forged).is_err());
     for left_out in 0..honest.scans.len() {
-        let scans = honest.scans.iter().enumerate().filter(|(place, _)| *place != left_out).map(|it| it.1.clone());
+        let scans =
+            honest.scans.iter().enumerate().filter(|(place, _)| *place != left_out).map(|it| it.1.clone());
         assert!(dock.verify(&ClaimReceipt { scans: List::first_of(scans), ..honest.clone() }).is_err());
     }
 
@@ -149,9 +156,12 @@ async fn a_cancellation_after_the_start_stays_in_the_owners_day() {
         dock.desks[1].cancel(id, None, None).await.unwrap();
     }
     let day = dock.desks[0].day("F", DAY).await.unwrap();
-    let shown = day.late_cancellations.iter().map(|it| (it.id.as_ref(), place(&it.door, &it.start, it.minutes)));
+    let shown =
+        day.late_cancellations.iter().map(|it| (it.id.as_ref(), place(&it.door, &it.start, it.minutes)));
     assert_eq!(Vec::from_iter(shown), [(Some(&late), ("A".into(), 30, 60))]);
-    assert!(day.holdings.is_empty() && dock.desks[2].day("F", DAY).await.unwrap().late_cancellations.is_empty());
+    assert!(
+        day.holdings.is_empty() && dock.desks[2].day("F", DAY).await.unwrap().late_cancellations.is_empty()
+    );
     dock.book(2, ("A".into(), 60, 30)).await.unwrap();
 }
 
@@ -161,7 +171,8 @@ async fn an_expelled_brokers_doors_are_free_and_its_facility_offers_none() {
     dock.book(2, ("A".into(), 30, 60)).await.unwrap();
     let expel = async |sequence, broker| {
         let resolution = Resolution { sequence, decrees: List::first_of([Decree::Remove(BrokerId(broker))]) };
-        let approve = |number| resolution.approve(dock.federation.genesis.id(), BrokerId(number), &root_of(number));
+        let approve =
+            |number| resolution.approve(dock.federation.genesis.id(), BrokerId(number), &root_of(number));
         let action = Action::Resolve(resolution.clone(), List::first_of([0, 1, 3].map(approve)));
         dock.federation.client().0.broker(root_of(1)).act(action).await.unwrap();
     };

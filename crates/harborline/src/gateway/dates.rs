@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use proofs::Height;
@@ -82,7 +82,9 @@ pub async fn prove_and_date(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    if !request.method().is_safe() || !READS.contains(&route.as_str().replace("{*", "{")) {
+    if ![Method::GET, Method::HEAD].contains(request.method())
+        || !READS.contains(&route.as_str().replace("{*", "{"))
+    {
         return Ok(next.run(request).await);
     }
     let Query(wanted) = Query::<Wanted>::try_from_uri(request.uri())

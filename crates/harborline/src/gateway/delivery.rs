@@ -48,8 +48,11 @@ impl Message {
             .header("webhook-signature", Vec::from_iter(secrets.iter().map(sign)).join(" "));
         let sent = tokio::task::spawn_blocking(move || request.send(body)).await;
         let answer = sent.unwrap_or_else(|why| Err(std::io::Error::from(why).into()));
-        let answer = answer.map_err(|why| Failure::Passing(format!("the receiver does not answer: {why}"), Duration::ZERO))?;
-        let wait = answer.headers().get(RETRY_AFTER).and_then(|text| wait_in(text.to_str().ok()?, Timestamp::now()));
+        let answer = answer.map_err(|why| {
+            Failure::Passing(format!("the receiver does not answer: {why}"), Duration::ZERO)
+        })?;
+        let wait =
+            answer.headers().get(RETRY_AFTER).and_then(|text| wait_in(text.to_str().ok()?, Timestamp::now()));
         match answer.status() {
             status if status.is_success() => Ok(()),
             StatusCode::GONE => Err(Failure::Gone),
@@ -74,7 +77,8 @@ mod tests {
 
     #[test]
     fn retry_after_is_seconds_or_a_date_and_is_bounded() {
-        let seconds = |text| wait_in(text, "2027-01-08T08:00:00Z".parse().unwrap()).map(|wait| wait.as_secs());
+        let seconds =
+            |text| wait_in(text, "2027-01-08T08:00:00Z".parse().unwrap()).map(|wait| wait.as_secs());
         assert_eq!(["120", "Fri, 08 Jan 2027 08:02:00 GMT"].map(seconds), [Some(120); 2]);
         assert_eq!(seconds("18446744073709551615"), Some(3600));
         assert_eq!(["", "-1", "soon", "Fri, 08 Jan 2027 07:00:00 GMT"].map(seconds), [None; 4]);

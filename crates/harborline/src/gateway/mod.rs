@@ -265,8 +265,9 @@ fn document() -> serde_json::Value {
         ("503", "Nothing changed: try again"),
     ];
     for (path, mut item) in std::mem::take(&mut document.paths.paths) {
-        for operation in
-            [&mut item.get, &mut item.post, &mut item.put, &mut item.patch, &mut item.delete].into_iter().flatten()
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.patch, &mut item.delete]
+            .into_iter()
+            .flatten()
         {
             for (status, meaning) in refusals {
                 let response =

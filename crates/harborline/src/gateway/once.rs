@@ -25,7 +25,7 @@ pub struct Once {
     /// how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
     /// repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
     /// double quotes, and cannot be empty.
-    #[param(rename = "Idempotency-Key")]
+    #[param(rename = "Idempotency-Key", pattern = r#"[^\s"\x85]|^\s*"\s*$|"\s*"\s*""#)]
     pub key: Option<String>,
 }
 
@@ -53,7 +53,11 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
     let writes_log = Scope::needed_for(request.method(), request.uri().path()) == Scope::Book;
     let key = request.headers().get(HEADER).filter(|_| writes_log).cloned();
     // A `PUT` answers with what it saved, and so has no `result` to look at.
-    let status = if [Method::PUT, Method::PATCH].contains(request.method()) { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK };
+    let status = if [Method::PUT, Method::PATCH].contains(request.method()) {
+        StatusCode::GATEWAY_TIMEOUT
+    } else {
+        StatusCode::OK
+    };
     let admitted = guard::admit(gateway, caller, request, next).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));

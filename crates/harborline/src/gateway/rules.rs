@@ -63,7 +63,8 @@ pub fn add_to(document: &mut Value) {
         extend(schema, &rule);
     }
     // Generators of clients take an object that says nothing of its properties for one that has none.
-    let shapes = document["components"]["schemas"].as_object_mut().into_iter().flat_map(|all| all.values_mut());
+    let shapes =
+        document["components"]["schemas"].as_object_mut().into_iter().flat_map(|all| all.values_mut());
     for details in shapes.filter_map(|shape| shape.pointer_mut("/properties/details")) {
         details["additionalProperties"] = true.into();
     }

@@ -328,7 +328,10 @@ impl Sender {
         let resumed = self.to.resumed.clone();
         loop {
             let is_resumed = resumed.notified();
-            let secrets = self.own(&mut self.gateway.webhooks.rows()).filter(|own| !own.is_stopped).map(|own| own.secrets(crate::now().0));
+            let secrets = self
+                .own(&mut self.gateway.webhooks.rows())
+                .filter(|own| !own.is_stopped)
+                .map(|own| own.secrets(crate::now().0));
             let Some(secrets) = secrets else {
                 is_resumed.await;
                 continue;
@@ -341,13 +344,18 @@ impl Sender {
                 Err(Failure::Passing(why, least)) => self.rest(why, least).await,
                 Err(Failure::Gone) => match self.store(|own| own.is_stopped = true) {
                     Ok(()) => tracing::warn!(webhook = self.name, "{GONE}"),
-                    Err(Refusal(_, why)) => self.rest(format!("cannot store that it is stopped: {why}"), PAUSE_MAX).await,
+                    Err(Refusal(_, why)) => {
+                        self.rest(format!("cannot store that it is stopped: {why}"), PAUSE_MAX).await
+                    }
                 },
             }
         }
     }
 
-    async fn message(&self, AppointmentChange { kind, height, appointment }: &AppointmentChange) -> Result<Message, Refusal> {
+    async fn message(
+        &self,
+        AppointmentChange { kind, height, appointment }: &AppointmentChange,
+    ) -> Result<Message, Refusal> {
         let time = self.gateway.client().await?.block_time(Height(*height)).await?;
         let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
         let body = serde_json::json!({
@@ -359,7 +367,10 @@ impl Sender {
         // lost may have had the same sequence.
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
-        Ok(Message { id: format!("{}-{}{tag}", appointment.id, appointment.sequence), body: body.to_string() })
+        Ok(Message {
+            id: format!("{}-{}{tag}", appointment.id, appointment.sequence),
+            body: body.to_string(),
+        })
     }
 }
 
@@ -368,7 +379,11 @@ fn no_webhook(name: &str) -> Refusal {
 }
 
 /// Changes the webhook `name`, on disk too, and returns it as it then is.
-fn change(gateway: &Gateway, name: &str, how: impl FnOnce(&mut Subscription)) -> Result<Subscription, Refusal> {
+fn change(
+    gateway: &Gateway,
+    name: &str,
+    how: impl FnOnce(&mut Subscription),
+) -> Result<Subscription, Refusal> {
     gateway.webhooks.change(|all| {
         let to = all.get_mut(name).ok_or_else(|| no_webhook(name))?;
         how(to);
@@ -420,7 +435,11 @@ pub async fn add_webhook(
 
 /// Give a webhook a new secret. For 24 hours each post is signed with the old one too.
 #[utoipa::path(post, path = "/v1/webhooks/{name}/rotate", responses((status = 200, description = "The webhook, with its new secret", body = Webhook)))]
-pub async fn rotate_webhook(State(gateway): Shared, Extension(by): Extension<Grant>, Path(name): Path<String>) -> Reply<Webhook> {
+pub async fn rotate_webhook(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Path(name): Path<String>,
+) -> Reply<Webhook> {
     let to = change(&gateway, &name, |to| to.rotate(crate::now().0))?;
     tracing::info!(name, by = by.token.name, "replaced a webhook's secret");
     Ok(Json(to.show_with_secret(&name)))

@@ -46,7 +46,8 @@ pub fn run(command: Command) -> Result<()> {
             say_secret(whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/rotate"), &())?)?;
         }
         Command::Resume(Named { name, whose }) => {
-            let Webhook { name, .. } = whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/resume"), &())?;
+            let Webhook { name, .. } =
+                whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/resume"), &())?;
             say!("{name} is resumed");
         }
         Command::List(whose) => {

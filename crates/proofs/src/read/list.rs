@@ -141,6 +141,12 @@ impl ListProof {
         );
         let rows = self.rows.iter().filter(|row| row.value.is_some()).cloned().collect();
         let deleted = self.rows.iter().filter(|row| row.value.is_none()).map(|row| row.key.clone()).collect();
-        Ok(ProvenPage { rows, deleted, next: last_row.map(|row| row.key.clone()), height: self.height(), size })
+        Ok(ProvenPage {
+            rows,
+            deleted,
+            next: last_row.map(|row| row.key.clone()),
+            height: self.height(),
+            size,
+        })
     }
 }

@@ -101,7 +101,11 @@ impl Scan {
             let after = known.filter(|known| (entry.entry.folded.height..=entry.height).contains(known));
             let (folder, mut left, mut rows) = (range.folder.hash(), range.clone(), Vec::new());
             let mut show = |from: &Bound, to: &Bound| {
-                shown.extend((from < to).then(|| Shown { from: path(&folder, from), to: path(&folder, to), after }));
+                shown.extend((from < to).then(|| Shown {
+                    from: path(&folder, from),
+                    to: path(&folder, to),
+                    after,
+                }));
             };
             let (mut start, mut follows, mut is_full) = (left.from.clone(), false, false);
             while !is_full && left.from < left.to {
@@ -186,7 +190,8 @@ impl<'a> Cursor<'a> {
                 self.folded.push_back(kept);
                 self.folded.len() < Self::ROWS_AHEAD
             })?;
-            self.unread = self.folded.get(Self::ROWS_AHEAD - 1).map(|kept| (Path::after(&kept.row.key), last));
+            self.unread =
+                self.folded.get(Self::ROWS_AHEAD - 1).map(|kept| (Path::after(&kept.row.key), last));
         }
         let is_first = |path: &[u8]| self.folded.front().is_none_or(|kept| *path <= *kept.path);
         let Some(&(path, place, [index, _])) = self.heads.peek().filter(|(path, ..)| is_first(path.0)) else {
@@ -239,8 +244,9 @@ impl ScanProof {
         let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
 
         let mut claimed = self.rows.iter().peekable();
-        let (proven, shown) =
-            scan.walk::<BadProof>(entry, |range, _, _| Ok(claimed.next_if(|row| range.holds(&row.key)).cloned()))?;
+        let (proven, shown) = scan.walk::<BadProof>(entry, |range, _, _| {
+            Ok(claimed.next_if(|row| range.holds(&row.key)).cloned())
+        })?;
         BadProof::unless(claimed.next().is_none(), WRONG)?;
         let mut newest = BTreeMap::new();
         for shown in &shown {
@@ -256,9 +262,13 @@ impl ScanProof {
                 newest.extend(run.trie.range(shown.span())?.into_iter().filter(is_within));
             }
         }
-        let is_same =
-            |(row, (path, digest)): (&Row, (&&[u8], &Hash))| *Path::of(&row.key) == **path && row.digest() == *digest;
-        BadProof::unless(self.rows.len() == newest.len() && self.rows.iter().zip(&newest).all(is_same), WRONG)?;
+        let is_same = |(row, (path, digest)): (&Row, (&&[u8], &Hash))| {
+            *Path::of(&row.key) == **path && row.digest() == *digest
+        };
+        BadProof::unless(
+            self.rows.len() == newest.len() && self.rows.iter().zip(&newest).all(is_same),
+            WRONG,
+        )?;
         Ok(proven)
     }
 }

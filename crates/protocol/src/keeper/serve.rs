@@ -118,10 +118,10 @@ impl Holding {
 
     fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
         let keys = match &request.question {
- Question::Read { keys, .. } => keys.len(),
- Question::Scan { scan, .. } => scan.ranges().len(),
- _ => 1,
-};
+            Question::Read { keys, .. } => keys.len(),
+            Question::Scan { scan, .. } => scan.ranges().len(),
+            _ => 1,
+        };
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
         let recalled = self.reach(&request.question).map_or(Ok(()), |after| self.recall(after, context));
         match recalled
@@ -130,7 +130,8 @@ impl Holding {
         {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
-                if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } = request.question
+                if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } =
+                    request.question
                     && let At::AtLeast(height) | At::Exactly(height) = at
                     && !self.entries.contains_key(&height)
                 {
@@ -156,12 +157,13 @@ impl Holding {
     /// The height after which `question` needs every run, if it can be an old one.
     fn reach(&self, question: &Question) -> Option<Height> {
         match question {
-            Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } | Question::History { at, .. } => {
-                match at {
-                    At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
-                    At::AtLeast(_) => None,
-                }
-            }
+            Question::Read { at, .. }
+            | Question::List { at, .. }
+            | Question::Scan { at, .. }
+            | Question::History { at, .. } => match at {
+                At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
+                At::AtLeast(_) => None,
+            },
             Question::Changes { from: after, .. } | Question::Runs { after, .. } => Some(*after),
             Question::Chunk { .. } => None,
         }
@@ -204,8 +206,8 @@ impl Holding {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
             Question::Scan { scan, at } => {
- self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
-}
+                self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
+            }
             Question::History { key, at } => {
                 self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
             }

@@ -58,7 +58,10 @@ impl Liar {
         let Some(lie) = self.choose(among).filter(|_| self.below(2) == 0) else { return input };
         let beside = |folder: &str| Key::new(&format!("{folder}2z")).ok();
         match (lie, question) {
-            (Lie::OldValue, Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. }) => {
+            (
+                Lie::OldValue,
+                Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. },
+            ) => {
                 *at = At::Exactly(self.height().minus(1 + self.below(16) as u64));
             }
             (_, Question::Read { keys, .. }) => {
@@ -67,7 +70,8 @@ impl Liar {
             (_, Question::List { folder, after, .. }) => *after = beside(folder.as_str()),
             // It pretends that the reader has all of the rows already.
             (_, Question::Scan { scan, .. }) => {
-                let known = scan.ranges().iter().map(|(range, _)| (range.clone(), Some(self.height().minus(1))));
+                let known =
+                    scan.ranges().iter().map(|(range, _)| (range.clone(), Some(self.height().minus(1))));
                 *scan = Scan::new(known.collect()).expect("the ranges are the same");
             }
             (_, Question::Changes { from, .. }) => *from = self.height().max(from.next()),

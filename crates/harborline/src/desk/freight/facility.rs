@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::typed::{WEEK, with_date};
-use freight::{State, Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges};
+use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State};
 
 use super::{Over, listing, listing_on, load_in_words, target, when};
 use crate::desk::{HowFresh, HowOnce};
@@ -104,7 +104,19 @@ fn week(stretches: &[Stretch]) -> Hours {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, reopen, strand, over, how } => {
+        Command::Put {
+            id,
+            name,
+            time_zone,
+            slot_minutes,
+            doors,
+            hours,
+            closed,
+            reopen,
+            strand,
+            over,
+            how,
+        } => {
             let hours = hours.as_deref().map(week);
             let changes = PlanChanges { name, time_zone, slot_minutes, doors, hours, close: closed, reopen };
             let target =
@@ -128,7 +140,8 @@ pub fn run(command: Command) -> ExitCode {
             let query = [("day", Some(when::day_here(&day)?))];
             let day: FacilityDay = gateway.get(&format!("/v1/facilities/{id}/day"), &query)?;
             let all = day.holdings.iter().chain(&day.queued).chain(&day.late_cancellations);
-            let floods = day.flooders.iter().map(|broker| format!("{broker} has flooded this day with claims."));
+            let floods =
+                day.flooders.iter().map(|broker| format!("{broker} has flooded this day with claims."));
             how.show(&day, listing_on(&day.day, all.map(holding_in_words).chain(floods), day.height))
         }),
         Command::Free { id, day, minutes, how } => how.run(|gateway| {
@@ -158,8 +171,9 @@ fn holding_in_words(holding: &Holding) -> String {
 }
 
 fn in_words(facility: &Facility) -> String {
-    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded, .. } =
-        facility;
+    let Facility {
+        id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded, ..
+    } = facility;
     let mut lines = vec![
         format!("{id} is {name:?}, owned by {owner}. This is version {version}."),
         format!(

@@ -127,7 +127,9 @@ impl Clerk<'_> {
             (if is_own { Verdict::Already } else { Verdict::Taken }, row.to_string())
         };
         if let Some((registry, broker)) = &self.dry_run {
-            if registry.right(*broker, key.as_str().as_bytes()) == Right::None || registry.has_frozen(key.as_str().as_bytes()) {
+            if registry.right(*broker, key.as_str().as_bytes()) == Right::None
+                || registry.has_frozen(key.as_str().as_bytes())
+            {
                 return Ok((Verdict::Denied, format!("{} may not write it", self.broker)));
             }
             let Reading { row, height, .. } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;

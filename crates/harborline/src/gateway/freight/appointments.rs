@@ -97,7 +97,10 @@ pub async fn list_appointments(
 
 /// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
 #[utoipa::path(get, path = "/v1/stranded-appointments", params(Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
-pub async fn stranded_appointments(State(gateway): Shared, Query(since): Query<Since>) -> Reply<Appointments> {
+pub async fn stranded_appointments(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+) -> Reply<Appointments> {
     Ok(Json(gateway.freight_since(since).await?.stranded_appointments().await?))
 }
 

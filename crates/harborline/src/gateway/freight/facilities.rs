@@ -85,7 +85,9 @@ pub async fn put_facility(
     Body(plan): Body<Plan>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value))
+    Ok(Json(
+        freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value,
+    ))
 }
 
 /// Change only some of a facility's plan, or make the facility.
@@ -110,7 +112,9 @@ pub async fn change_facility(
     Body(changes): Body<PlanChanges>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.change_facility(&id, &changes, replaces, edit.stranding(), once.key.as_deref()).await?.value))
+    Ok(Json(
+        freight.change_facility(&id, &changes, replaces, edit.stranding(), once.key.as_deref()).await?.value,
+    ))
 }
 
 /// Each door and time at which an appointment could start on one day.
@@ -164,13 +168,12 @@ pub async fn facility_changes(
         gateway.freight_since(Since { min_height: None }).await?.facility(&id).await?;
     }
     let place = gateway.client().await?.vouched_place(from);
-    let later =
-        stream::unfold(Some(freight.watch_facility(&id, place)?), async |watch| {
-            let mut watch = watch?;
-            let next = watch.next().await.map(|changes| changes.to.height());
-            let watch = next.is_ok().then_some(watch);
-            Some((next, watch))
-        });
+    let later = stream::unfold(Some(freight.watch_facility(&id, place)?), async |watch| {
+        let mut watch = watch?;
+        let next = watch.next().await.map(|changes| changes.to.height());
+        let watch = next.is_ok().then_some(watch);
+        Some((next, watch))
+    });
     let events = stream::iter([Ok(from)]).chain(later).map(move |next| match next {
         Ok(height) => event("changes", serde_json::json!({"height": height.0})).id(ids.at(height)),
         Err(error) => event("error", Problem { error: error.to_string() }),

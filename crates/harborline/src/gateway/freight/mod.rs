@@ -128,9 +128,7 @@ impl From<Error> for Refusal {
             Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::NotOwner { .. } => StatusCode::FORBIDDEN,
-            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => {
-                StatusCode::CONFLICT
-            }
+            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
         };
         Self(status, error.to_string())
     }
@@ -139,14 +137,17 @@ impl From<Error> for Refusal {
 impl FreightAnswer {
     /// An answer that says only how the request ended.
     pub fn new(result: Ending, message: String) -> Self {
-        let (appointment, space, current, current_space, holders, height, ticket, repeat) = Default::default();
+        let (appointment, space, current, current_space, holders, height, ticket, repeat) =
+            Default::default();
         Self { result, message, appointment, space, current, current_space, holders, height, ticket, repeat }
     }
 
     /// What a repeat is told first, if this answer has the booking as it now is.
     fn what_became_of_it(&self) -> String {
         let since = match (&self.appointment, &self.space) {
-            (Some(Appointment { state: State::Cancelled, .. }), _) => "has since been cancelled, and has no door".into(),
+            (Some(Appointment { state: State::Cancelled, .. }), _) => {
+                "has since been cancelled, and has no door".into()
+            }
             (Some(Appointment { state, .. }), _) if !state.holds_door() => "has since lost its door".into(),
             (Some(Appointment { stranded: Some(why), door, start, .. }), _) => {
                 format!("is now stranded at door {door}, {start}: {why}")

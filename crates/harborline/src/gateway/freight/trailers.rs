@@ -81,5 +81,7 @@ pub async fn release_space(
 ) -> Reply<FreightAnswer> {
     let (once, freight) = gateway.freight_for(&headers).await?;
     let released = freight.release_space(&id, &day, &booking, once.key.as_deref()).await;
-    FreightAnswer::of(released, |()| FreightAnswer::new(Ending::Done, format!("Gave back {booking} on {} on {day}", id.trim())))
+    FreightAnswer::of(released, |()| {
+        FreightAnswer::new(Ending::Done, format!("Gave back {booking} on {} on {day}", id.trim()))
+    })
 }

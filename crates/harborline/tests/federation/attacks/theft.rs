@@ -224,7 +224,10 @@ fn a_token_can_neither_redirect_the_loads_at_its_brokers_facility_nor_touch_a_re
     let mut plan: Value =
         serde_json::from_str(thief.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap()).unwrap();
     plan["seal_to"] = key.public().to_string().into();
-    has(&thief.post("/v1/transactions", json!({"writes": {place: plan.to_string()}})), json!({"outcome": "denied"}));
+    has(
+        &thief.post("/v1/transactions", json!({"writes": {place: plan.to_string()}})),
+        json!({"outcome": "denied"}),
+    );
     let marker = "@b1/.requests/00/00";
     for (request, body) in [
         ("POST /v1/transactions", json!({"writes": {marker: null}})),
@@ -517,7 +520,11 @@ fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() 
         let real = thief.client().get(&[record_key("b0", &id)], Height(0)).await.unwrap();
         let nine = json!([wish.start.parse::<jiff::Timestamp>().unwrap().as_second() / 60, 30, null]);
         let writes = [
-            ("new book", json!(["book", "ord-9", nine, {"details": {}, "load": "L2"}]), real.rows[0].value().unwrap().as_bytes()[16..].to_vec()),
+            (
+                "new book",
+                json!(["book", "ord-9", nine, {"details": {}, "load": "L2"}]),
+                real.rows[0].value().unwrap().as_bytes()[16..].to_vec(),
+            ),
             ("new move", json!(["move", id, nine, null]), proofs::codec::encode(&"0")),
             ("new cancel", json!(["cancel", id]), proofs::codec::encode(&"null")),
         ];
@@ -536,7 +543,11 @@ fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() 
         ask("POST /v1/appointments", "book", json!(wish)),
         ask(&format!("DELETE /v1/appointments/{id}"), "cancel", Value::Null),
         ask("POST /v1/appointments", "new book", json!(wish)),
-        ask(&format!("POST /v1/appointments/{id}/move"), "new move", json!({"start": wish.start, "minutes": 30})),
+        ask(
+            &format!("POST /v1/appointments/{id}/move"),
+            "new move",
+            json!({"start": wish.start, "minutes": 30}),
+        ),
         ask(&format!("DELETE /v1/appointments/{id}"), "new cancel", Value::Null),
     ];
     assert!(answers.iter().all(|(status, _)| *status == 409), "none was ever done: {answers:?}");

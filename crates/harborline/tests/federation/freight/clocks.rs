@@ -52,7 +52,8 @@ fn a_past_day_is_not_misread_however_often_the_slot_length_changes() {
     let owner = &federation.peers[0];
     for slot_minutes in [10, 30].repeat(17) {
         owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", slot_minutes));
-        let held = columns(&owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"], &["start", "minutes"]);
+        let held =
+            columns(&owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"], &["start", "minutes"]);
         assert_eq!(held, json!([["2024-01-01T08:20:00+00:00", 10]]), "the past has changed");
     }
 }
@@ -169,7 +170,10 @@ fn an_edit_names_an_appointment_that_has_begun_by_its_own_start() {
 /// At any hour of UTC, one of the two lies on another day by its facility's clocks.
 #[test]
 fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
-    let rows = [planted('1', hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1), planted('2', hours_on(60 * 24), 14, 1)];
+    let rows = [
+        planted('1', hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1),
+        planted('2', hours_on(60 * 24), 14, 1),
+    ];
     let federation = Federation::with_rows("--peers 1", &rows);
     let (acme, early, late) = (&federation.peers[0], "1".repeat(20), "2".repeat(20));
     let feed = acme.send("GET /v1/calendar.ics", &[], "").into_body().read_to_string().unwrap();
@@ -191,11 +195,16 @@ fn the_last_day_that_can_be_booked_loses_no_appointment() {
 
 #[test]
 fn the_last_day_that_can_be_booked_makes_no_request_panic() {
-    let rows = [("b0", old_facility(always_open("UTC", 30))), ("b2", json!({"facility/f/9001-01-01T00:00Z a": "x"}))];
+    let rows = [
+        ("b0", old_facility(always_open("UTC", 30))),
+        ("b2", json!({"facility/f/9001-01-01T00:00Z a": "x"})),
+    ];
     let federation = Federation::with_rows("", &rows);
     let acme = &federation.peers[1];
     for day in ["1970-01-01", "9000-12-31"] {
-        for path in ["appointments", "facilities/F/day", "facilities/F/free"] { acme.get(&format!("/v1/{path}?day={day}")); }
+        for path in ["appointments", "facilities/F/day", "facilities/F/free"] {
+            acme.get(&format!("/v1/{path}?day={day}"));
+        }
     }
     let request = with(wish("F", "08:00", 60, "L1"), json!({"start": "9000-12-31T23:30:00Z"}));
     // Any answer will do. A panic closes the connection without one.

@@ -129,7 +129,10 @@ fn no_edit_silently_strands_an_appointment_or_oversells_a_trailer() {
         owner.refuses(409, put, with(doors.clone(), edit), "would strand b1's appointment");
     }
     owner.expect(200, put, with(doors.clone(), json!({"slot_minutes": 20})));
-    has(&bolt.post("/v1/appointments", with(wish("F", "08:40", 20, "L2"), json!({"door": "2"}))), json!({"result": "taken"}));
+    has(
+        &bolt.post("/v1/appointments", with(wish("F", "08:40", 20, "L2"), json!({"door": "2"}))),
+        json!({"result": "taken"}),
+    );
 
     // Finer slots leave the appointment all of its time.
     let closed = json!({"slot_minutes": 15, "closures": [{"start": DAY, "end": DAY, "door": "1"}]});

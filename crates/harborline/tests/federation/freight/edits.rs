@@ -18,7 +18,8 @@ fn a_whole_plan_drops_a_closure_to_come_only_if_it_names_the_version_that_has_th
     let (owner, put) = (&federation.peers[0], "PUT /v1/facilities/F");
     let past = json!({"start": "2020-01-01", "end": "2020-01-01"});
     owner.expect(200, put, closed(json!([past, {"start": DAY, "end": DAY}])));
-    let (morning, evening) = (json!({"start": DAY, "end": at("12:00")}), json!({"start": at("12:00"), "end": "2100-01-05"}));
+    let (morning, evening) =
+        (json!({"start": DAY, "end": at("12:00")}), json!({"start": at("12:00"), "end": "2100-01-05"}));
     for closures in [json!([]), json!([morning]), json!([{"start": DAY, "end": DAY, "door": "A"}])] {
         owner.refuses(409, put, closed(closures), "which this plan would drop");
     }
@@ -49,7 +50,9 @@ fn the_command_changes_only_what_it_is_given() {
     has(&stored, json!({"name": "Depot", "doors": ["A", "C"], "hours": blocked["hours"]}));
     assert_eq!(columns(&stored["closures"], &["start"]), json!([[DAY], ["2100-02-01"]]));
     assert_eq!(put(&block), blocked);
-    federation.run(&format!("facility put F --reopen --replaces {}", blocked["version"])).says(1, "has been changed");
+    federation
+        .run(&format!("facility put F --reopen --replaces {}", blocked["version"]))
+        .says(1, "has been changed");
     has(&put("--reopen"), json!({"closures": [], "name": "Depot"}));
 }
 
@@ -88,7 +91,8 @@ async fn every_holder_hears_of_an_edit_that_strands_more_than_one_transaction_ca
     let (_, acme) = federation.program(&client, 1).await;
     for hour in 0..HOURS {
         let book = async |nth| {
-            let request = AppointmentRequest::new("F", &at(&format!("{:02}:00", 6 + hour)), 60, &format!("L{nth}"));
+            let request =
+                AppointmentRequest::new("F", &at(&format!("{:02}:00", 6 + hour)), 60, &format!("L{nth}"));
             acme.book(&request, None).await.unwrap()
         };
         join_all((0..DOORS).map(book)).await;
@@ -97,7 +101,8 @@ async fn every_holder_hears_of_an_edit_that_strands_more_than_one_transaction_ca
     let mut hears = async |kind, sequence| {
         let mut ids = std::collections::BTreeSet::new();
         while ids.len() < DOORS * HOURS {
-            let changes = tokio::time::timeout(crate::harness::PATIENCE, feed.next()).await.unwrap().unwrap().changes;
+            let changes =
+                tokio::time::timeout(crate::harness::PATIENCE, feed.next()).await.unwrap().unwrap().changes;
             for change in changes {
                 assert_eq!((change.kind, change.appointment.sequence), (kind, sequence));
                 assert!(ids.insert(change.appointment.id));

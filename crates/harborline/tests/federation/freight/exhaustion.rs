@@ -16,7 +16,9 @@ use crate::harness::{Federation, Peer};
 
 /// A federation whose facility F is from protocol version 1, under which a rival put rubbish at names that `start` so.
 fn littered(doors: &[&str], start: &str, megabytes: usize) -> Federation {
-    let rubbish = Map::from_iter((0..64 * megabytes).map(|nth| (format!("{start}~{nth:06}"), json!("x".repeat(16384)))));
+    let rubbish = Map::from_iter(
+        (0..64 * megabytes).map(|nth| (format!("{start}~{nth:06}"), json!("x".repeat(16384)))),
+    );
     Federation::with_rows("", &[("b0", old_facility(plan(doors))), ("b2", rubbish.into())])
 }
 
@@ -74,16 +76,28 @@ async fn with_a_littered_noon() -> (Federation, Client, String) {
 /// Does `work` while the appointment `id` is moved from the morning to the afternoon and back, without a pause.
 async fn amid_moves<T>(acme: &Peer, id: &str, work: impl Future<Output = T>) -> T {
     let path = format!("/v1/appointments/{id}/move");
-    let move_it = move |acme: &Peer, is_back| _ = acme.post(&path, json!({"start": at(if is_back { "08:00" } else { "16:00" })}));
+    let move_it = move |acme: &Peer, is_back| {
+        _ = acme.post(&path, json!({"start": at(if is_back { "08:00" } else { "16:00" })}))
+    };
     amid(acme, move_it, work).await
 }
 
 /// Does `work` while `change` is made and then taken back, without a pause.
-async fn amid<T>(acme: &Peer, change: impl Fn(&Peer, bool) + Send + 'static, work: impl Future<Output = T>) -> T {
+async fn amid<T>(
+    acme: &Peer,
+    change: impl Fn(&Peer, bool) + Send + 'static,
+    work: impl Future<Output = T>,
+) -> T {
     let (acme, is_done) = (acme.clone(), Arc::new(AtomicBool::new(false)));
     let moves = std::thread::spawn({
         let is_done = is_done.clone();
-        move || [false, true].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)).for_each(|it| change(&acme, it))
+        move || {
+            [false, true]
+                .into_iter()
+                .cycle()
+                .take_while(|_| !is_done.load(Relaxed))
+                .for_each(|it| change(&acme, it))
+        }
     });
     let done = work.await;
     is_done.store(true, Relaxed);
@@ -98,7 +112,9 @@ async fn a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it
     let day = amid_moves(acme, &id, freight.day("F", DAY)).await.unwrap();
 
     let history = acme.get(&format!("/v1/appointments/{id}/history"));
-    let heights = Vec::from_iter(history["revisions"].as_array().unwrap().iter().map(|it| it["height"].as_u64().unwrap()));
+    let heights = Vec::from_iter(
+        history["revisions"].as_array().unwrap().iter().map(|it| it["height"].as_u64().unwrap()),
+    );
     let is_morning_at = |Height(height)| heights.iter().filter(|moved| **moved <= height).count() % 2 == 1;
     let start = at(if is_morning_at(Height(day.height)) { "08:00" } else { "16:00" });
     assert_eq!(Vec::from_iter(day.holdings.iter().map(|each| (&each.start, each.minutes))), [(&start, 30)]);
@@ -131,7 +147,8 @@ async fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() 
     // The traffic is at another facility, so the edit conflicts with none of it.
     federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
     let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
-    let saved = amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
+    let saved =
+        amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
     assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
 }
 

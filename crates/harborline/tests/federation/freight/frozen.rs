@@ -12,7 +12,9 @@ impl Federation {
     /// A federation that begins with some brokers' rows.
     pub fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
         let mut lines = String::new();
-        for (broker, (key, value)) in rows.iter().flat_map(|(by, rows)| rows.as_object().unwrap().iter().map(move |it| (by, it))) {
+        for (broker, (key, value)) in
+            rows.iter().flat_map(|(by, rows)| rows.as_object().unwrap().iter().map(move |it| (by, it)))
+        {
             lines += &format!("{}\n", json!({"key": key, "value": as_text(value), "broker": broker}));
         }
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -33,14 +35,22 @@ pub fn old_facility(plan: Value) -> Value {
 }
 
 /// Version 1's rows of an appointment at F, whose id is one digit repeated.
-pub fn old_appointment(broker: &str, digit: char, door: &str, start: &str, cells: i64, cell_minutes: i64) -> Value {
+pub fn old_appointment(
+    broker: &str,
+    digit: char,
+    door: &str,
+    start: &str,
+    cells: i64,
+    cell_minutes: i64,
+) -> Value {
     let id = digit.to_string().repeat(20);
     let record = json!({
         "id": id, "facility": "F", "door": door, "start": start, "minutes": cells * cell_minutes,
         "cell_minutes": cell_minutes, "state": "booked", "sequence": 0,
     });
     let cell = |nth| {
-        let start = start.parse::<jiff::Timestamp>().unwrap() + jiff::SignedDuration::from_mins(cell_minutes * nth);
+        let start =
+            start.parse::<jiff::Timestamp>().unwrap() + jiff::SignedDuration::from_mins(cell_minutes * nth);
         (format!("facility/f/{} {}", start.strftime("%Y-%m-%dT%H:%MZ"), door.to_lowercase()), json!(id))
     };
     let records = ["appointments".into(), format!("days/{}", &start[..10])]
@@ -59,15 +69,20 @@ fn request(door: &str, clock: &str, minutes: u32) -> Value {
 #[test]
 fn a_cell_keeps_the_length_that_it_was_booked_with_and_cells_that_overlap_are_both_disputed() {
     // The owner put a plan with shorter cells over one under which b1 had booked.
-    let federation = Federation::with_rows("", &[
-        ("b0", old_facility(always_open("UTC", 5))),
-        ("b1", old_appointment("b1", '1', "A", &utc("08:00"), 4, 15)),
-        ("b2", old_appointment("b2", '2', "A", &utc("08:05"), 1, 5)),
-        ("b1", old_appointment("b1", '3', "A", &utc("10:00"), 1, 15)),
-        ("b2", old_appointment("b2", '4', "A", &utc("11:00"), 1, 5)),
-    ]);
+    let federation = Federation::with_rows(
+        "",
+        &[
+            ("b0", old_facility(always_open("UTC", 5))),
+            ("b1", old_appointment("b1", '1', "A", &utc("08:00"), 4, 15)),
+            ("b2", old_appointment("b2", '2', "A", &utc("08:05"), 1, 5)),
+            ("b1", old_appointment("b1", '3', "A", &utc("10:00"), 1, 15)),
+            ("b2", old_appointment("b2", '4', "A", &utc("11:00"), 1, 5)),
+        ],
+    );
     let [owner, acme, bolt, late] = &federation.peers[..] else { panic!() };
-    let day = || columns(&owner.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["minutes", "disputed"]);
+    let day = || {
+        columns(&owner.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["minutes", "disputed"])
+    };
     assert_eq!(day(), json!([[60, true], [5, true], [15, null], [5, null]]));
     let [first, second, third] = ['1', '2', '3'].map(|digit| digit.to_string().repeat(20));
     assert!(acme.get(&format!("/v1/appointments/{first}"))["stranded"].is_string());
@@ -77,7 +92,8 @@ fn a_cell_keeps_the_length_that_it_was_booked_with_and_cells_that_overlap_are_bo
     }
     // No holder can stretch its cell over a later booking by its record.
     let stretched = old_appointment("b2", '4', "A", &utc("11:00"), 1, 15);
-    let (key, record) = stretched.as_object().unwrap().iter().find(|(key, _)| key.contains("appointments")).unwrap();
+    let (key, record) =
+        stretched.as_object().unwrap().iter().find(|(key, _)| key.contains("appointments")).unwrap();
     bolt.ask("POST /v1/transactions", &[], &json!({"writes": {key: record.to_string()}}).to_string());
 
     bolt.expect(200, &format!("DELETE /v1/appointments/{second}"), Value::Null);
@@ -90,13 +106,21 @@ fn a_cell_keeps_the_length_that_it_was_booked_with_and_cells_that_overlap_are_bo
 
 #[test]
 fn an_old_appointment_keeps_a_door_that_had_left_the_plan_and_is_moved_and_cancelled_whole() {
-    let federation = Federation::with_rows("--peers 2", &[
-        ("b0", old_facility(always_open("UTC", 30))),
-        ("b1", old_appointment("b1", '1', "B", &utc("23:35"), 12, 5)),
-    ]);
-    let ([owner, acme], path) = (&federation.peers.as_chunks().0[0], format!("/v1/appointments/{}", "1".repeat(20)));
-    let held = |day| columns(&owner.get(&format!("/v1/facilities/F/day?day={day}"))["holdings"], &["start", "minutes"]);
-    let listed = |day| columns(&acme.get(&format!("/v1/appointments?day={day}"))["appointments"], &["start", "minutes"]);
+    let federation = Federation::with_rows(
+        "--peers 2",
+        &[
+            ("b0", old_facility(always_open("UTC", 30))),
+            ("b1", old_appointment("b1", '1', "B", &utc("23:35"), 12, 5)),
+        ],
+    );
+    let ([owner, acme], path) =
+        (&federation.peers.as_chunks().0[0], format!("/v1/appointments/{}", "1".repeat(20)));
+    let held = |day| {
+        columns(&owner.get(&format!("/v1/facilities/F/day?day={day}"))["holdings"], &["start", "minutes"])
+    };
+    let listed = |day| {
+        columns(&acme.get(&format!("/v1/appointments?day={day}"))["appointments"], &["start", "minutes"])
+    };
     assert_eq!([held(DAY), listed(DAY)], [(); 2].map(|()| json!([[utc("23:35"), 60]])));
     has(&acme.get(&path), json!({"door": "B", "stranded": "F has no door B. Its doors are A"}));
 
@@ -116,7 +140,8 @@ fn an_old_appointment_keeps_a_door_that_had_left_the_plan_and_is_moved_and_cance
 fn an_old_record_that_lacks_a_cell_is_shown_to_have_lost_its_door() {
     let mut rows = old_appointment("b0", '1', "A", &utc("08:00"), 4, 15);
     rows.as_object_mut().unwrap().remove(&format!("facility/f/{DAY}T08:30Z a")).unwrap();
-    let federation = Federation::with_rows("--peers 1", &[("b0", old_facility(always_open("UTC", 15))), ("b0", rows)]);
+    let federation =
+        Federation::with_rows("--peers 1", &[("b0", old_facility(always_open("UTC", 15))), ("b0", rows)]);
     let (acme, path) = (&federation.peers[0], format!("/v1/appointments/{}", "1".repeat(20)));
     has(&acme.get(&path), json!({"minutes": 60, "stranded": "door A is no longer held for it"}));
     has(&acme.post(&format!("{path}/move"), json!({"start": utc("08:00")})), json!({"result": "booked"}));
@@ -131,14 +156,19 @@ fn one_feed_and_one_history_go_across_the_switch() {
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
     let id = moved["appointment"]["id"].as_str().unwrap();
     let from = &old.answer("release")["height"];
-    let watch = || Running::start(&mut federation.command(&format!("appointment watch --json --broker b1 --from {from}")));
+    let watch = || {
+        Running::start(
+            &mut federation.command(&format!("appointment watch --json --broker b1 --from {from}")),
+        )
+    };
     let next = |watch: &Running| {
         let change: Value = serde_json::from_str(&watch.line_with("kind")).unwrap();
         json!([change["kind"], change["appointment"]["load"]])
     };
     let reads = || {
         let paths = ["appointments", "facilities/ORD-17/free", "facilities/ORD-17/day", "trailers"];
-        let paths = paths.map(|path| format!("/v1/{path}?day={DAY}")).into_iter().chain(["/v1/facilities".into()]);
+        let paths =
+            paths.map(|path| format!("/v1/{path}?day={DAY}")).into_iter().chain(["/v1/facilities".into()]);
         Vec::from_iter(paths.map(|path| with(acme.get(&path), json!({"height": null}))))
     };
     let (early, before) = (watch(), reads());
@@ -163,7 +193,8 @@ fn one_feed_and_one_history_go_across_the_switch() {
         assert_eq!([next(&watch), next(&watch)], [json!(["moved", "moved"]), json!(["stranded", "moved"])]);
     }
     let history = acme.get(&format!("/v1/appointments/{id}/history"))["revisions"].clone();
-    let revisions = Value::from_iter(history.as_array().unwrap().iter().map(|it| it["appointment"]["change"].clone()));
+    let revisions =
+        Value::from_iter(history.as_array().unwrap().iter().map(|it| it["appointment"]["change"].clone()));
     assert_eq!(revisions, json!(["booked", "moved", "moved", "stranded"]));
     for (revision, clock) in history.as_array().unwrap().iter().zip(["12:00", "13:00", "16:00", "16:00"]) {
         let height = &revision["height"];

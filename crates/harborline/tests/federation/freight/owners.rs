@@ -10,14 +10,21 @@ use crate::harness::{Federation, Peer, has};
 
 /// The page of [`DAY`].
 pub fn page() -> Page {
-    Page::new((format!("{DAY}T00:00:00Z").parse::<jiff::Timestamp>().unwrap().as_second() / 86_400) as u32).unwrap()
+    Page::new((format!("{DAY}T00:00:00Z").parse::<jiff::Timestamp>().unwrap().as_second() / 86_400) as u32)
+        .unwrap()
 }
 
 /// Saves `plan` as that of the facility F or of the run of T, and lists it.
 pub fn publishing(kind: Kind, plan: &Value) -> Claims {
     let (label, page) = if kind == Kind::Facility { ("f", None) } else { ("t", Some(page())) };
     let (name, plan) = (Name::new(kind, label).unwrap(), proofs::Value::new(plan.to_string()).unwrap());
-    let plans = List::first_of([Publication { name, page, listing: Some(plan.clone()), plan, lanes: List::default() }]);
+    let plans = List::first_of([Publication {
+        name,
+        page,
+        listing: Some(plan.clone()),
+        plan,
+        lanes: List::default(),
+    }]);
     Claims { plans, ..Claims::default() }
 }
 
@@ -52,7 +59,10 @@ fn no_rival_gets_the_names(federation: &Federation) {
         rogue.refuses(403, &format!("PUT /v1/trailers/t/{day}"), json!({"pallets": 4}), "belongs to b0");
     }
     let facility = json!({"id": "F", "plan": plan(&["A"]), "name": "Rogue's", "time_zone": "UTC"});
-    for claims in [publishing(Kind::Facility, &facility), publishing(Kind::Trailer, &json!({"trailer": "T", "pallets": 9}))] {
+    for claims in [
+        publishing(Kind::Facility, &facility),
+        publishing(Kind::Trailer, &json!({"trailer": "T", "pallets": 9})),
+    ] {
         federation.sign(1, &claims).unwrap();
         let deeds = List::first_of([claims.plans[0].name.clone()]);
         let denied = client::Error::ClaimDenied(proofs::claims::Refusal::NameTaken);
@@ -62,10 +72,19 @@ fn no_rival_gets_the_names(federation: &Federation) {
     acme.appoint(wish("F", "08:00", 30, "L1"));
     has(&book_space(acme, "T", 1), json!({"result": "booked"}));
     for (peer, load) in [(owner, json!("L1")), (rogue, Value::Null)] {
-        assert_eq!(columns(&peer.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["load"]), json!([[load]]));
-        assert_eq!(columns(&peer.get(&format!("/v1/trailers/T/{DAY}"))["bookings"], &["load"]), json!([[load]]));
+        assert_eq!(
+            columns(&peer.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["load"]),
+            json!([[load]])
+        );
+        assert_eq!(
+            columns(&peer.get(&format!("/v1/trailers/T/{DAY}"))["bookings"], &["load"]),
+            json!([[load]])
+        );
     }
-    assert_eq!(columns(&acme.get("/v1/facilities")["facilities"], &["owner", "name"]), json!([["b0", "Cross-dock"]]));
+    assert_eq!(
+        columns(&acme.get("/v1/facilities")["facilities"], &["owner", "name"]),
+        json!([["b0", "Cross-dock"]])
+    );
     let runs = acme.get(&format!("/v1/trailers?day={DAY}"));
     assert_eq!(columns(&runs["trailers"], &["owner", "pallets"]), json!([["b0", 4]]));
 }
@@ -73,11 +92,23 @@ fn no_rival_gets_the_names(federation: &Federation) {
 #[test]
 fn no_stolen_peer_rival_or_steward_can_hand_over_a_name_or_redirect_its_loads() {
     let federation = Federation::start("--peers 3 --steward 2");
-    let keys = ["~facility/f/deed", "~facility/f/A/plan", "~trailer/t/deed", "facility/f", "facility/f/plan", "facility/f/plan/deed"];
-    let keys = Vec::from_iter(keys.map(String::from).into_iter().chain(["t", "t/deed"].map(|it| format!("space/{DAY}/{it}"))));
+    let keys = [
+        "~facility/f/deed",
+        "~facility/f/A/plan",
+        "~trailer/t/deed",
+        "facility/f",
+        "facility/f/plan",
+        "facility/f/plan/deed",
+    ];
+    let keys = Vec::from_iter(
+        keys.map(String::from).into_iter().chain(["t", "t/deed"].map(|it| format!("space/{DAY}/{it}"))),
+    );
     let no_one_writes = |value: Value| {
         for (peer, key) in federation.peers.iter().flat_map(|peer| keys.iter().map(move |key| (peer, key))) {
-            has(&peer.post("/v1/transactions", json!({"writes": {key: value}})), json!({"outcome": "denied"}));
+            has(
+                &peer.post("/v1/transactions", json!({"writes": {key: value}})),
+                json!({"outcome": "denied"}),
+            );
         }
     };
     no_one_writes(json!("{}"));
@@ -92,7 +123,10 @@ fn a_name_is_still_its_makers_after_a_restore() {
     add_facility_and_run(&old.peers[0]);
     old.settle();
     old.out("export snapshot");
-    no_rival_gets_the_names(&Federation::start(&format!("--peers 3 --import {}", old.path("snapshot").display())));
+    no_rival_gets_the_names(&Federation::start(&format!(
+        "--peers 3 --import {}",
+        old.path("snapshot").display()
+    )));
 }
 
 #[test]
@@ -105,7 +139,10 @@ fn an_expelled_brokers_doors_and_pallets_are_free_and_nothing_is_booked_with_it(
     outcast.appoint(wish("F", "08:00", 240, "L9"));
     book_space(outcast, "T", 4);
     let early = acme.appoint(wish("Gone", "06:00", 60, "L0"));
-    has(&acme.post("/v1/appointments", wish("F", "08:00", 60, "L1")), json!({"result": "taken", "holders": ["b4"]}));
+    has(
+        &acme.post("/v1/appointments", wish("F", "08:00", 60, "L1")),
+        json!({"result": "taken", "holders": ["b4"]}),
+    );
 
     federation.out("resolution propose change --remove b4");
     (0..4).for_each(|broker| _ = federation.out(&format!("resolution sign change --broker b{broker}")));
@@ -117,7 +154,10 @@ fn an_expelled_brokers_doors_and_pallets_are_free_and_nothing_is_booked_with_it(
         assert!(answer["result"] == "denied" && answer.to_string().contains("expelled"), "{answer}");
     }
     has(&book_space(acme, "Gone", 1), json!({"result": "denied"}));
-    has(&acme.expect(200, &format!("DELETE /v1/appointments/{early}"), Value::Null), json!({"result": "done"}));
+    has(
+        &acme.expect(200, &format!("DELETE /v1/appointments/{early}"), Value::Null),
+        json!({"result": "done"}),
+    );
 
     acme.appoint(wish("F", "08:00", 60, "L1"));
     has(&book_space(acme, "T", 3), json!({"result": "booked"}));

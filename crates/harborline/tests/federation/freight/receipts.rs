@@ -32,7 +32,8 @@ fn a_receipt_says_which_door_and_time_it_proves_and_between_which_heights() {
     verify(&federation, &id, "booked").says(0, &held);
     let moved = &acme.post(&format!("{path}/move"), json!({"start": at("07:30"), "minutes": 60}))["height"];
     let verified = verify(&federation, &id, "moved");
-    for words in ["for 60 minutes.", &format!("stood from height {moved} of generation 0"), "and still stood"] {
+    for words in ["for 60 minutes.", &format!("stood from height {moved} of generation 0"), "and still stood"]
+    {
         verified.says(0, words);
     }
     let cancelled = &acme.expect(200, &format!("DELETE {path}"), Value::Null)["height"];
@@ -45,10 +46,13 @@ fn a_receipt_says_which_door_and_time_it_proves_and_between_which_heights() {
 #[test]
 fn a_rival_gets_no_receipt_for_a_door_by_copying_another_brokers_record() {
     let (federation, id) = with_an_appointment();
-    let record = |broker| format!("@{broker}/.requests/{}/{}", &id[..2], &id[2..]).parse::<proofs::Key>().unwrap();
+    let record =
+        |broker| format!("@{broker}/.requests/{}/{}", &id[..2], &id[2..]).parse::<proofs::Key>().unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (rogue, _) = federation.program(&client::Client::connect(federation.client_config()).unwrap(), 2).await;
-        let copy = rogue.client().get(&[record("b1")], Default::default()).await.unwrap().rows[0].value().cloned();
+        let (rogue, _) =
+            federation.program(&client::Client::connect(federation.client_config()).unwrap(), 2).await;
+        let copy =
+            rogue.client().get(&[record("b1")], Default::default()).await.unwrap().rows[0].value().cloned();
         rogue.request().put(&[(record("b2"), Some(copy.unwrap()))]).await.unwrap();
     });
     federation.run(&format!("appointment receipt {id} forged --broker b2")).says(1, "has no appointment");
@@ -59,11 +63,14 @@ fn a_rival_gets_no_receipt_for_a_door_by_copying_another_brokers_record() {
 
 #[test]
 fn a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced() {
-    let rows = [("b0", old_facility(plan(&["A"]))), ("b1", old_appointment("b1", '1', "A", &at("09:00"), 2, 15))];
+    let rows =
+        [("b0", old_facility(plan(&["A"]))), ("b1", old_appointment("b1", '1', "A", &at("09:00"), 2, 15))];
     let federation = Federation::with_rows("--peers 2 --shards 2", &rows);
     let ids = [federation.peers[1].appoint(wish("F", "08:00", 30, "L1")), "1".repeat(20)];
     for when in ["before", "after"] {
-        ids.iter().for_each(|id| verify(&federation, id, &format!("{when}-{id}")).says(0, r#"So b1 held door "A""#));
+        ids.iter().for_each(|id| {
+            verify(&federation, id, &format!("{when}-{id}")).says(0, r#"So b1 held door "A""#)
+        });
         federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["B", "A"]));
     }
 }
@@ -119,10 +126,13 @@ fn a_receipt_of_version_1_needs_all_of_its_cells_and_the_plan_that_its_facility_
     let old = Version1::open();
     let (federation, id) = (&old.federation, "a".repeat(20));
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
-    for (peer, rows) in [(owner, old_facility(plan(&["A"]))), (acme, old_appointment("b1", 'a', "A", &at("08:00"), 2, 15))] {
+    for (peer, rows) in
+        [(owner, old_facility(plan(&["A"]))), (acme, old_appointment("b1", 'a', "A", &at("08:00"), 2, 15))]
+    {
         peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
     }
-    verify(federation, &id, "booked").says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
+    verify(federation, &id, "booked")
+        .says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
     for (fake, change, cells) in [
         ('4', json!({"start": format!("{DAY}T15:05:00Z")}), &["15:05Z a"][..]),
         ('5', json!({"minutes": 0}), &[]),
@@ -166,6 +176,10 @@ fn a_receipt_of_version_1_needs_all_of_its_cells_and_the_plan_that_its_facility_
 
     // A receipt may lack a block from before a recovery. Without that plan it does not prove its door.
     owner.put(json!({"facility/ord-17/plan": "{}"}));
-    let record = format!("@b1/.freight/appointments/{}", old.answer("after-rekey")["appointment"]["id"].as_str().unwrap());
-    verify_changed(federation, &record, "unproved", without_block).says(1, "lacks the plan that would prove its door");
+    let record = format!(
+        "@b1/.freight/appointments/{}",
+        old.answer("after-rekey")["appointment"]["id"].as_str().unwrap()
+    );
+    verify_changed(federation, &record, "unproved", without_block)
+        .says(1, "lacks the plan that would prove its door");
 }

@@ -43,13 +43,19 @@ fn a_request_is_the_same_in_any_spelling_and_another_is_told_whether_the_first_w
     let again = move_to(&id.to_uppercase(), format!("{DAY}T16:00:00+00:00"), "b");
     has(&again, json!({"repeat": true, "appointment": moved["appointment"]}));
 
-    let space = |trailer, body| keyed(acme, "space", &format!("POST /v1/trailers/{trailer}/{DAY}/space"), body).1;
+    let space =
+        |trailer, body| keyed(acme, "space", &format!("POST /v1/trailers/{trailer}/{DAY}/space"), body).1;
     let sold = space("T", json!({"pallets": 4, "load": "L1"}));
-    has(&space("t", json!({"pallets": 4, "load": "L1", "details": {}})), json!({"repeat": true, "space": sold["space"]}));
+    has(
+        &space("t", json!({"pallets": 4, "load": "L1", "details": {}})),
+        json!({"repeat": true, "space": sold["space"]}),
+    );
 
     let taken = with(wish("M", "10:00", 60, "L2"), json!({"door": "B"}));
     has(&keyed(acme, "refused", BOOK, taken).1, json!({"result": "taken"}));
-    for (key, words) in [("in", format!("was saved at height {}", saved["height"])), ("refused", "saved nothing".into())] {
+    for (key, words) in
+        [("in", format!("was saved at height {}", saved["height"])), ("refused", "saved nothing".into())]
+    {
         let (status, answer) = keyed(acme, key, BOOK, wish("M", "12:00", 60, "L3"));
         assert!(status >= 400 && answer.to_string().contains(&words), "{answer}");
     }
@@ -63,7 +69,9 @@ fn a_retry_with_no_key_finds_its_appointment_only_while_that_stands() {
     let request = &wish("M", "08:00", 60, "L1");
     let book = |peer: &Peer| peer.post("/v1/appointments", request.clone());
     let together = thread::scope(|scope| {
-        [acme, sibling, acme, sibling].map(|peer| scope.spawn(move || book(peer))).map(|each| each.join().unwrap())
+        [acme, sibling, acme, sibling]
+            .map(|peer| scope.spawn(move || book(peer)))
+            .map(|each| each.join().unwrap())
     });
     assert_eq!(together.iter().filter(|answer| answer["repeat"] == false).count(), 1, "{together:?}");
     let same = json!({"result": "booked", "appointment": together[0]["appointment"], "height": together[0]["height"]});
@@ -74,12 +82,19 @@ fn a_retry_with_no_key_finds_its_appointment_only_while_that_stands() {
     // A request key, other details and another broker each make a true twin.
     let twin = keyed(acme, "twin", BOOK, request).1;
     has(&twin, json!({"result": "booked", "repeat": false}));
-    has(&acme.post("/v1/appointments", with(request.clone(), json!({"details": {"po": 1}}))), json!({"repeat": false}));
+    has(
+        &acme.post("/v1/appointments", with(request.clone(), json!({"details": {"po": 1}}))),
+        json!({"repeat": false}),
+    );
     has(&book(owner), json!({"result": "booked", "repeat": false}));
     assert_eq!(doors_held(acme), json!([["A"], ["B"], ["C"], ["D"]]));
 
     let cancel = |answer: &Value| {
-        acme.expect(200, &format!("DELETE /v1/appointments/{}", answer["appointment"]["id"].as_str().unwrap()), json!(null))
+        acme.expect(
+            200,
+            &format!("DELETE /v1/appointments/{}", answer["appointment"]["id"].as_str().unwrap()),
+            json!(null),
+        )
     };
     cancel(&together[0]);
     has(&book(acme), json!({"repeat": true, "appointment": twin["appointment"]}));
@@ -113,7 +128,8 @@ fn a_repeat_says_what_has_become_of_its_booking() {
     acme.expect(200, &format!("DELETE {path}"), Value::Null);
     [book(), move_on()].into_iter().for_each(|answer| says(answer, "has since been cancelled"));
     has(&book(), json!({"appointment": first}));
-    let command = format!("appointment book M {} --minutes 60 --load L1 --request-key in --broker b1", at("08:00"));
+    let command =
+        format!("appointment book M {} --minutes 60 --load L1 --request-key in --broker b1", at("08:00"));
     federation.run(&command).says(0, "has since been cancelled");
 
     let space = format!("/v1/trailers/T/{DAY}/space");

@@ -474,7 +474,11 @@ fn make_things_to_edit(peer: &Peer) -> Json {
 fn things_to_edit() -> [(String, String, Json); 2] {
     [
         ("/v1/facilities/F".into(), "~facility/f/A/plan".into(), plan(&["A", "B"])),
-        (format!("/v1/trailers/T/{DAY}"), format!("~trailer/t/A/planE{:x}", super::owners::page().day()), json!({"pallets": 3})),
+        (
+            format!("/v1/trailers/T/{DAY}"),
+            format!("~trailer/t/A/planE{:x}", super::owners::page().day()),
+            json!({"pallets": 3}),
+        ),
     ]
 }
 

@@ -32,7 +32,11 @@ fn an_appointment_keeps_all_of_its_time_whatever_becomes_of_the_slots_and_the_do
     let (federation, id) = with_an_appointment();
     let (owner, rival) = (&federation.peers[0], &federation.peers[2]);
     let put = |doors, slot_minutes: u32| {
-        owner.expect(200, "PUT /v1/facilities/F?strand=true", with(plan(doors), json!({"slot_minutes": slot_minutes})))
+        owner.expect(
+            200,
+            "PUT /v1/facilities/F?strand=true",
+            with(plan(doors), json!({"slot_minutes": slot_minutes})),
+        )
     };
     let book = || rival.post("/v1/appointments", with(wish("F", "08:05", 5, "L2"), json!({"door": "A"})));
     put(&["A"], 5);
@@ -72,7 +76,8 @@ fn with_a_crowded_appointment() -> (Federation, String) {
     let id = acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
     tokio::task::block_in_place(|| {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let (rogue, _) = federation.program(&client::Client::connect(federation.client_config()).unwrap(), 2).await;
+            let (rogue, _) =
+                federation.program(&client::Client::connect(federation.client_config()).unwrap(), 2).await;
             let crowd = |nth: u32| {
                 rogue.transact(move |tx| async move {
                     tx.claim(taking((1..=10).map(|lane| take(page().span().start().0 + 7 * nth, lane))));
@@ -89,7 +94,8 @@ fn with_a_crowded_appointment() -> (Federation, String) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cancellation_that_was_cut_short_is_whole_and_its_repeat_frees_nothing_that_has_been_booked_since() {
+async fn a_cancellation_that_was_cut_short_is_whole_and_its_repeat_frees_nothing_that_has_been_booked_since()
+{
     let (federation, id) = with_a_crowded_appointment();
     let (client, _) = federation.tapped_client(Duration::from_millis(300));
     let (_, freight) = federation.program(&client, 1).await;

@@ -25,21 +25,28 @@ fn rubbish_takes_no_held_door_and_fails_no_honest_request() {
         "facility/j/plan": forged("F", json!({})), format!("space/{DAY}/u"): "-6",
         pallet("0003"): junk, pallet("3"): "x", pallet("0007"): "x", pallet("free"): "-6",
     });
-    let federation = Federation::with_rows("", &[
-        ("b0", old_facility(plan(&["A", "B"]))),
-        ("b0", json!({format!("space/{DAY}/t"): {"trailer": "T", "positions": [1, 2, 3, 4, 5, 6]}})),
-        ("b1", old_appointment("b1", '1', "A", &at("08:00"), 4, 15)),
-        ("b1", json!({pallet("0001"): "2".repeat(20), pallet("0002"): "2".repeat(20)})),
-        ("b2", rubbish),
-    ]);
+    let federation = Federation::with_rows(
+        "",
+        &[
+            ("b0", old_facility(plan(&["A", "B"]))),
+            ("b0", json!({format!("space/{DAY}/t"): {"trailer": "T", "positions": [1, 2, 3, 4, 5, 6]}})),
+            ("b1", old_appointment("b1", '1', "A", &at("08:00"), 4, 15)),
+            ("b1", json!({pallet("0001"): "2".repeat(20), pallet("0002"): "2".repeat(20)})),
+            ("b2", rubbish),
+        ],
+    );
     let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
     let space = format!("/v1/trailers/T/{DAY}/space");
 
     // No raw write reaches what version 1 stored, or what seats write.
     owner.expect(200, "PUT /v1/facilities/New", plan(&["A"]));
     acme.appoint(wish("New", "08:00", 60, "L0"));
-    let rows = ["~facility/new/", "~facility/new/A/", "~held/B1/"].map(|folder| rogue.get(&format!("/v1/folders/{folder}")));
-    let new = rows.iter().flat_map(|rows| rows["rows"].as_array().unwrap()).map(|row| row["key"].as_str().unwrap().into());
+    let rows = ["~facility/new/", "~facility/new/A/", "~held/B1/"]
+        .map(|folder| rogue.get(&format!("/v1/folders/{folder}")));
+    let new = rows
+        .iter()
+        .flat_map(|rows| rows["rows"].as_array().unwrap())
+        .map(|row| row["key"].as_str().unwrap().into());
     let (run, record) = (format!("space/{DAY}/t"), format!("@b1/.freight/appointments/{id}"));
     let old = [cell("14:45Z a"), "facility/f/plan".into(), "facility/f".into(), pallet("0001"), run, record];
     assert_eq!(new.clone().count(), 5);
@@ -47,7 +54,8 @@ fn rubbish_takes_no_held_door_and_fails_no_honest_request() {
         let read = || rogue.get(&format!("/v1/keys/{}", key.replace(' ', "%20")))["value"].clone();
         let before = read();
         for value in [json!("mine"), Value::Null] {
-            let (status, answer) = rogue.ask("POST /v1/transactions", &[], &json!({"writes": {&key: value}}).to_string());
+            let (status, answer) =
+                rogue.ask("POST /v1/transactions", &[], &json!({"writes": {&key: value}}).to_string());
             assert!(answer["outcome"] == "denied" || status == 403, "{key}: {answer}");
         }
         assert!(before != Value::Null && read() == before, "{key}");
@@ -62,7 +70,10 @@ fn rubbish_takes_no_held_door_and_fails_no_honest_request() {
             ["b2", "B", at("11:00"), 15, null]
         ])
     );
-    assert_eq!(columns(&acme.get("/v1/facilities")["facilities"], &["id", "owner"]), json!([["F", "b0"], ["New", "b0"]]));
+    assert_eq!(
+        columns(&acme.get("/v1/facilities")["facilities"], &["id", "owner"]),
+        json!([["F", "b0"], ["New", "b0"]])
+    );
     assert_eq!(
         acme.get(&format!("/v1/facilities/F/free?day={DAY}"))["free"].as_array().unwrap().len(),
         48 - 4

@@ -217,8 +217,12 @@ fn after_a_theft() -> ([u8; 32], Row) {
     let written = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(federation.client_config()).unwrap();
         federation.program(&client, 2).await;
-        let earlier = client.get(&[record_key("b0", &id_for(sealing, "before"))], proofs::Height(0)).await.unwrap();
-        assert!(is_marker_of(earlier.rows[0].row().unwrap(), sealing, "12:00", "L1"), "a thief's guesses are blind");
+        let earlier =
+            client.get(&[record_key("b0", &id_for(sealing, "before"))], proofs::Height(0)).await.unwrap();
+        assert!(
+            is_marker_of(earlier.rows[0].row().unwrap(), sealing, "12:00", "L1"),
+            "a thief's guesses are blind"
+        );
         let height = proofs::Height(booked["height"].as_u64().unwrap());
         Vec::from_iter(client.block(height).await.unwrap().1.rows(height))
     });
@@ -281,7 +285,11 @@ async fn a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_i
     federation.out("rekey new.root --broker b1");
     let (_, started) = federation.program(&client, 1).await;
     for (freight, clock, load) in [(&running, "08:00", "L4471"), (&started, "10:00", "L4472")] {
-        assert_eq!(is_guessed(freight, clock, load).await, [false; 2], "a keeper is asked for the old key's marker");
+        assert_eq!(
+            is_guessed(freight, clock, load).await,
+            [false; 2],
+            "a keeper is asked for the old key's marker"
+        );
     }
 }
 
@@ -294,7 +302,8 @@ async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
     let request =
         AppointmentRequest { door: Some("A".into()), ..AppointmentRequest::new("F", &at("08:00"), 60, LOAD) };
     let booking = tokio::spawn(async move { freight.book(&request, Some("in")).await });
-    let offer = eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).cloned());
+    let offer =
+        eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).cloned());
     federation.out("rekey new.root --broker b1");
     *withheld.lock() = None;
     booking.await.unwrap().unwrap();

@@ -45,8 +45,13 @@ struct Failing(Arc<dyn Transport>, AtomicBool);
 impl Transport for Failing {
     fn send(&self, to: &Contact, message: Message) {
         let has_submitted = self.1.fetch_or(matches!(message, Message::Submit { .. }), Relaxed);
-        let is_listing =
-            matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::List { .. } | keeper::Question::Scan { .. }), .. });
+        let is_listing = matches!(
+            message,
+            Message::Ask {
+                question: Question::Keeper(keeper::Question::List { .. } | keeper::Question::Scan { .. }),
+                ..
+            }
+        );
         if !(has_submitted && is_listing) {
             self.0.send(to, message);
         }
@@ -83,7 +88,9 @@ impl Transport for Slow {
     fn send(&self, to: &Contact, message: Message) {
         let (is_set, barrier) = &*self.1;
         let keys = match &message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => keys.to_vec(),
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
+                keys.to_vec()
+            }
             Message::Ask { question: Question::Keeper(keeper::Question::Scan { scan, .. }), .. } => {
                 scan.ranges().iter().filter_map(|(range, _)| range.only_key()).collect()
             }
@@ -109,7 +116,8 @@ fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door(
     let id = acme.appoint(wish("F", "08:00", 60, "L1"));
     let read = async |freight: Freight| freight.appointments(DAY).await;
     let listed = read_across(&federation, is_record, read, || {
-        let moved = acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": "2100-01-11T10:00:00-06:00"}));
+        let moved =
+            acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": "2100-01-11T10:00:00-06:00"}));
         assert_eq!(moved["result"], "booked", "{moved}");
         (0..80).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         federation.settle();
@@ -140,7 +148,10 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_w
             (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         });
         let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
-        assert_eq!((shown.id.as_ref(), &*shown.door.to_lowercase(), shown.minutes, shown.disputed), (Some(&id), "a", old, false));
+        assert_eq!(
+            (shown.id.as_ref(), &*shown.door.to_lowercase(), shown.minutes, shown.disputed),
+            (Some(&id), "a", old, false)
+        );
     }
 }
 
@@ -178,7 +189,9 @@ fn is_plan(key: &str) -> bool {
 
 /// Saves the plan of F over and over, each time without the door A.
 fn keep_editing(owner: &Peer) {
-    (0..80).for_each(|count| _ = owner.expect(200, "PUT /v1/facilities/f?strand=true", plan(&[&count.to_string()])));
+    (0..80).for_each(|count| {
+        _ = owner.expect(200, "PUT /v1/facilities/f?strand=true", plan(&[&count.to_string()]))
+    });
 }
 
 #[test]

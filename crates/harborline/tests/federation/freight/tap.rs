@@ -67,7 +67,11 @@ struct Lag(Tap, Arc<Mutex<Option<Height>>>);
 impl Transport for Lag {
     fn send(&self, to: &Contact, mut message: Message) {
         match &mut message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. } | keeper::Question::Scan { at, .. }), .. } => {
+            Message::Ask {
+                question:
+                    Question::Keeper(keeper::Question::Read { at, .. } | keeper::Question::Scan { at, .. }),
+                ..
+            } => {
                 *at = self.1.lock().map_or(*at, At::Exactly);
             }
             Message::Ask { question: question @ Question::Tip, known, .. } => {

@@ -20,8 +20,12 @@ fn over(old: &Version1, key: &str) -> Value {
 fn freight_is_written_only_after_the_switch_and_what_was_booked_before_can_be_moved_and_cancelled() {
     let old = Version1::open();
     let [owner, acme, bolt, late] = &old.federation.peers[..] else { panic!() };
-    let (first, run) = (format!("/v1/appointments/{}", id(&old, "before-recovery", "appointment")), format!("/v1/trailers/T7/{DAY}"));
-    let later = old.answer("before-recovery")["appointment"]["start"].as_str().unwrap().replace("T08:00", "T08:30");
+    let (first, run) = (
+        format!("/v1/appointments/{}", id(&old, "before-recovery", "appointment")),
+        format!("/v1/trailers/T7/{DAY}"),
+    );
+    let later =
+        old.answer("before-recovery")["appointment"]["start"].as_str().unwrap().replace("T08:00", "T08:30");
     let writes = [
         (acme, format!("POST {first}/move"), json!({"start": later})),
         (acme, format!("DELETE /v1/appointments/{}", id(&old, "after-rekey", "appointment")), Value::Null),
@@ -42,21 +46,37 @@ fn freight_is_written_only_after_the_switch_and_what_was_booked_before_can_be_mo
     has(&old.repeat("rival").1, json!({"result": "booked", "repeat": true}));
 
     old.federation.switch();
-    has(&late.post("/v1/appointments", over(&old, "before-recovery")), json!({"result": "taken", "holders": ["b1"]}));
+    has(
+        &late.post("/v1/appointments", over(&old, "before-recovery")),
+        json!({"result": "taken", "holders": ["b1"]}),
+    );
     bolt.refuses(403, "PATCH /v1/facilities/ORD-17", json!({"name": "Mine"}), "belongs to b0");
     bolt.refuses(403, "PUT /v1/trailers/T7/2100-01-05", json!({"pallets": 4}), "belongs to b0");
     for (status, answer) in writes.iter().enumerate().map(send) {
-        assert!(status == 200 && [json!("booked"), json!("done"), Value::Null].contains(&answer["result"]), "{answer}");
+        assert!(
+            status == 200 && [json!("booked"), json!("done"), Value::Null].contains(&answer["result"]),
+            "{answer}"
+        );
     }
-    has(&acme.get(&first), json!({"start": later, "change": "moved", "load": "before-recovery", "stranded": null}));
+    has(
+        &acme.get(&first),
+        json!({"start": later, "change": "moved", "load": "before-recovery", "stranded": null}),
+    );
     has(&late.post("/v1/appointments", over(&old, "rival")), json!({"result": "taken", "holders": ["b2"]}));
     let held = json!([
-        ["before-recovery", "1", 90], ["moved", "1", 60], ["over after-rekey", "2", 30], ["over before-recovery", "1", 30],
-        ["rival", "1", 30], ["undelivered", "2", 30],
+        ["before-recovery", "1", 90],
+        ["moved", "1", 60],
+        ["over after-rekey", "2", 30],
+        ["over before-recovery", "1", 30],
+        ["rival", "1", 30],
+        ["undelivered", "2", 30],
     ]);
     let day = owner.get(&format!("/v1/facilities/ORD-17/day?day={DAY}"));
     assert_eq!(rows(&day["holdings"], &["load", "door", "minutes"]), held);
-    assert_eq!(rows(&owner.get(&run)["bookings"], &["load", "pallets"]), json!([["new", 16], ["pallets-rival", 10]]));
+    assert_eq!(
+        rows(&owner.get(&run)["bookings"], &["load", "pallets"]),
+        json!([["new", 16], ["pallets-rival", 10]])
+    );
 
     let again = old.repeat("after-rekey").1;
     has(&again["appointment"], old.answer("after-rekey")["appointment"].clone());
