@@ -40,6 +40,7 @@ pub fn name() -> Value {
         let runs = fit.chunk_by(|one, next| one + 1 == *next);
         String::from_iter(runs.map(|run| format!(r"\u{:04x}-\u{:04x}", run[0], run[run.len() - 1])))
     };
-    let (any, letter) = (class("a"), class(""));
+    // No accent combines with a digit, so only whole letters are found.
+    let (any, letter) = (class("0"), class(""));
     json!({"pattern": format!("^[{any}]*[{letter}][{any}]*$"), "maxLength": Name::BYTES_MAX})
 }
