@@ -12,7 +12,11 @@ FETCHES_AT_ONCE = 6
 
 
 def step(*words):
-    ended = subprocess.run(harborline("check", *words), capture_output=True, text=True)
+    return verdict_of(harborline("check", *words))
+
+
+def verdict_of(command: list[str]) -> dict:
+    ended = subprocess.run(command, capture_output=True, text=True)
     lines = ended.stdout.splitlines() or ["{}"]
     complaints = [line for line in lines if line.startswith("VIOLATION")][:3] + ended.stderr.splitlines()[:1]
     return {"ok": ended.returncode == 0, "complaints": complaints, "counts": json.loads(lines[-1])}

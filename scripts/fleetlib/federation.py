@@ -7,6 +7,7 @@ import shlex
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from . import Trouble, harborline, last_words
 
@@ -31,10 +32,14 @@ def start(args):
         "--hosts", ",".join(hosts), "--host-index", args.place, "--base-port", args.port + 1,
         "--seed", f"fleet {args.seed}", *shlex.split(args.dev_flags),
     )
-    with open(args.dir / "dev.log", "w") as log:
+    launch(args.dir, words)
+
+
+def launch(folder: Path, words: list[str]) -> None:
+    with open(folder / "dev.log", "w") as log:
         fcntl.flock(log, fcntl.LOCK_EX)
         dev = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-    (args.dir / "dev.pid").write_text(str(dev.pid))
+    (folder / "dev.pid").write_text(str(dev.pid))
 
 
 def await_ready(folder, seconds):

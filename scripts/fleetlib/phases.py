@@ -6,6 +6,9 @@ import subprocess
 
 from . import Trouble, harborline
 
+# These go through the gateways, which listen only on their own machines.
+FREIGHT = {"appointments", "freight", "door-race", "pallet-race"}
+
 
 @dataclasses.dataclass
 class Phase:

@@ -4,6 +4,7 @@ A machine that fails or goes away is left out and named. The figures of the rest
 if that machine had no load to offer.
 """
 
+import argparse
 import concurrent.futures
 import json
 import re
@@ -39,6 +40,20 @@ def run(args):
         return False
 
 
+def is_freight(args: argparse.Namespace) -> bool:
+    """With freight, the machine at place I runs the brokers that are I modulo the hosts, whose gateways it must have."""
+    kinds = {phase.workload in phases.FREIGHT for phase in args.phases}
+    if True not in kinds:
+        return False
+    if False in kinds:
+        raise Trouble("one run takes freight or plain keys: give the other phases to a second command")
+    if args.load_only or args.loaders:
+        raise Trouble("every machine offers freight through its own gateways: leave out --load-only and --loaders")
+    if args.brokers < args.peers and args.brokers % len(args.hosts):
+        raise Trouble("for freight, --brokers must be a multiple of the number of hosts, or at least --peers")
+    return True
+
+
 class Run:
     def __init__(self, args, exchange):
         self.args, self.exchange, self.is_first = args, exchange, args.place == FIRST
@@ -46,6 +61,8 @@ class Run:
         self.began, self.troubles, self.blocks = time.time(), [], []
         # The lowest parts have the busiest brokers, and the first hosts the most peers.
         self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or args.loaders]
+        if is_freight(args):
+            self.loaders.reverse()
         self.part = f"{self.loaders.index(args.place)}/{len(self.loaders)}" if args.place in self.loaders else None
 
     def take_part(self):
@@ -83,7 +100,7 @@ class Run:
         exchange.publish("ready", True)
         if self.is_first:
             present = list(exchange.gather(range(len(args.hosts)), "ready", self.troubles))
-            exchange.publish("start", [time.time() + args.lead, present])
+            exchange.publish("start", [time.time() + (args.lead or (30 if is_freight(args) else 5)), present])
             self.say(f"{len(present)} of {len(args.hosts)} machines were ready after {time.time() - self.began:.0f} s")
         self.start, self.present = exchange.fetch(FIRST, "start", args.wait)
 
@@ -109,13 +126,13 @@ class Run:
 
         timeline = latency.read_timeline(folder / "timeline") if bench else []
         staged = [second.pop("stages_ms", []) for second in timeline]
-        has_race = bench and any(phase.workload == "race" for phase in args.phases)
+        has_race = bench and any(phase.workload.endswith("race") for phase in args.phases)
         return {
             "spent": spent,
             "timeline": timeline,
             "stages": [latency.stages(staged[span.start : span.stop]) for span in self.spans],
             "racers": racers(folder, self.start) if has_race else [],
-            "told": [line.strip() for line in open(log) if line.startswith("The first")] if bench else [],
+            "told": [line.strip() for line in open(log) if line.startswith(("The first", "The read-back"))] if bench else [],
         }
 
     def check(self, finished):
@@ -158,6 +175,6 @@ def racers(folder, start):
     with open(folder / "trace", "rb") as trace:
         ids = {json.loads(line)["id"] for line in trace if b'"tag":"race"' in line}
     with open(folder / "history", "rb") as history:
-        records = [json.loads(line) for line in history if int(re.match(rb'{"id":(\d+)', line)[1]) in ids]
+        records = [json.loads(line) for line in history if (op := re.match(rb'{"id":(\d+)', line)) and int(op[1]) in ids]
     entry = lambda each: [round(each["due_us"] / 1e6 - start, 2), (each["end_us"] - each["due_us"]) / 1000, each["result"]]
     return list(map(entry, records))

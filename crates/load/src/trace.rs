@@ -10,14 +10,14 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub type Rows = BTreeMap<String, Option<String>>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Op {
+pub struct Op<A = Ask> {
     pub id: u64,
     /// When it starts, whatever became of earlier operations.
     #[serde(deserialize_with = "whole")]
     pub at_ms: u64,
     pub broker: u32,
     #[serde(flatten)]
-    pub ask: Ask,
+    pub ask: A,
     /// A pause between its first read and its first submission, which is not counted as latency.
     #[serde(default, deserialize_with = "whole", skip_serializing_if = "is_zero")]
     pub think_ms: u64,
@@ -66,8 +66,8 @@ pub struct Book {
     pub replaces: Option<u64>,
 }
 
-impl Op {
-    pub fn new(id: u64, at_ms: u64, broker: u32, ask: Ask) -> Self {
+impl<A> Op<A> {
+    pub fn new(id: u64, at_ms: u64, broker: u32, ask: A) -> Self {
         Self { id, at_ms, broker, ask, think_ms: 0, tag: None }
     }
 }
@@ -84,9 +84,16 @@ impl Ask {
             Self::List { .. } => "list",
         }
     }
+}
 
-    /// The `book` whose result it waits for.
-    pub fn earlier(&self) -> Option<u64> {
+/// What an operation asks for, as far as the order of operations goes.
+pub trait Follows {
+    /// The booking whose result it waits for.
+    fn follows(&self) -> Option<u64>;
+}
+
+impl Follows for Ask {
+    fn follows(&self) -> Option<u64> {
         match self {
             Self::Book(book) => book.replaces,
             Self::Release { of } => Some(*of),

@@ -337,6 +337,8 @@ pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Blo
         root: header.id().root.to_string(),
         time: header.time.0,
         transactions: header.transactions,
+        weight: header.weight,
+        body_bytes: header.body.len,
         signed: (0..seats.len()).map(|seat| votes.seats.contains(seat)).collect(),
         seats,
         signed_seats: votes.seats.count(),

@@ -99,6 +99,10 @@ pub struct Block {
     /// Unix milliseconds.
     pub time: u64,
     pub transactions: u32,
+    /// How much of a block's room its transactions take.
+    pub weight: u32,
+    /// The size of the block as it is stored.
+    pub body_bytes: u32,
     /// The peer in each of the round's 200 seats. Block 0 is the founding, and has none.
     pub seats: Vec<String>,
     /// For each seat, whether its signature is in this peer's copy of the certificate.

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::history::Ending;
-use crate::trace::{Ask, Op, Rows};
+use crate::trace::{Ask, Follows, Op, Rows};
 
 /// Where one broker's operations are run.
 pub struct Desk {
@@ -83,7 +83,7 @@ impl Desk {
         let trouble = |ending, why: &str| Err(Trouble { ending, why: why.to_owned() });
         let result = match earlier {
             _ if !has_room => trouble(Ending::Failed, "bench has too many operations under way"),
-            None if op.ask.earlier().is_some() => {
+            None if op.ask.follows().is_some() => {
                 trouble(Ending::Invalid, "it names no earlier book of its broker")
             }
             earlier => self.call(&op, earlier, won.as_ref(), &mut notes).await,

@@ -1,9 +1,11 @@
-//! Runs a trace against a federation, through the client library, and records what happened.
+//! Runs a trace against a federation, and records what happened. Plain keys go through the client library, and
+//! freight through the gateways.
 //!
 //! Load is open-loop: an operation starts when it is due, whatever became of earlier ones, and its wait
 //! counts from then. So a slow federation, or a slow `bench`, shows as latency and never as less load.
 
 mod drive;
+mod freight;
 mod office;
 mod plan;
 mod record;
@@ -13,7 +15,7 @@ mod waits;
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -33,6 +35,7 @@ pub use self::report::{Group, Report, Stage};
 use self::tally::Tally;
 pub use self::waits::FOREVER_MS;
 use crate::Part;
+use crate::lines::Lines;
 
 /// An operation that finds its client's share of this many begun and not yet recorded fails at once.
 const UNDER_WAY_MAX: usize = 500_000;
@@ -61,7 +64,7 @@ pub struct Args {
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<f64>,
     /// How many clients the brokers share. Each has its own thread, links and certified height [default: one
-    /// for every 3,000 operations a second, and at least 2]
+    /// for every 3,000 operations a second, and at least 2]. For freight, how many threads call the gateways
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
     /// Try one choice in each transaction, instead of offering all that are free
@@ -94,9 +97,19 @@ impl Args {
 
 /// Returns once every operation has ended and is in the history. The report prints itself.
 pub fn run(args: &Args) -> Result<Report> {
-    let mut plan = Plan::new(&args.trace, args.part)?;
-    let mut history = create(&args.history)?;
+    let trace = Lines::open(&args.trace)?;
+    let is_freight = crate::freight::is_trace(&trace)?;
+    let survey = if is_freight { Plan::new::<crate::freight::Ask> } else { Plan::new::<crate::trace::Ask> };
+    let plan = survey(trace, args.part)?;
+    let history = create(&args.history)?;
     let timeline = args.timeline.as_deref().map(create).transpose()?;
+    let tally = if is_freight { freight::run(args, plan, history) } else { run_keys(args, plan, history) }?;
+    let timeline = timeline.map(|file| tally.write_timeline(BufWriter::new(file)));
+    timeline.transpose().context("cannot write the timeline")?;
+    Ok(tally.report())
+}
+
+fn run_keys(args: &Args, mut plan: Plan, mut history: File) -> Result<Tally> {
     let needed = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_CLIENT) as usize;
     let count = needed.min(thread::available_parallelism()?.get()).max(2);
     let count = args.clients.map_or(count, |clients| clients as usize);
@@ -124,9 +137,14 @@ pub fn run(args: &Args) -> Result<Report> {
     offices.into_iter().try_for_each(|office| runtimes[0].block_on(office)?)?;
     dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
     all_books.iter().for_each(|books| books.add_to(&mut tally));
-    let timeline = timeline.map(|file| tally.write_timeline(BufWriter::new(file)));
-    timeline.transpose().context("cannot write the timeline")?;
-    Ok(tally.report())
+    Ok(tally)
+}
+
+/// Reads one of the files that `dev` leaves in its folder.
+fn read_in(dir: &Path, name: &str) -> Result<Vec<u8>> {
+    let path = dir.join(name);
+    fs::read(&path)
+        .with_context(|| format!("cannot read {}: give --dir the folder that `dev` made", path.display()))
 }
 
 fn create(path: &Path) -> Result<File> {
@@ -147,11 +165,7 @@ fn connect(
     places: &BTreeMap<u32, usize>,
     runtimes: &[Runtime],
 ) -> Result<Vec<HashMap<u32, Arc<Desk>>>> {
-    let read = |name| {
-        let path = args.dir.join::<&str>(name);
-        fs::read(&path)
-            .with_context(|| format!("cannot read {}: give --dir the folder that `dev` made", path.display()))
-    };
+    let read = |name| read_in(&args.dir, name);
     let genesis = Arc::new(Genesis::from_file(&read("genesis")?)?);
     let writers = String::from_utf8(read("writers")?).context("the file of writers' keys is damaged")?;
     let writers: Vec<_> = writers.lines().collect();
@@ -192,7 +206,7 @@ fn connect(
 }
 
 /// Writes the history, until no one else holds any of the books.
-fn record_all(all_books: &[Arc<Books>], history: &mut File) -> std::io::Result<()> {
+fn record_all(all_books: &[Arc<Books>], history: &mut impl Write) -> std::io::Result<()> {
     loop {
         let is_over = all_books.iter().all(|books| Arc::strong_count(books) == 1);
         all_books.iter().try_for_each(|books| books.write(history))?;

@@ -4,18 +4,17 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
 
 use super::drive::{Desk, Earlier, Finished};
 use super::record::{self, Clock};
-use super::tally::Tally;
+use super::tally::{Tally, Timed};
 use crate::lines;
-use crate::trace::{Ask, Op};
+use crate::trace::{Ask, Follows, Op};
 
 pub struct Office {
     pub desks: HashMap<u32, Arc<Desk>>,
@@ -43,17 +42,26 @@ impl Books {
     }
 
     /// Returns how many others are under way.
-    fn begin(&self) -> usize {
+    pub fn begin(&self) -> usize {
         let under_way = &mut self.0.lock().under_way;
         std::mem::replace(under_way, *under_way + 1)
     }
 
     fn end(&self, finished: Finished, clock: Clock) {
         let timed = record::of(finished, clock);
-        let Entries { tally, unwritten: (bytes, count), .. } = &mut *self.0.lock();
-        lines::write(bytes, &timed.record).expect("a vector takes any bytes");
+        self.write_down(&timed.record);
+        self.count(timed);
+    }
+
+    /// Takes the history's line for an operation that has begun.
+    pub fn write_down(&self, record: &impl Serialize) {
+        let (bytes, count) = &mut self.0.lock().unwritten;
+        lines::write(bytes, record).expect("a vector takes any bytes");
         *count += 1;
-        tally.add(timed);
+    }
+
+    pub fn count(&self, timed: Timed) {
+        self.0.lock().tally.add(timed);
     }
 
     pub fn write(&self, history: &mut impl Write) -> io::Result<()> {
@@ -75,11 +83,8 @@ impl Office {
         while let Some(page) = pages.recv().await {
             for line in page.split_inclusive(|byte| *byte == b'\n') {
                 let op: Op = lines::parse(line)?;
-                let due = clock.start + Duration::from_millis(op.at_ms);
-                if due > Instant::now() {
-                    sleep_until(due).await;
-                }
-                let earlier = op.ask.earlier().and_then(|id| {
+                let due = clock.reach(op.at_ms).await;
+                let earlier = op.ask.follows().and_then(|id| {
                     let (earlier, times) = bookings.remove(&(op.broker, id))?;
                     bookings.extend((times > 1).then(|| ((op.broker, id), (earlier.clone(), times - 1))));
                     Some(earlier)

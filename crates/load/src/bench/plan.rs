@@ -5,23 +5,23 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::io::BufRead;
-use std::path::Path;
 use std::slice;
 
 use anyhow::Result;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use crate::Part;
 use crate::lines::{self, Lines};
-use crate::trace::Op;
+use crate::trace::{Follows, Op};
 
 /// Each client gets a page of its own among every so many lines. An overloaded one empties its tray only once or
 /// twice a second, so the trays must hold the lines of several seconds.
 const PAGE_LINES: usize = 4096;
 
 pub struct Plan {
-    trace: Lines,
+    pub trace: Lines,
     pub survey: Survey,
 }
 
@@ -54,14 +54,13 @@ impl Survey {
 }
 
 impl Plan {
-    pub fn new(trace: &Path, part: Part) -> Result<Self> {
-        let trace = Lines::open(trace)?;
+    pub fn new<A: Follows + DeserializeOwned>(trace: Lines, part: Part) -> Result<Self> {
         let surveys = lines::scan(slice::from_ref(&trace), |survey: &mut Survey, _, line| {
-            let op: Op = lines::parse(line)?;
+            let op: Op<A> = lines::parse(line)?;
             survey.last_ms = survey.last_ms.max(op.at_ms);
             if part.holds(op.broker) {
                 *survey.brokers.entry(op.broker).or_default() += 1;
-                op.ask.earlier().inspect(|&id| *survey.wanted.entry(id).or_default() += 1);
+                op.ask.follows().inspect(|&id| *survey.wanted.entry(id).or_default() += 1);
             }
             Ok(())
         })?;

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use proofs::{Height, Key, Time, Value};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::drive::Finished;
 use super::tally::{STAGES, Timed};
@@ -33,6 +33,15 @@ impl Clock {
             origin: now - late,
             origin_unix: unix - late,
         })
+    }
+
+    /// Waits for a time in the trace, and returns when that was due.
+    pub async fn reach(&self, at_ms: u64) -> Instant {
+        let due = self.start + Duration::from_millis(at_ms);
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+        due
     }
 
     pub fn us(&self, at: Instant) -> u64 {

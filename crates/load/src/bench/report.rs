@@ -19,6 +19,8 @@ pub struct Report {
     pub failed: u64,
     pub unknown: u64,
     pub committed: u64,
+    /// Bookings and moves that were booked, over `seconds`.
+    pub booked_per_s: f64,
     /// From the trace's start until its last operation ended.
     pub seconds: f64,
     /// Commits a second while the load lasted, without those that were confirmed after it.
@@ -48,7 +50,11 @@ pub struct Report {
 pub struct Group {
     pub results: BTreeMap<Ending, u64>,
     pub p99_ms: f64,
+    /// The last answer's wait, whether it won or lost.
     pub slowest_ms: f64,
+    /// The most blocks that had winners among operations due at one instant, as those of a race are.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub winning_blocks: Option<usize>,
 }
 
 #[derive(Clone, Debug)]

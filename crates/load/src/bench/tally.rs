@@ -1,7 +1,7 @@
 //! Sums up a run as its operations end. Nothing is sampled or left out: a booking that failed or stayed
 //! unknown counts as one that waited for ever, and so does a read that was never answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ struct Tagged {
     results: BTreeMap<Ending, u64>,
     bookings: Waits,
     answers: Waits,
+    /// The heights at which bookings won, by when they were due. Kept only under a tag.
+    wins: BTreeMap<u64, BTreeSet<u32>>,
 }
 
 #[derive(Default)]
@@ -98,15 +100,17 @@ impl Tally {
     pub fn add(&mut self, Timed { record, tag, wait, stages, staleness }: Timed) {
         let result = record.result;
         let wait = Some(wait).filter(|_| !matches!(result, Ending::Failed | Ending::Unknown));
+        let won_at = record.commit().filter(|_| tag.is_some() && result == Ending::Booked);
         let tagged = self.tags.entry(tag).or_default();
+        won_at.inspect(|commit| tagged.wins.entry(record.due_us).or_default().extend(commit.height));
         *tagged.results.entry(result).or_default() += 1;
         tagged.answers.add(wait);
         match record.op.as_str() {
-            "book" if result == Ending::Booked || wait.is_none() => {
+            "book" | "appoint" | "move" | "space" if result == Ending::Booked || wait.is_none() => {
                 tagged.bookings.add(wait);
                 self.second(record.due_us).bookings.add(wait);
             }
-            "get" | "list" => {
+            "get" | "list" | "search" => {
                 self.reads.add(wait);
                 staleness.inspect(|_| self.staleness.add(staleness));
             }
@@ -143,11 +147,13 @@ impl Tally {
             second.submitted.absorb(&more.submitted);
             second.committed += more.committed;
         }
-        for (tag, Tagged { results, bookings, answers }) in other.tags {
+        for (tag, Tagged { results, bookings, answers, wins }) in other.tags {
             let tagged = self.tags.entry(tag).or_default();
             add_up(&mut tagged.results, &results);
             tagged.bookings.absorb(&bookings);
             tagged.answers.absorb(&answers);
+            wins.into_iter()
+                .for_each(|(due_us, heights)| tagged.wins.entry(due_us).or_default().extend(heights));
         }
         self.reads.absorb(&other.reads);
         self.staleness.absorb(&other.staleness);
@@ -175,6 +181,7 @@ impl Tally {
                 results: tagged.results.clone(),
                 p99_ms: tagged.bookings.percentile_ms(99),
                 slowest_ms: tagged.answers.percentile_ms(100),
+                winning_blocks: tagged.wins.values().map(BTreeSet::len).max(),
             };
             (tag.clone().unwrap_or_else(|| "background".to_owned()), group)
         };
@@ -186,6 +193,7 @@ impl Tally {
             failed: count(&results, Ending::Failed),
             unknown: count(&results, Ending::Unknown),
             committed,
+            booked_per_s: rate(count(&results, Ending::Booked), self.end_us),
             seconds: seconds_until(self.end_us),
             goodput_per_s: rate(self.committed_while_offered, self.offered_until_us),
             worst_10s_p99_ms: windows.fold(0.0, f64::max),

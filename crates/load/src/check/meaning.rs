@@ -4,7 +4,7 @@
 use super::rules::{self, BYTES_PROMISED, CHOICES_MAX, KEYS_PROMISED, Rules, WINDOW_BLOCKS};
 use super::violation::{Kind, Violations};
 use crate::history::{Attempt, Ending, Outcome, Record, folder_of};
-use crate::trace::{Ask, Book, Op, Rows};
+use crate::trace::{Ask, Book, Follows, Op, Rows};
 
 /// The booking that an operation releases or replaces, with how it ended.
 pub struct Earlier {
@@ -219,7 +219,7 @@ impl Judge<'_> {
             Ask::Release { .. } => false,
         };
         malformed
-            || self.op.ask.earlier().is_some() && self.earlier.is_none()
+            || self.op.ask.follows().is_some() && self.earlier.is_none()
             || rows.len() > KEYS_PROMISED
             || bytes > BYTES_PROMISED
             || rows.iter().any(|&(key, value)| !rules::is_row(key, value))

@@ -6,6 +6,7 @@
 
 mod doubt;
 mod fact;
+mod freight;
 mod meaning;
 mod order;
 mod replay;
@@ -98,21 +99,45 @@ pub fn run(args: &Args) -> Result<Verdict> {
     let histories = Lines::open_all(&args.histories)?;
     let violations = Violations::default();
     let mut verdict = Verdict::default();
+    let trace = Lines::open(&args.trace)?;
+    let judge = if crate::freight::is_trace(&trace)? { freight::judge } else { judge_keys };
+    let roll = Roll::new(trace, args.part.unwrap_or(Part::WHOLE), &histories)?;
+    roll.endings().for_each(|result| *verdict.results.entry(result).or_default() += 1);
+    if args.slice.is_none() {
+        roll.call(&violations);
+    }
+    let splitter =
+        args.into.as_deref().zip(args.split).map(|(dir, count)| Splitter::new(dir, count)).transpose()?;
+    judge(args, &roll, &histories, splitter.as_ref(), &violations, &mut verdict)?;
+    splitter.map(Splitter::finish).transpose()?;
+    verdict.violations = violations.into_kinds();
+    verdict.name_keys(&histories)?;
+    Ok(verdict)
+}
+
+fn judge_keys(
+    args: &Args,
+    roll: &Roll,
+    histories: &[Lines],
+    splitter: Option<&Splitter>,
+    violations: &Violations,
+    verdict: &mut Verdict,
+) -> Result<()> {
     let mut piles = vec![Vec::new(); PILES];
     let mut clients = Clients::default();
     let mut doubts = args.doubts.as_deref().map_or(Ok(Vec::new()), slices::load_doubts)?;
-    for evidence in gather(args, &histories, &violations, &mut verdict)? {
+    for evidence in gather(args, roll, histories, splitter, violations)? {
         piles.iter_mut().zip(evidence.piles).for_each(|(pile, share)| pile.push(share));
         doubts.extend(evidence.doubts);
         clients.absorb(evidence.clients);
         verdict.committed += evidence.committed;
         verdict.reads += evidence.reads;
     }
-    clients.check(&violations);
+    clients.check(violations);
 
     doubts.sort_unstable_by_key(Doubt::id);
     doubts.dedup_by(|next, kept| (next.id() == kept.id()).then(|| kept.meet(next)).is_some());
-    replay(piles, &mut doubts, &violations);
+    replay(piles, &mut doubts, violations);
     for doubt in &doubts {
         match (doubt.may_be_in(), doubt.may_be_out) {
             (true, false) => verdict.unknown_in += 1,
@@ -127,30 +152,21 @@ pub fn run(args: &Args) -> Result<Verdict> {
     if let Some(path) = &args.doubts {
         slices::save_doubts(path, &doubts)?;
     }
-    verdict.violations = violations.into_kinds();
-    verdict.name_keys(&histories)?;
-    Ok(verdict)
+    Ok(())
 }
 
 /// Judges each operation by itself, and breaks it into facts.
 fn gather(
     args: &Args,
+    roll: &Roll,
     histories: &[Lines],
+    splitter: Option<&Splitter>,
     violations: &Violations,
-    verdict: &mut Verdict,
 ) -> Result<Vec<Evidence>> {
-    let roll = Roll::new(Lines::open(&args.trace)?, args.part.unwrap_or(Part::WHOLE), histories)?;
-    roll.endings().for_each(|result| *verdict.results.entry(result).or_default() += 1);
-    if args.slice.is_none() {
-        roll.call(violations);
-    }
-    let splitter =
-        args.into.as_deref().zip(args.split).map(|(dir, count)| Splitter::new(dir, count)).transpose()?;
     let slice = args.slice.unwrap_or(Part::WHOLE);
-    let evidence = lines::scan(histories, |evidence: &mut Evidence, _, line| {
+    lines::scan(histories, |evidence: &mut Evidence, _, line| {
         let record: Record = lines::parse(line)?;
-        let Some(op) = roll.op(record.id)? else {
-            violations.add(Kind::NotInTrace, record.id, "is in a history, but not in the trace");
+        let Some(op) = roll.op_for(record.id, violations)? else {
             return Ok(());
         };
         if args.slice.is_none() {
@@ -159,8 +175,8 @@ fn gather(
             evidence.clients.note(&record);
         }
         let (facts, doubts) = fact::gather(&op, &record, &args.rules);
-        if let Some(splitter) = &splitter {
-            return splitter.copy(&op, line, &facts);
+        if let Some(splitter) = splitter {
+            return splitter.copy(Some(&op), line, facts.iter().map(|fact| fact.path.folder));
         }
         evidence.doubts.extend(doubts);
         for fact in facts.into_iter().filter(|fact| slice.holds(fact.path.folder)) {
@@ -169,9 +185,7 @@ fn gather(
             evidence.piles[(fact.path.folder >> 32) as usize % PILES].push(fact);
         }
         Ok(())
-    })?;
-    splitter.map(Splitter::finish).transpose()?;
-    Ok(evidence)
+    })
 }
 
 fn replay(piles: Vec<Vec<Vec<Fact>>>, doubts: &mut [Doubt], violations: &Violations) {

@@ -6,13 +6,15 @@ use std::slice;
 use anyhow::Result;
 use rayon::prelude::*;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::meaning::Earlier;
 use super::violation::{Kind, Violations};
 use crate::Part;
+use crate::freight::ReadBackLine;
 use crate::history::Ending;
 use crate::lines::{self, Lines, Span};
-use crate::trace::{Ask, Op};
+use crate::trace::{Ask, Follows, Op};
 
 #[derive(Clone, Copy, Deserialize)]
 struct Ended {
@@ -43,16 +45,25 @@ impl Roll {
         let mut asked = asked?.concat();
         asked.par_sort_unstable_by_key(|asked| asked.0);
         let ended = lines::scan(histories, |ended: &mut Vec<Ended>, _, line| {
-            lines::parse(line).map(|line| ended.push(line))
+            if ReadBackLine::is(line) { Ok(()) } else { lines::parse(line).map(|line| ended.push(line)) }
         });
         let mut ended = ended?.concat();
         ended.par_sort_unstable_by_key(|ended| ended.id);
         Ok(Self { trace, asked, ended })
     }
 
-    pub fn op(&self, id: u64) -> Result<Option<Op>> {
+    pub fn op<A: DeserializeOwned>(&self, id: u64) -> Result<Option<Op<A>>> {
         let found = self.asked.binary_search_by_key(&id, |asked| asked.0).ok();
         found.map(|found| lines::parse(&self.trace.line(self.asked[found].1)?)).transpose()
+    }
+
+    /// The operation that a history's line names. It is a violation if there is none.
+    pub fn op_for<A: DeserializeOwned>(&self, id: u64, violations: &Violations) -> Result<Option<Op<A>>> {
+        let op = self.op(id)?;
+        if op.is_none() {
+            violations.add(Kind::NotInTrace, id, "is in a history, but not in the trace");
+        }
+        Ok(op)
     }
 
     fn ended(&self, id: u64) -> Option<Ended> {
@@ -61,7 +72,7 @@ impl Roll {
 
     /// The booking that `op` releases or replaces, if it names one of its own broker's.
     pub fn earlier(&self, op: &Op) -> Result<Option<Earlier>> {
-        let Some(id) = op.ask.earlier() else { return Ok(None) };
+        let Some(id) = op.ask.follows() else { return Ok(None) };
         let Some(Op { ask: Ask::Book(book), broker, .. }) = self.op(id)? else { return Ok(None) };
         let (result, choice) =
             self.ended(id).map_or((Ending::Unknown, None), |ended| (ended.result, ended.choice));

@@ -13,11 +13,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::Serialize;
 
 use super::doubt::Doubt;
-use super::fact::Fact;
 use crate::lines::{self, Lines};
-use crate::trace::Op;
 
 /// Each slice's trace and history.
 pub struct Splitter(Vec<Mutex<[BufWriter<File>; 2]>>);
@@ -34,13 +33,19 @@ impl Splitter {
             .with_context(|| format!("cannot write the slices in {}", dir.display()))
     }
 
-    pub fn copy(&self, op: &Op, record: &[u8], facts: &[Fact]) -> Result<()> {
-        let mut slices: Vec<_> = facts.iter().map(|fact| fact.path.folder % self.0.len() as u64).collect();
+    /// Copies a history's line, and its operation if it has one, to the slices of these hashes.
+    pub fn copy(
+        &self,
+        op: Option<&impl Serialize>,
+        record: &[u8],
+        hashes: impl IntoIterator<Item = u64>,
+    ) -> Result<()> {
+        let mut slices: Vec<_> = hashes.into_iter().map(|hash| hash % self.0.len() as u64).collect();
         slices.sort_unstable();
         slices.dedup();
         for slice in slices {
             let [trace, history] = &mut *self.0[slice as usize].lock();
-            lines::write(trace, op)?;
+            op.map(|op| lines::write(trace, op)).transpose()?;
             history.write_all(record)?;
             history.write_all(b"\n")?;
         }

@@ -35,6 +35,14 @@ pub enum Kind {
     FreeChoicePassed,
     /// An operation's result or writes are not what the trace and its reads call for.
     WrongResult,
+    /// A run sold more pallets than it has.
+    Oversold,
+    /// A confirmed booking is gone.
+    Lost,
+    /// The read-back has a booking otherwise than its last confirmed change left it.
+    Altered,
+    /// The history lacks the read-back that would show what became of a request.
+    NotReadBack,
     Missing,
     Repeated,
     NotInTrace,

@@ -7,12 +7,15 @@ use crate::trace::{Ask, Op};
 
 const SLOTS: u64 = 32;
 
+/// In the middle of each period, so that the background is already flowing.
+pub fn times_ms(args: &Args) -> impl Iterator<Item = u64> {
+    let end_ms = (args.seconds * 1000.0) as u64;
+    (args.period_ms.min(end_ms) / 2..end_ms).step_by(args.period_ms as usize)
+}
+
 pub fn ops(args: &Args) -> impl Iterator<Item = Op> {
     let mut dice = Dice::new(args.name, args.seed);
-    let end_ms = (args.seconds * 1000.0) as u64;
-    // In the middle of each period, so that the background is already flowing.
-    let times_ms = (args.period_ms.min(end_ms) / 2..end_ms).step_by(args.period_ms as usize);
-    times_ms.zip(0..).flat_map(move |(at_ms, contest)| {
+    times_ms(args).zip(0..).flat_map(move |(at_ms, contest)| {
         // Whoever is first in the trace is sent first, which must not always be the same broker.
         let mut brokers: Vec<u32> = (0..args.brokers).collect();
         brokers.shuffle(&mut dice.random);

@@ -3,6 +3,7 @@
 
 mod bookings;
 mod contests;
+mod freight;
 mod hot_key;
 mod mixed;
 mod read_back;
@@ -11,7 +12,7 @@ use std::io::{self, BufWriter, Write};
 use std::iter;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,7 +25,7 @@ use crate::{Part, lines};
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     pub name: Name,
-    /// Writing operations a second, with reads on top [default: 100]. For `race` and `counter`, the rate
+    /// Writing operations a second, with reads on top [default: 100]. For the races and `counter`, the rate
     /// of the bookings in the background [default: none]
     #[arg(long)]
     pub rate: Option<f64>,
@@ -46,7 +47,8 @@ pub struct Args {
     /// The time from one race, or one rush on the counters, to the next
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     pub period_ms: u64,
-    /// How many of the brokers take part in each race or rush [default: all]
+    /// How many of the brokers take part in each race or rush [default: all]. For `door-race` and `pallet-race`,
+    /// how many requests do [default: 500]
     #[arg(long)]
     pub rivals: Option<u32>,
     /// How many counters `counter` adds to
@@ -74,6 +76,14 @@ pub enum Name {
     ReadBack,
     /// Every broker puts to the same key, and some read it
     HotKey,
+    /// New appointments over HTTP, at facilities of 4 to 60 doors, of which a few are very busy
+    Appointments,
+    /// Those appointments with moves, cancellations, searches and trailer space
+    Freight,
+    /// Requests for 240 appointments at one facility's 60 doors, all at the same instant
+    DoorRace,
+    /// Requests for 4 pallets each of one run's 960, all at the same instant
+    PalletRace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -106,6 +116,14 @@ impl Args {
         }
     }
 
+    fn checked_rate(&self) -> Result<f64> {
+        let is_contest = matches!(self.name, Name::Race | Name::Counter | Name::DoorRace | Name::PalletRace);
+        let rate = self.rate.unwrap_or(if is_contest { 0.0 } else { 100.0 });
+        ensure!((0.0..1e9).contains(&rate), "--rate must be a number of operations a second, from 0 up");
+        ensure!((0.0..1e9).contains(&self.seconds), "--seconds must be a length of time, from 0 up");
+        Ok(rate)
+    }
+
     fn namespace(&self) -> &'static str {
         if self.held { "held" } else { "dock" }
     }
@@ -122,26 +140,33 @@ pub fn run(args: &Args) -> Result<()> {
 
 pub fn write(args: &Args, out: impl Write) -> Result<()> {
     let mut out = BufWriter::with_capacity(1 << 20, out);
-    ops(args)?.try_for_each(|op| lines::write(&mut out, &op))?;
+    if matches!(args.name, Name::Appointments | Name::Freight | Name::DoorRace | Name::PalletRace) {
+        let mut ops = freight::ops(args, args.checked_rate()?).filter(|op| args.part.holds(op.broker));
+        ops.try_for_each(|op| lines::write(&mut out, &op))?;
+    } else {
+        ops(args)?.try_for_each(|op| lines::write(&mut out, &op))?;
+    }
     Ok(out.flush()?)
 }
 
-/// The trace's operations in order, made as they are asked for.
+/// The operations of a trace of plain keys in order, made as they are asked for.
 pub fn ops(args: &Args) -> Result<impl Iterator<Item = Op>> {
-    let rate = args.rate.unwrap_or(if matches!(args.name, Name::Race | Name::Counter) { 0.0 } else { 100.0 });
-    ensure!((0.0..1e9).contains(&rate), "--rate must be a number of operations a second, from 0 up");
-    ensure!((0.0..1e9).contains(&args.seconds), "--seconds must be a length of time, from 0 up");
+    let rate = args.checked_rate()?;
     let ops: Box<dyn Iterator<Item = Op>> = match args.name {
         Name::Bookings => Box::new(bookings::ops(args, rate)),
         Name::Race | Name::Counter => Box::new(merge(bookings::ops(args, rate), contests::ops(args))),
         Name::Mixed => Box::new(mixed::ops(args, rate)),
         Name::HotKey => Box::new(hot_key::ops(args, rate)),
         Name::ReadBack => Box::new(read_back(&args.history, rate, args.by_shard)?.into_iter()),
+        name => bail!("{name:?} is no workload of plain keys"),
     };
     Ok(ops.filter(|op| args.part.holds(op.broker)))
 }
 
-fn merge(left: impl Iterator<Item = Op>, right: impl Iterator<Item = Op>) -> impl Iterator<Item = Op> {
+fn merge<A>(
+    left: impl Iterator<Item = Op<A>>,
+    right: impl Iterator<Item = Op<A>>,
+) -> impl Iterator<Item = Op<A>> {
     let (mut left, mut right) = (left.peekable(), right.peekable());
     iter::from_fn(move || {
         let limit_ms = right.peek().map_or(u64::MAX, |op| op.at_ms);
@@ -190,9 +215,13 @@ impl Dice {
     }
 }
 
+fn load_name(seed: u64, id: u64) -> String {
+    format!("L{seed}-{}", id % 10_000_000_000)
+}
+
 /// A booking with a value of its own, and a record in its broker's namespace.
 fn booking(seed: u64, id: u64, broker: u32, any_of: Vec<Vec<String>>, replaces: Option<u64>) -> Ask {
-    let load = format!("L{seed}-{}", id % 10_000_000_000);
+    let load = load_name(seed, id);
     let also = [(format!("@b{broker}/loads/{load}/booking"), Some("yes".to_owned()))].into();
     Ask::Book(Book { any_of, value: format!("load {load}"), also, replaces })
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use harborline_load::history::{Attempt, Ending, Outcome, Record, folder_of};
-use harborline_load::trace::{Ask, Op, Rows};
+use harborline_load::trace::{Ask, Follows, Op, Rows};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -146,7 +146,7 @@ impl Store {
     /// Reads, and then gives the choices and the blind writes to submit, or an ending that needs none.
     fn plan(&self, op: &Op, attempt: &mut Attempt) -> Result<(Vec<Choice>, Rows), Ending> {
         let mut deletes = Rows::new();
-        if let Some((keys, value)) = op.ask.earlier().and_then(|id| self.won.get(&id)) {
+        if let Some((keys, value)) = op.ask.follows().and_then(|id| self.won.get(&id)) {
             let held = keys.iter().filter(|key| self.read(key, attempt).as_ref() == Some(value));
             deletes.extend(held.map(|key| (key.clone(), None)));
         }

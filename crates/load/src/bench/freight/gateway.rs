@@ -1,0 +1,110 @@
+//! The honest gateways in a test federation's `peers.json`, and HTTP calls to them over connections that are kept.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use http_body_util::BodyExt;
+use hyper::body::Bytes;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, StatusCode};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+
+use crate::Part;
+use crate::bench::read_in;
+
+/// Under the 8,192 that a gateway lets one token hold. Further calls queue, and their waits say so.
+const CONNECTIONS_MAX: usize = 6000;
+
+pub struct Request<'a> {
+    pub method: Method,
+    pub path: String,
+    pub body: String,
+    pub key: Option<&'a str>,
+}
+
+impl Request<'_> {
+    pub fn get(path: String) -> Self {
+        Self { method: Method::GET, path, body: String::new(), key: None }
+    }
+}
+
+struct Gateway {
+    url: String,
+    authorization: HeaderValue,
+    client: Client<HttpConnector, String>,
+    connections: Semaphore,
+}
+
+pub struct Broker {
+    pub number: u32,
+    gateways: Vec<Gateway>,
+    calls: AtomicUsize,
+}
+
+impl Broker {
+    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one.
+    pub async fn call(&self, request: &Request<'_>) -> Result<(StatusCode, Bytes)> {
+        let gateway = &self.gateways[self.calls.fetch_add(1, Relaxed) % self.gateways.len()];
+        let _connection = gateway.connections.acquire().await?;
+        let mut head = hyper::Request::builder()
+            .method(&request.method)
+            .uri(format!("{}{}", gateway.url, request.path))
+            .header(AUTHORIZATION, &gateway.authorization)
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(key) = request.key {
+            head = head.header("idempotency-key", key);
+        }
+        let answer = gateway.client.request(head.body(request.body.clone())?).await?;
+        Ok((answer.status(), answer.into_body().collect().await?.to_bytes()))
+    }
+}
+
+/// The brokers of one part that have an honest gateway, by number. No two parts share one, so a part's read-back
+/// never meets another part's calls.
+pub struct Brokers(Vec<Arc<Broker>>);
+
+impl Brokers {
+    pub fn of(dir: &Path, part: Part) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Peer {
+            broker: String,
+            liar: bool,
+            http: String,
+            token: String,
+        }
+        let peers: Vec<Peer> =
+            serde_json::from_slice(&read_in(dir, "peers.json")?).context("peers.json is damaged")?;
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let mut gateways = BTreeMap::<u32, Vec<Gateway>>::new();
+        for peer in peers.into_iter().filter(|peer| !peer.liar) {
+            let number = peer.broker.strip_prefix('b').and_then(|number| number.parse().ok());
+            let number: u32 = number.with_context(|| format!("{} is no test broker's name", peer.broker))?;
+            if part.holds(number) {
+                gateways.entry(number).or_default().push(Gateway {
+                    url: peer.http,
+                    authorization: format!("Bearer {}", peer.token).try_into()?,
+                    client: Client::builder(TokioExecutor::new()).build(connector.clone()),
+                    connections: Semaphore::new(CONNECTIONS_MAX),
+                });
+            }
+        }
+        ensure!(!gateways.is_empty(), "no broker of this part has an honest gateway in peers.json");
+        let broker = |(number, gateways)| Arc::new(Broker { number, gateways, calls: AtomicUsize::new(0) });
+        Ok(Self(gateways.into_iter().map(broker).collect()))
+    }
+
+    /// That broker or, if it has no honest gateway, the one that always stands in for it.
+    pub fn acting_for(&self, number: u32) -> &Arc<Broker> {
+        // Fibonacci hashing, since a part's numbers are all alike modulo the count of parts.
+        let stand_in = (number.wrapping_mul(0x9e37_79b9) as usize * self.0.len()) >> u32::BITS;
+        &self.0[self.0.binary_search_by_key(&number, |broker| broker.number).unwrap_or(stand_in)]
+    }
+}
