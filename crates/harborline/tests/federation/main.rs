@@ -4,6 +4,7 @@ mod answers;
 mod archive;
 mod attacks;
 mod bad_input;
+mod bench;
 mod commands;
 mod dev;
 mod documents;

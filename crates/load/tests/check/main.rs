@@ -1,5 +1,6 @@
 //! The checker must pass every honest history, and catch each kind of violation that is planted in one.
 
+mod freight;
 mod planted;
 mod serial;
 
@@ -9,16 +10,22 @@ use std::path::{Path, PathBuf};
 
 use harborline_load::check::{self, Kind, Verdict};
 use harborline_load::history::{Ending, Outcome, Record};
-use harborline_load::trace::Op;
+use harborline_load::trace::{Ask, Op};
 use harborline_load::workload::{self, Name};
 use serde::Serialize;
 use serial::Store;
 use tempfile::tempdir;
 
-#[derive(Clone, Default)]
-struct Run {
-    trace: Vec<Op>,
-    history: Vec<Record>,
+#[derive(Clone)]
+struct Run<A = Ask, Line = Record> {
+    trace: Vec<Op<A>>,
+    history: Vec<Line>,
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        Self { trace: Vec::new(), history: Vec::new() }
+    }
 }
 
 fn save<T: Serialize>(path: PathBuf, lines: impl IntoIterator<Item = T>) -> PathBuf {
@@ -27,12 +34,17 @@ fn save<T: Serialize>(path: PathBuf, lines: impl IntoIterator<Item = T>) -> Path
     path
 }
 
+fn broker_of(line: &impl Serialize) -> u64 {
+    let line = serde_json::to_value(line).unwrap();
+    line["broker"].as_u64().or(line["read_back"]["holder"].as_u64()).unwrap()
+}
+
 fn join(into: PathBuf, files: impl Iterator<Item = PathBuf>) -> PathBuf {
     fs::write(&into, files.flat_map(|file| fs::read(file).unwrap()).collect::<Vec<_>>()).unwrap();
     into
 }
 
-impl Run {
+impl<A: Serialize, Line: Serialize> Run<A, Line> {
     fn check(&self) -> Verdict {
         let dir = tempdir().unwrap();
         let trace = save(dir.path().join("trace"), &self.trace);
@@ -47,7 +59,7 @@ impl Run {
         let mut check = |args| kinds.extend(check::run(&args).unwrap().violations.into_keys());
         let trace = save(at("trace".into()), &self.trace);
         for part in 0..2 {
-            let records = self.history.iter().filter(|record| record.broker % 2 == part);
+            let records = self.history.iter().filter(|line| broker_of(line) % 2 == part);
             check(check::Args {
                 part: format!("{part}/2").parse().ok(),
                 split: Some(5),
@@ -68,7 +80,9 @@ impl Run {
         check(check::Args { doubts: Some(doubts), ..check::Args::new(nothing.into(), vec![nothing.into()]) });
         kinds
     }
+}
 
+impl Run {
     fn read_back(&self) -> Vec<Op> {
         let dir = tempdir().unwrap();
         workload::read_back(&[save(dir.path().join("history"), &self.history)], 100.0, false).unwrap()

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use self::place::{Call, Place};
 use super::fact::Path;
 use super::roll::Roll;
-use super::slices::Splitter;
+use super::slices::{Splitter, load_doubts, save_doubts};
 use super::violation::{Kind, Violations};
 use super::{Args, Verdict};
 use crate::Part;
@@ -82,5 +82,6 @@ pub fn judge(
     };
     let counts = entries.par_chunk_by(|a, b| a.0 == b.0).map(judge_place);
     (verdict.committed, verdict.reads) = counts.try_reduce(|| (0, 0), |a, b| Ok((a.0 + b.0, a.1 + b.1)))?;
-    Ok(())
+    // No doubt about freight spans two slices, so the file gains nothing.
+    args.doubts.as_deref().map_or(Ok(()), |path| save_doubts(path, &load_doubts(path)?))
 }

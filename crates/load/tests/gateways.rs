@@ -1,0 +1,81 @@
+//! How `bench` treats gateways that give no definite answer, shown on a scripted one.
+
+use std::convert::Infallible;
+use std::fs;
+use std::sync::Arc;
+
+use harborline_load::history::Ending;
+use harborline_load::{bench, check};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+/// Each booking's token, request key and body.
+type Heard = Arc<Mutex<Vec<(String, String, Value)>>>;
+
+/// Says "unknown", then answers as a broken proxy would, and then books.
+async fn answer(heard: Heard, request: Request<Incoming>) -> Result<Response<String>, Infallible> {
+    let (head, body) = request.into_parts();
+    let (body, mut heard) = (body.collect().await.unwrap().to_bytes(), heard.lock());
+    let header = |name: &str| head.headers[name].to_str().unwrap().to_owned();
+    if head.method == Method::POST {
+        heard.push((
+            header("authorization"),
+            header("idempotency-key"),
+            serde_json::from_slice(&body).unwrap(),
+        ));
+    }
+    let mut appointment = heard.first().map_or(json!({}), |first| first.2.clone());
+    appointment["id"] = json!("a1");
+    let (status, body) = match (head.method, heard.len()) {
+        (Method::POST, 1) => (200, json!({"result": "unknown"})),
+        (Method::POST, 2) => (502, json!("Bad Gateway")),
+        (Method::POST, _) => (200, json!({"result": "booked", "height": 7, "appointment": appointment})),
+        _ => (200, json!({"appointments": [appointment]})),
+    };
+    Ok(Response::builder().status(status).body(body.to_string()).unwrap())
+}
+
+#[test]
+fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways() {
+    let (runtime, heard) = (tokio::runtime::Runtime::new().unwrap(), Heard::default());
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), heard.clone());
+    let service = service_fn(move |request| answer(shared.clone(), request));
+    runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service.clone()));
+        }
+    });
+
+    let dir = tempfile::tempdir().unwrap();
+    let [list, trace, history] = ["peers.json", "trace", "history"].map(|name| dir.path().join(name));
+    let peers = [("b0", "rival"), ("b1", "liar"), ("b1", "one"), ("b1", "two")].map(
+        |(broker, token)| json!({"broker": broker, "liar": token == "liar", "http": url, "token": token}),
+    );
+    fs::write(list, json!(peers).to_string()).unwrap();
+    let facility = json!({"id": 1, "at_ms": 0, "broker": 0, "place": "f", "op": "facility", "doors": 1});
+    let appoint = json!({
+        "id": 2, "at_ms": 0, "broker": 1, "place": "f", "op": "appoint", "request_key": "k", "load": "L", "details": {},
+        "wish": {"day": 0, "minute": 360, "minutes": 60, "door": 0},
+    });
+    fs::write(&trace, format!("{facility}\n{appoint}\n")).unwrap();
+
+    let report = bench::run(&bench::Args::new(dir.path().into(), trace.clone(), history.clone())).unwrap();
+    assert_eq!((report.results, report.retries), ([(Ending::Booked, 1)].into(), 2));
+    assert!(report.p50_ms >= 300.0, "the wait includes both pauses");
+    let heard = heard.lock();
+    assert!(heard.iter().map(|call| &call.0).eq(["Bearer one", "Bearer two", "Bearer one"]));
+    assert!(heard.iter().all(|(_, key, body)| key == "k" && *body == heard[0].2));
+    assert!(
+        heard[0].2["start"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap() > jiff::Timestamp::now()
+    );
+    let verdict = check::run(&check::Args::new(trace, vec![history])).unwrap();
+    assert!(verdict.passed() && verdict.reads == 1, "{verdict}");
+}
