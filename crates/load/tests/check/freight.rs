@@ -317,7 +317,9 @@ fn a_move_or_a_cancellation_that_was_undone_is_caught() {
 fn a_booking_that_is_there_though_refused_or_unasked_is_caught() {
     let refused = &[Kind::AbortedWriteSeen];
     caught(refused, |run| *run.held(LOSER) = vec![run.told(SECOND, json!({"id": "x", "load": "loser"}))]);
-    caught(refused, |run| *run.held(NO_SPACE) = vec![run.told(SPACE, json!({"id": "x", "load": "late"}))]);
+    caught(&[Kind::AbortedWriteSeen, Kind::Oversold], |run| {
+        *run.held(NO_SPACE) = vec![run.told(SPACE, json!({"id": "x", "load": "late"}))]
+    });
     let moved = json!({"door": "d1", "start": "2024-10-04T09:00:00Z"});
     caught(refused, |run| *run.held(FIRST) = vec![run.told(FIRST, moved)]);
     caught(&[Kind::NotInTrace], |run| *run.held(LOSER) = vec![run.told(SUCCESSOR, json!({}))]);

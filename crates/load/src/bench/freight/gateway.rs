@@ -13,14 +13,21 @@ use hyper::{Method, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use rustix::process::{Resource, getrlimit};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
 use crate::Part;
 use crate::bench::read_in;
 
-/// Under the 8,192 that a gateway lets one token hold. Further calls queue, and their waits say so.
-const CONNECTIONS_MAX: usize = 6000;
+/// How many calls may be under way at each of so many gateways. Further calls queue, and their waits say so.
+///
+/// A gateway gives one token an eighth of its files, up to 8,192. It runs on this machine, so its limit on files is
+/// taken to be ours. A tenth is left spare, since the pool may finish a connection that it no longer needs.
+fn calls_max(gateways: usize) -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+    ((files / gateways.max(8)).min(8192) * 9 / 10).max(1)
+}
 
 pub struct Request<'a> {
     pub method: Method,
@@ -92,11 +99,13 @@ impl Brokers {
                     url: peer.http,
                     authorization: format!("Bearer {}", peer.token).try_into()?,
                     client: Client::builder(TokioExecutor::new()).build(connector.clone()),
-                    connections: Semaphore::new(CONNECTIONS_MAX),
+                    connections: Semaphore::new(0),
                 });
             }
         }
         ensure!(!gateways.is_empty(), "no broker of this part has an honest gateway in peers.json");
+        let calls_max = calls_max(gateways.values().map(Vec::len).sum());
+        gateways.values().flatten().for_each(|gateway| gateway.connections.add_permits(calls_max));
         let broker = |(number, gateways)| Arc::new(Broker { number, gateways, calls: AtomicUsize::new(0) });
         Ok(Self(gateways.into_iter().map(broker).collect()))
     }
