@@ -73,6 +73,8 @@ What broke, besides [readiness](#readiness-under-version-1):
 - Nothing refused a roster of an unknown version, so this program would have decided version 3's blocks by version 2's rules. Certificates of such a pool now fail
   in the one function that checks them, the seat takes no duty, and the client halts as it does on a fork. A restarted client at first blamed a stall, since no header made it fetch that roster.
 - This program's `status` failed with "missing field" against a running peer of 882db9df, which is the state just after the program is replaced.
+- One ready broker of four switched the log once the other three had said that they were leaving, though the floor kept them in their seats. Liars who keep heartbeats out could do the same,
+  and so could a marked address in an old log. The ready must now also have two-thirds of the stake in the draw. Nine-tenths of that stake would have given one dead broker of four a veto.
 
 What held, on real peers with eight writers:
 
@@ -84,3 +86,4 @@ What held, on real peers with eight writers:
 
 In the ledger, a recovery at each height from before the switch is fixed until after it ends on version 2 with every voter.
 The registry to draw from is never missing: it is set in an epoch's first block, and the draw is no earlier.
+A peer that takes its mark off and puts it on in every block does not undo a switch that is fixed, or cost another peer its seats.

@@ -1,8 +1,10 @@
 //! When the log switches to the next protocol version.
 //!
 //! Each peer says in the log which version it is ready for. An epoch's closing block fixes the switch if every present
-//! peer is ready, or if nine-tenths of the present stake has been for [`Settings::upgrade_delay_blocks`]. The pool
-//! that is drawn from that block's registry is the first to run the new version. From that draw on, a voter that is
+//! peer is ready, or if nine-tenths of the present stake has been for [`Settings::upgrade_delay_blocks`]. Either way,
+//! the ready must have two-thirds of the stake in the draw.
+//!
+//! The pool that is drawn from that block's registry is the first to run the new version. From that draw on, a voter that is
 //! not ready counts as absent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,7 +61,7 @@ impl Registry {
 
     /// Whether nothing but a number of blocks stands between the log and its next version.
     pub fn is_switching(&self) -> bool {
-        self.are_all_ready() || self.protocol_drawn().0 > self.protocol()
+        self.protocol_drawn().0 > self.protocol() || self.are_all_ready() && self.is_enough_ready()
     }
 
     /// A first registry, for a log that starts on `protocol`.
@@ -92,6 +94,9 @@ impl Registry {
     }
 
     /// Whether nine-tenths of the present stake is ready. A broker's present voters have equal shares of its stake.
+    ///
+    /// Peers that have said that they are leaving, or whose heartbeats liars keep out, may still hold most of the seats.
+    /// So the ready must also have two-thirds of the stake in the draw, as the present have in any log that can do without the absent.
     fn is_enough_ready(&self) -> bool {
         if self.index.by_readiness.get_max().is_none_or(|(ready, _)| *ready <= self.protocol()) {
             return false;
@@ -107,7 +112,8 @@ impl Registry {
                 present += stake;
             }
         }
-        present > 0 && 10 * ready >= 9 * present
+        let drawn = || self.line().iter().map(|each| u128::from(each.stake) << 32).sum::<u128>();
+        present > 0 && 10 * ready >= 9 * present && 3 * ready >= 2 * drawn()
     }
 
     /// Switches if block `height` is the first under the next version.

@@ -67,6 +67,46 @@ fn under_nine_tenths_of_the_stake_never_switches_however_many_peers_it_has() {
     }
 }
 
+/// Only the first brokers are ready. The others have said that they are leaving, as a peer does when it is stopped.
+fn after_the_rest_have_left(ready_count: u32, brokers: u32) -> Log {
+    let mut log = on_version_1(&vec![(1, 1); brokers as usize]);
+    ready(&mut log, 0..ready_count);
+    log.add(&Vec::from_iter((ready_count..brokers).map(|it| log.act(&format!("b{it}.0"), Action::Leave))));
+    log.idle(40);
+    log
+}
+
+/// The floor keeps the others in their seats, as it does if liars keep their heartbeats out of the log.
+#[test]
+fn a_few_ready_brokers_cannot_switch_the_log_though_they_are_all_that_is_present() {
+    for (ready_count, brokers) in [(1, 4), (2, 4), (3, 10), (4, 10)] {
+        let log = after_the_rest_have_left(ready_count, brokers);
+        assert_eq!(log.tip.registry.protocol_drawn().0, Protocol::V1, "{ready_count} of {brokers}");
+        assert_eq!(log.tip.header().quiet, u8::MAX, "the last release would decide another header");
+    }
+}
+
+#[test]
+fn absent_brokers_do_not_hold_up_a_switch_if_the_log_can_go_on_without_them() {
+    for (ready_count, brokers) in [(3, 4), (5, 10)] {
+        assert_eq!(after_the_rest_have_left(ready_count, brokers).tip.header().protocol, Protocol::V2);
+    }
+}
+
+#[test]
+fn a_peer_that_keeps_taking_its_readiness_back_cannot_undo_a_switch_or_empty_the_pool() {
+    for (brokers, first) in [(4, 0), (4, 1), (10, 0), (10, 1)] {
+        let mut log = on_version_1(&vec![(1, 1); brokers]);
+        ready(&mut log, 0..brokers as u32);
+        run_to(&mut log, 8 + first);
+        for address in ["b0.0:1", "b0.0:0001"].repeat(10) {
+            assert_eq!(log.submit(log.act("b0.0", Action::Move(address.parse().unwrap()))), COMMITTED);
+            assert!((1..brokers).all(|broker| is_drawn(&log, &format!("b{broker}.0"))));
+        }
+        assert_eq!(log.tip.header().protocol_since, Height(17));
+    }
+}
+
 #[test]
 fn nine_tenths_switch_after_the_delay_and_the_rest_have_no_seats_until_they_are_ready() {
     let mut log = on_version_1(&[(1, 1); 10]);
