@@ -9,7 +9,7 @@
 Of those, 68 are honest: either all 68 have their own piece, or one has everything that the holder had. Each remnant comes with the headers that lead to it from genesis, so the holder needs no post, list or enrolled key.
 Ordinary gleaning then finds the pieces where they have added up.
 
-The registry's rules do not change, so this holds under protocol version 1 too. A remnant is stored as a gleaned page, in a volume whose post is above any height, which by reading 882db9df keeps and serves.
+The registry's rules do not change, so this holds under protocol version 1 too. A remnant is stored as a gleaned page, in a volume whose post is above any height, which 882db9df keeps and serves.
 
 **What it replaced.** A retiring peer's comparison of its disk with the reports in the log, which could show only eight stretches and left out stripes and old disks. Every clause of `Vault::needs` about reports and disclaimers.
 The exception for blocks behind another epoch's lost header. Disclaimers stay, since version 1's registry ends posts by them, but no piece depends on one any more.
@@ -30,9 +30,26 @@ and counts towards `archive_megabytes`. While a vault is damaged, each peer with
 They replace two expected failures that no system could pass: one asked a bounded list to keep every post, and the other asked an heir to foresee an answer.
 `a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reported` replaces the tests of the clauses that left `Vault::needs`.
 
+## What was tried against it
+
+What broke:
+
+- 66 liars that said "kept" just within the minute's limit stayed at the front of the holder's list, since they had taken the last block. Each block then took 480 s, so an epoch of 1,000 kept old keys for five days.
+  Heirs are now asked in order of the time that they have cost in all: 20 blocks after the first take under 10 s, where they took 9,600. Ordering by the last answer's time would fall to a liar that is slow at every other block.
+- A holder that sent 49 pieces and then 50 others had 99 stored, twice the stated cost. An archivist now stops at 50.
+- By reading, each of 24 to 32 waiting jobs could hold an enrolled peer's message of 64 MiB. A handover of over 1 MiB is now refused before it waits.
+
+What held:
+
+- Among 200 archivists, a holder is done with 134 places and not with 133. The others were silent, busy or too slow, gave the wrong kind of answer, or had one piece too few. 66 that want a rebuilt block are sent nothing.
+- A stranger got a header and no piece from a real archivist, which refused heights up to the largest and stored no forged remnant. A stranger's questions share the 24 jobs that all non-members have.
+- In a federation that 882db9df had founded and recovered, this program handed over 40 pieces in two remnants, with three of four peers ready. 882db9df then ran the folders for 80 blocks and two starts,
+  kept all 40 on each peer, and rebuilt the booking once ten more were found.
+- By reading, no rule of a block calls `Vault::needs`. Only `stop`, the erasure of keys and the simulation do.
+
 ## What is left
 
 - Pieces are lost with a disk that fails before they have been handed over. A `retired-` folder is handed over when its peer retires, and before that only to the vaults of which that peer has old volumes.
 - A block behind a header that 134 places lack cannot be proved, so it is not handed over, and keeps no holder. If that header comes to light later, the block's holders may have gone.
 - A holder cannot tell files that are gone from files that are missing for a while. So it keeps its keys while it cannot read a disk, or lacks a block that it has reported and no quorum has. `stop --force` ends that.
-- No test has lying archivists, or more than four.
+- Lying archivists are tested against the real holder, but not among real peers.

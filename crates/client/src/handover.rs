@@ -18,7 +18,7 @@ use protocol::Stored;
 use protocol::archive::{self, ASKED_AT_ONCE, Handover, Leaves, Part, Remnant, Trail, View, Volume};
 use protocol::message::{Answer, Cannot, Question};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::client::Core;
 use crate::remote::Remote;
@@ -36,6 +36,9 @@ struct Heir {
     places: Seats,
     /// Its [`archive::Wants`] in the epoch that is being handed over.
     wants: BTreeMap<Height, Option<Seats>>,
+    /// How long it has been waited for in that epoch, and since when if it is now.
+    waited: Duration,
+    asked_at: Option<Instant>,
 }
 
 /// One try at one vault. A method that returns nothing could not find out, and the next try asks again.
@@ -46,6 +49,16 @@ struct Holder<'a> {
     view: View,
     /// The headers on the way to the blocks of the present epoch, with none for one that is lost.
     headers: BTreeMap<Height, Option<Leaf>>,
+}
+
+impl Heir {
+    fn new(remote: Arc<Remote>, post: Height, places: Seats) -> Self {
+        Self { remote, post, places, wants: BTreeMap::new(), waited: Duration::ZERO, asked_at: None }
+    }
+
+    fn end_wait(&mut self) {
+        self.waited += self.asked_at.take().map_or(Duration::ZERO, |at| at.elapsed());
+    }
 }
 
 fn is_quorum<'a>(heirs: impl IntoIterator<Item = &'a Heir>) -> bool {
@@ -68,11 +81,8 @@ impl Client {
 
 impl Holder<'_> {
     fn heirs_in(&self, view: &View) -> Vec<Heir> {
-        let heirs = view.serving().map(|(contact, post)| Heir {
-            remote: self.core.meet_stranger(contact.clone()),
-            post: post.since,
-            places: post.counted,
-            wants: BTreeMap::new(),
+        let heirs = view.serving().map(|(contact, post)| {
+            Heir::new(self.core.meet_stranger(contact.clone()), post.since, post.counted)
         });
         heirs.collect()
     }
@@ -119,35 +129,41 @@ impl Holder<'_> {
         is_complete
     }
 
-    /// Gives one block's `remnants` to `heirs` until a quorum has them, and returns whether one does. The heirs that took
-    /// them come first from then on, so that slow ones hold up one block and not each.
-    async fn give(
-        &self,
-        heirs: &mut [Heir],
-        (bundle, height): (Bundle, Height),
-        remnants: &[Remnant],
-    ) -> bool {
-        let give = async |heir: &Heir| {
-            let is_wanted = |it: &&Remnant| heir.wants.get(&height).is_some_and(|has| it.adds_to(*has));
-            for remnant in remnants.iter().filter(is_wanted) {
-                let keep = Handover::Keep(self.volume(heir, bundle), remnant.clone().into());
-                let answer = self.ask(heir, Question::Handover(keep), KEEP_TIME_MAX).await;
-                if !matches!(answer, Ok(Answer::Kept)) {
-                    return Seats::default();
-                }
-            }
-            heir.places
-        };
-        let mut answers = stream::iter(heirs.iter().map(&give)).buffer_unordered(ASKED_AT_ONCE);
-        let mut places = Seats::default();
+    /// Gives one block's `remnants` to `heirs` until a quorum has them, and returns whether one does. Those that have been
+    /// waited for least come first, so a slow liar is asked again only when honest heirs have taken as long in all.
+    async fn give(&self, heirs: &mut [Heir], block: (Bundle, Height), remnants: &[Remnant]) -> bool {
+        heirs.sort_by_key(|heir| heir.waited);
+        let gifts = Vec::from_iter(heirs.iter_mut().map(|heir| self.give_to(heir, block, remnants)));
+        let (mut answers, mut places) =
+            (stream::iter(gifts).buffer_unordered(ASKED_AT_ONCE), Seats::default());
         while !places.is_quorum()
             && let Some(more) = answers.next().await
         {
             places |= more;
         }
         drop(answers);
-        heirs.sort_by_key(|heir| places & heir.places != heir.places);
+        heirs.iter_mut().for_each(Heir::end_wait);
         places.is_quorum()
+    }
+
+    /// Returns `heir`'s places if it says that it has kept all of `remnants` that it wanted.
+    async fn give_to(
+        &self,
+        heir: &mut Heir,
+        (bundle, height): (Bundle, Height),
+        remnants: &[Remnant],
+    ) -> Seats {
+        let wanted = heir.wants.get(&height).copied();
+        for remnant in remnants.iter().filter(|it| wanted.is_some_and(|has| it.adds_to(has))) {
+            let keep = Handover::Keep(self.volume(heir, bundle), remnant.clone().into());
+            heir.asked_at = Some(Instant::now());
+            let answer = self.ask(heir, Question::Handover(keep), KEEP_TIME_MAX).await;
+            heir.end_wait();
+            if !matches!(answer, Ok(Answer::Kept)) {
+                return Seats::default();
+            }
+        }
+        heir.places
     }
 
     async fn read(&self, height: Height) -> Option<Option<(Leaf, Vec<Share>)>> {
@@ -209,3 +225,6 @@ impl Holder<'_> {
         Some(is_quorum(lacking.map(|(heir, _)| heir)))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -20,14 +20,14 @@ use crate::harness::{DAY, Federation, PATIENCE, SLOT, eventually};
 const LOAD: &str = "26 pallets of saffron";
 
 /// A client that has been changed to ask one peer whatever it likes.
-struct Asker {
+pub struct Asker {
     links: Links,
     peer: Contact,
     heard: mpsc::Receiver<bytes::Bytes>,
 }
 
 impl Asker {
-    fn new(genesis: &Genesis, peer: &Contact, own: SecretKey) -> Self {
+    pub fn new(genesis: &Genesis, peer: &Contact, own: SecretKey) -> Self {
         let (told, heard) = mpsc::channel();
         let links = Links::start(links::Config::new(own, genesis.id()), move |event| {
             if let Event::Heard { messages, .. } = event {
@@ -45,6 +45,10 @@ impl Asker {
 
     /// Whether the answer holds the load's text, or why the peer cannot answer. A busy peer is asked again.
     fn ask(&self, question: &Question) -> Result<bool, Cannot> {
+        self.answer(question).map(|bytes| bytes.windows(LOAD.len()).any(|part| part == LOAD.as_bytes()))
+    }
+
+    pub fn answer(&self, question: &Question) -> Result<bytes::Bytes, Cannot> {
         eventually("the peer is not busy", || {
             self.send(&Message::Ask { id: AskId(0), known: Height(0), question: question.clone() });
             let bytes = self.heard.recv_timeout(PATIENCE).unwrap();
@@ -52,13 +56,13 @@ impl Asker {
                 Message::Answer { answer: Answer::Cannot(why), .. } => {
                     (why != Cannot::Busy).then_some(Err(why))
                 }
-                _ => Some(Ok(bytes.windows(LOAD.len()).any(|part| part == LOAD.as_bytes()))),
+                _ => Some(Ok(bytes)),
             }
         })
     }
 }
 
-fn anyone() -> SecretKey {
+pub fn anyone() -> SecretKey {
     SecretKey::from_seed(rand::random())
 }
 
@@ -68,7 +72,7 @@ fn identity(federation: &Federation, name: &str) -> SecretKey {
     SecretKey::from_seed(seed.unwrap())
 }
 
-fn contact(federation: &Federation, name: &str) -> Contact {
+pub fn contact(federation: &Federation, name: &str) -> Contact {
     let settings = fs::read_to_string(federation.path(&format!("{name}/settings.toml"))).unwrap();
     let address = settings.parse::<toml::Table>().unwrap()["address"].as_str().unwrap().parse().unwrap();
     Contact { key: identity(federation, name).peer_key(), address }

@@ -204,17 +204,14 @@ pub(super) mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
     use std::sync::{Arc, Mutex};
 
-    use fixtures::{Log, found, secret};
+    use fixtures::{recovered, secret};
     use proofs::bundle::Bundle;
     use proofs::certificate::BlockId;
     use proofs::codec::{List, decode};
     use proofs::committee::SEATS;
-    use proofs::genesis::{Founding, Settings};
     use proofs::pieces::PIECES_NEEDED;
     use proofs::pool::Roster;
-    use proofs::registry::Dropped;
-    use proofs::succession::Predecessor;
-    use proofs::{Epoch, Genesis, Hash, Leaf, PeerId, Shard, Time};
+    use proofs::{Epoch, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
     use crate::chain::{Chain, Stored};
@@ -308,27 +305,6 @@ pub(super) mod tests {
         fn archive(&self) -> &dyn Disk {
             self
         }
-    }
-
-    /// A federation that was recovered after so many `blocks`, and the last of those.
-    pub fn recovered(members: usize, blocks: u64) -> (Arc<Genesis>, Leaf, Coded) {
-        let settings = fixtures::settings();
-        let mut log = Log::new(found(&vec![(1, 1); members], settings));
-        log.idle(blocks - 1);
-        let ran = log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]);
-        let (old, last) = (&ran.block.state.registry, ran.block.state.leaf.clone());
-        let (last_blocks, beginnings, earlier) = Default::default();
-        let (id, table, signers) = (log.genesis.id(), ran.block.state.table.clone(), old.clone());
-        let before = Predecessor { id, last: last.clone(), last_blocks, table, beginnings, earlier, signers };
-        let mut registry = old.recovered(settings, &last, |_| true, &Dropped::default()).unwrap();
-        registry.inherit_archive(old, settings, &before, &BTreeSet::new());
-        let founding = Founding {
-            settings: Settings { origin: Height(blocks + 1), ..settings },
-            registry: registry.into(),
-            predecessor: Some(before.into()),
-            ..log.genesis.founding().clone()
-        };
-        (Genesis::new(founding).unwrap().into(), last, ran.coded)
     }
 
     /// An archivist gleans for five minutes, in turns of ten seconds. Member 1 had its place before it, and two more.

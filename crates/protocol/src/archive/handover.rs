@@ -70,6 +70,11 @@ impl Handover {
         let (Self::Wants(volume) | Self::Keep(volume, _)) = self;
         *volume
     }
+
+    /// An enrolled peer's message may have 64 MiB, and a job that waits would hold all of that.
+    pub(super) fn is_oversized(&self) -> bool {
+        !borsh::object_length(self).is_ok_and(|bytes| bytes <= 2 * REMNANT_BYTES_MAX)
+    }
 }
 
 impl Volume {
@@ -175,8 +180,9 @@ impl Receiver<'_> {
         let all = |pages: &BTreeMap<_, Seats>| Seats::from_iter(pages.values().flat_map(|it| it.iter()));
         let had = all(&pages);
         if new.adds_to((!pages.is_empty()).then_some(had)) {
-            let lacked = new.share.seats().iter().filter(|seat| !had.contains(*seat)).collect();
-            let share = new.share.only(lacked).unwrap_or_default();
+            let lacked = new.share.seats().iter().filter(|seat| !had.contains(*seat));
+            let share =
+                new.share.only(lacked.take(PIECES_NEEDED - had.count()).collect()).unwrap_or_default();
             let page = encode(&(header.leaf(), &share));
             check_room(disk, self.bytes_max.saturating_sub(page.len() as u64))?;
             let layer = volume.layers().find(|layer| !pages.contains_key(layer));
@@ -196,10 +202,10 @@ mod tests {
     use std::ops::Range;
     use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+    use fixtures::recovered;
     use proofs::Shard;
     use proofs::pieces::{Coded, Gathered};
 
-    use super::super::glean::tests::recovered;
     use super::*;
 
     const POST: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
@@ -316,6 +322,13 @@ mod tests {
     }
 
     #[test]
+    fn an_archivist_stores_no_more_pieces_than_rebuild_the_block() {
+        let mut heir = Heir::new();
+        assert!(heir.keeps(0..49) && heir.keeps(49..99));
+        assert_eq!(Vec::from_iter(heir.after_a_power_cut().iter().map(|it| it.seats().count())), [49, 1]);
+    }
+
+    #[test]
     fn no_damaged_remnant_is_kept() {
         let heir = Heir::new();
         assert!(fixtures::damaged(&heir.remnant(7..8)).all(|remnant| !heir.takes(remnant)));
@@ -360,5 +373,8 @@ mod tests {
             remnants.iter().all(|it| encode(it).len() < 1 << 20 && it.share.check(coded.coding()).is_ok())
         );
         assert!(remnants.iter().flat_map(|it| it.share.seats().iter()).eq(0..45));
+        let uncut = Remnant { share: coded.share((0..5).collect()), ..remnants[0].clone() };
+        let is_oversized = |remnant: &Remnant| Handover::Keep(POST, remnant.clone().into()).is_oversized();
+        assert!(is_oversized(&uncut) && !remnants.iter().any(is_oversized));
     }
 }

@@ -250,7 +250,7 @@ impl Archivist {
         let held = self.vaults.get(&volume.vault).map(|standing| &standing.held);
         let shards = cx.federation().settings.shards;
         let sought = held.and_then(|held| Some((held.missing(volume, shards)?, held.remnants.clone())));
-        let is_started = sought.is_some_and(|(missing, remnants)| {
+        let is_started = sought.filter(|_| !question.is_oversized()).is_some_and(|(missing, remnants)| {
             let shelf = cx.chain.stored.shelf.clone();
             let bytes_max = cx.me.options.archive_bytes_max.unwrap_or(u64::MAX);
             cx.serve(&from, move || {

@@ -5,8 +5,11 @@ use std::path::Path;
 use proofs::codec::decode;
 use proofs::pieces::Share;
 use proofs::{Leaf, PeerKey};
+use protocol::archive::{self, Handover, Remnant};
+use protocol::message::{Cannot, Question};
 
 use super::*;
+use crate::readers::{Asker, anyone, contact};
 
 fn wait_until_all_have_gleaned(federation: &Federation) -> Vault {
     wait_for_vault(federation, "p0", "all have gleaned", |it| {
@@ -99,4 +102,41 @@ fn a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reporte
     let _running = federation.peers[2].restart();
     eventually("one dead archivist keeps no holder", || is_handed_over(&whole, own).then_some(()));
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+#[test]
+fn a_stranger_gets_no_pieces_of_an_old_block_and_has_no_false_ones_stored() {
+    let federation = recovered_with_a_gap(1000);
+    let (genesis, vault) = (genesis_of(&federation), wait_until_all_have_gleaned(&federation));
+    let post = vault.posts.iter().find(|post| post.peer == PeerId(0)).unwrap().since;
+    let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post };
+    let disk = || open_volumes(&genesis, &federation.peers[0].data);
+    let read = |item| decode::<(Leaf, Share)>(&disk().read(volume, Page::Block(item))?).ok();
+    let (leaf, share) = (0..1000).filter_map(read).find(|(_, share)| share.seats().count() > 0).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let stranger = runtime.block_on(async { Asker::new(&genesis, &contact(&federation, "p0"), anyone()) });
+
+    let former = |block, with_pieces| {
+        stranger
+            .answer(&Question::Archive(archive::Question::Former { block, with_pieces }))
+            .map(|it| it.len())
+    };
+    assert_eq!(former(leaf.id(), true), Err(Cannot::NotEnrolled));
+    assert!(former(leaf.id(), false).unwrap() < encode(&leaf).len() + 32, "it got more than the header");
+    for height in [0, 1 << 32, u64::MAX - 1, u64::MAX].map(Height) {
+        assert_eq!(former(BlockId { height, ..leaf.id() }, false), Err(Cannot::NotHeld));
+    }
+
+    let keep = |leaf, share| {
+        let remnant = Remnant::cut(vec![leaf], &[share]).remove(0);
+        stranger.answer(&Question::Handover(Handover::Keep(volume, remnant.into())))
+    };
+    let (forged, mut false_leaf) = (Coded::new(vec![7; 10 << 20]), leaf.clone());
+    false_leaf.header.body = forged.coding();
+    let last = genesis.predecessor().unwrap().last.header.height;
+    for height in [Height(0), leaf.header.height, last, Height(u64::MAX)] {
+        false_leaf.header.height = height;
+        assert_eq!(keep(false_leaf.clone(), forged.share(share.seats())), Err(Cannot::NotHeld));
+    }
+    assert!(disk().bytes() < 400 << 10, "a forged remnant has been stored");
 }
