@@ -17,6 +17,21 @@ ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.sta
 fetch = build_opener(ProxyHandler({})).open
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Under `cargo xtask test --skip-nothing`, a skipped test fails."""
+    report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and "HARBORLINE_TEST_SKIP_NOTHING" in os.environ:
+        report.outcome, report.longrepr = "failed", report.longrepr[2]
+    return report
+
+
+def pytest_terminal_summary(terminalreporter):
+    """`cargo xtask test` shows only such lines of a job that passes."""
+    for report in terminalreporter.stats.get("skipped", []):
+        terminalreporter.write_line(f"SKIPPED: {report.nodeid}, since {report.longrepr[2].removeprefix('Skipped: ')}")
+
+
 @contextmanager
 def running(*words, errors=None, **environment):
     """The program, which is stopped however the test ends."""

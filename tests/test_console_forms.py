@@ -6,7 +6,22 @@ from datetime import datetime
 import pytest
 from console import LAG_MS, edit, go, hold, ours
 from playwright.sync_api import expect
-from test_console import DAY, PATIENCE_MS, SIZES, at, book, browser, button, cell, desk, facility, field, result, size, visit  # noqa: F401
+from test_console import (  # noqa: F401
+    DAY,
+    PATIENCE_MS,
+    SIZES,
+    at,
+    book,
+    browser,
+    button,
+    cell,
+    desk,
+    facility,
+    field,
+    result,
+    size,
+    visit,
+)
 
 
 def notices(page, about):
