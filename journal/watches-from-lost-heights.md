@@ -101,7 +101,7 @@ Nothing in the console, calendars, webhooks, Python or the command line takes a 
 ## What is left
 
 - A bare `read_height` of a lost block is taken if the same gateway has given out the same reads again, one of them at just that height. The request is then, byte for byte, what that second
-  reader may send, so it cannot be refused while a plain read and write works. `a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again` is expected to fail.
+  reader may send, so it cannot be refused while a plain read and write works. `a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again` failed until such a recovery required a read height to name its federation.
   A request that names its `federation` is safe.
 - A folder that an earlier release's `dev --import` made has the name `dev`, and passes for one of `dev --keys`.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.

@@ -209,8 +209,8 @@ impl Holding {
         let is_good = match (self.search.asked.take().map(|asked| asked.sought), answer) {
             (Some(Sought::Runs { last }), Some(Answer::Runs { before, runs })) => {
                 let through = self.chain.through();
-                let is_full =
-                    runs.len() == u8::MAX.into() || runs.iter().map(Run::bytes).sum::<usize>() >= BULK_BYTES;
+                let is_full = runs.len() == usize::from(u8::MAX)
+                    || runs.iter().map(Run::bytes).sum::<usize>() >= BULK_BYTES;
                 // The chain keeps only so many runs beyond a gap, so the same ones could be given for ever.
                 let is_ample =
                     before.height <= through || is_full && last.height.since(through) <= AHEAD_MAX as u64;

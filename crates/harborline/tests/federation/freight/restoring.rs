@@ -382,7 +382,6 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
 }
 
 #[test]
-#[should_panic(expected = "the slot is booked twice")]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
     let mut federation = Federation::start("--peers 2 --shards 2");
     let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
