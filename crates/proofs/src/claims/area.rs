@@ -55,6 +55,11 @@ impl Page {
         Span { start: Minute(self.0 * PAGE_MINUTES), minutes: PAGE_MINUTES as u16 }
     }
 
+    /// The part of `area` that lies in this page.
+    pub fn clip(self, area: &Area) -> Option<Area> {
+        Some(Area { span: area.span.intersection(self.span())?, lanes: area.lanes.clone() })
+    }
+
     /// Every page from this one to `last`, both included.
     pub fn through(self, last: Self) -> impl Iterator<Item = Self> + Clone {
         (self.0..=last.0).map(Self)

@@ -65,6 +65,10 @@ impl Entry {
         }
     }
 
+    pub(super) fn is_note(&self) -> bool {
+        matches!(self.fact, Fact::Amendment { edit: Edit::Note(_), .. })
+    }
+
     pub fn section(&self) -> Section {
         if self.fact == Fact::Eviction { Section::Evictions } else { Section::Signed(self.party()) }
     }

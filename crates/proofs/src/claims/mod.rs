@@ -10,6 +10,7 @@ mod entry;
 mod keys;
 mod lanes;
 mod naming;
+mod parts;
 mod request;
 mod rows;
 mod sheet;

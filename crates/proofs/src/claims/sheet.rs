@@ -69,9 +69,7 @@ impl Sheet {
         entries: impl IntoIterator<Item = Entry>,
         old: impl IntoIterator<Item = Old>,
     ) -> Self {
-        let clipped = |Old { holder, tag, area }| {
-            Some(Old { holder, tag, area: Area { span: area.span.intersection(page.span())?, ..area } })
-        };
+        let clipped = |old: Old| Some(Old { area: page.clip(&old.area)?, ..old });
         let old = Vec::from_iter(old.into_iter().filter_map(clipped));
         let mut accounts = BTreeMap::<_, Account>::new();
         old.iter().for_each(|each| accounts.entry(each.holder).or_default().old += 1);

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::lanes::LaneSet;
+use super::parts::deal;
 use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, PAGE_MINUTES, Page, Party, Sheet, Span, Tag, Target};
 use crate::{BrokerId, Time};
 
@@ -38,6 +39,7 @@ pub struct Claim {
     pub hold: Option<Hold>,
     pub state: State,
     /// Its notes, and the amendments that took effect, by position. That includes a bulk eviction that ended it.
+    /// Of a booking of version 1 that has several parts, only the first part has more than each party's last note.
     pub amendments: Vec<Entry>,
 }
 
@@ -50,7 +52,7 @@ pub struct View {
 
 /// For each lane, a bit for each minute of the page.
 #[derive(Clone, Debug, Default)]
-struct Grid(Vec<[u64; WORDS]>);
+pub(super) struct Grid(Vec<[u64; WORDS]>);
 
 const WORDS: usize = (PAGE_MINUTES as usize).div_ceil(64);
 
@@ -71,8 +73,13 @@ impl Grid {
         minutes.is_some_and(|minutes| words(span).any(|(word, bits)| minutes[word] & bits != 0))
     }
 
+    pub fn has_all(&self, span: Span, lane: Lane) -> bool {
+        let minutes = self.0.get(usize::from(lane.number()));
+        minutes.is_some_and(|minutes| words(span).all(|(word, bits)| minutes[word] & bits == bits))
+    }
+
     /// Returns whether any of `areas`, which do not overlap each other, was covered already.
-    fn cover(&mut self, areas: &[Area]) -> bool {
+    pub fn cover(&mut self, areas: &[Area]) -> bool {
         let mut overlap = 0;
         for (span, lane) in areas.iter().flat_map(|area| area.lanes.iter().map(|lane| (area.span, lane))) {
             let lane = usize::from(lane.number());
@@ -125,9 +132,8 @@ impl Claim {
 
     /// The release or the eviction that ended the claim.
     pub fn ending(&self) -> Option<&Entry> {
-        let is_note = |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Note(_), .. });
         let was_ended = matches!(self.state, State::Released | State::Evicted);
-        self.amendments.iter().rfind(|entry| was_ended && !is_note(entry))
+        self.amendments.iter().rfind(|entry| was_ended && !entry.is_note())
     }
 
     fn lapse_by(&mut self, time: Time) {
@@ -188,9 +194,8 @@ impl Sheet {
         for entry in rows {
             match &entry.fact {
                 Fact::Claim { tag, hold, area } => {
-                    let Some(span) = area.span.intersection(self.page.span()) else { continue };
-                    let (target, area) = (Target::Claim(entry.position), Area { span, ..area.clone() });
-                    let claim = Claim::new(entry.holder, target, *tag, area);
+                    let Some(area) = self.page.clip(area) else { continue };
+                    let claim = Claim::new(entry.holder, Target::Claim(entry.position), *tag, area);
                     claims.push(Claim { time: Some(entry.time), hold: *hold, ..claim });
                 }
                 Fact::Amendment { target, .. } => {
@@ -200,14 +205,25 @@ impl Sheet {
             }
         }
 
+        let (mut bookings, mut dealt) = (HashMap::<_, Vec<usize>>::default(), HashMap::default());
+        for (place, old) in self.old.iter().enumerate() {
+            bookings.entry((old.holder, Some(Target::Old(old.tag)))).or_default().push(place);
+        }
+        for (booking, places) in bookings.into_iter().filter(|(_, places)| places.len() > 1) {
+            let Some(rows) = beside.remove(&booking) else { continue };
+            let parts = Vec::from_iter(places.iter().map(|place| &self.old[*place].area));
+            dealt.extend(places.into_iter().zip(deal(&parts, &rows)));
+        }
+
         let mut busy = Grid::default();
-        for claim in &mut claims {
+        for (place, claim) in claims.iter_mut().enumerate() {
             let later = |target| {
                 let rows = beside.get(&(claim.holder, target)).map_or(&[][..], Vec::as_slice);
                 &rows[rows.partition_point(|entry| Target::Claim(entry.position) < claim.target)..]
             };
             let mut rows =
                 Vec::from_iter(later(Some(claim.target)).iter().chain(later(None).first()).copied());
+            rows.extend(dealt.get(&place).into_iter().flatten());
             rows.sort_by_key(|entry| entry.position);
             claim.follow(&rows, self.owner, time);
             if busy.cover(&claim.live) {

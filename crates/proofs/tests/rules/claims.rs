@@ -2,9 +2,11 @@
 
 use fixtures::claims::{area, dock, page};
 use harborline_proofs::claims::{
-    Edit, Entry, Fact, Limits, Old, Party, Position, RowName, Sheet, Shown, State, Tag, Target,
+    Area, Claim, Edit, Entry, Fact, Lanes, Limits, Old, Party, Position, RowName, Sheet, Shown, State, Tag,
+    Target,
 };
 use harborline_proofs::{BrokerId, Height, Time};
+use proptest::collection::vec;
 
 const HOLDER: BrokerId = BrokerId(1);
 
@@ -66,6 +68,55 @@ fn cells_of_version_1_that_overlap_are_both_disputed_until_one_is_released() {
         states(&sheet(&[release(Target::Old(both[0].tag))], &both)),
         [State::Released, State::Standing]
     );
+}
+
+#[test]
+fn amendments_to_many_cells_under_one_id_are_not_repeated_for_each_cell() {
+    let cell =
+        |nth: u32| Old { area: area(30 * (nth / 10)..30 * (nth / 10) + 15, [nth as u16 % 10]), ..old(1, 0) };
+    let amend = |edit| Fact::Amendment { by: Party::Holder, target: Target::Old(cell(0).tag), edit };
+    let idle = [Edit::Note(Default::default()), Edit::Release(Some(area(0..1, 0..1024))), Edit::Confirm];
+    let edits = idle.into_iter().cycle().take(900).chain([Edit::Release(Some(area(10..50, [3])))]);
+    let mut facts = Vec::from_iter(edits.map(amend));
+    let view = |facts: &[Fact]| {
+        let entries = (1..).zip(facts.to_vec()).map(entry);
+        Sheet::new(dock().owner, page(0), entries, (0..400).map(cell)).at(Time(999))
+    };
+    let cut = view(&facts);
+    let kept: usize = cut.claims().iter().map(|claim| claim.amendments.len()).sum();
+    assert!(kept <= facts.len() + 400, "a view keeps {kept} amendments");
+    assert_eq!(
+        (&cut.claims()[3].live[..], cut.claims()[13].state),
+        (&[area(1..10, [3])][..], State::Released)
+    );
+    assert_eq!(cut.standing().count(), 399);
+    facts.push(amend(Edit::Release(None)));
+    assert!(view(&facts).claims().iter().all(|claim| claim.ending().is_some()));
+}
+
+fn minutes_of(areas: &[Area]) -> Vec<(u32, Lanes)> {
+    let of = |Area { span, lanes }: Area| (span.start().0..span.end().0).map(move |at| (at, lanes.clone()));
+    areas.iter().cloned().flat_map(of).collect()
+}
+
+proptest::proptest! {
+    #[test]
+    fn cells_under_one_id_end_up_as_each_would_alone(
+        cells in vec((0..130u32, 1..70u32, 0..3u16, 1..3u16), 2..6),
+        releases in vec(proptest::option::weighted(0.95, (0..190u32, 1..90u32, 0..4u16, 1..3u16)), 0..12),
+    ) {
+        let spread = |(start, minutes, lane, lanes)| area(start..start + minutes, lane..lane + lanes);
+        let cells = Vec::from_iter(cells.into_iter().map(|cell| Old { area: spread(cell), ..old(1, 0) }));
+        let target = Target::Old(cells[0].tag);
+        let amend = |cut: &Option<_>| Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(cut.map(spread)) };
+        let ends = |cells: &[Old]| {
+            let entries = (1..).zip(releases.iter().map(amend)).map(entry);
+            let view = Sheet::new(dock().owner, page(0), entries, cells.to_vec()).at(Time(99));
+            let end = |it: &Claim| (minutes_of(&it.live), it.ending().map(|end| end.position));
+            Vec::from_iter(view.claims().iter().map(end))
+        };
+        proptest::prop_assert_eq!(ends(&cells), Vec::from_iter(cells.chunks(1).flat_map(ends)));
+    }
 }
 
 #[test]
