@@ -19,6 +19,11 @@ use super::marks::Mark;
 use super::pages::{self, Event, Footprint};
 use super::window::Window;
 
+/// Weight covers a take's lanes only where they are cheap to look up. In [crowded](pages::Page::is_crowded) pages, a take
+/// may look up as many as a wish needs, and this many more. Beyond that it draws on the block's spare, or conflicts.
+const TAKE_SPARE_LOOK_UPS: usize = 4;
+const BLOCK_SPARE_LOOK_UPS: usize = 1 << 15;
+
 /// What the claims of the block being decided have done so far.
 pub struct Draft<'a> {
     window: &'a Window,
@@ -28,6 +33,7 @@ pub struct Draft<'a> {
     marks: HashSet<Mark>,
     /// What the transaction in hand has put into `pages` or taken out, to be reversed if it does not commit.
     pending: Vec<Footprint>,
+    spare_look_ups: usize,
 }
 
 /// What has happened in one page since a read height.
@@ -143,7 +149,7 @@ impl Since<'_> {
 impl<'a> Draft<'a> {
     pub fn new(window: &'a Window, limits: Limits) -> Self {
         let (pages, marks, pending) = Default::default();
-        Self { window, limits, pages, marks, pending }
+        Self { window, limits, pages, marks, pending, spare_look_ups: BLOCK_SPARE_LOOK_UPS }
     }
 
     /// Decides the claims of a transaction that nothing else stands in the way of, and that has no [`refusal`]. The grants
@@ -188,7 +194,9 @@ impl<'a> Draft<'a> {
     }
 
     fn since(&self, height: Height, page: Mark) -> Since<'_> {
-        Since { height, window: self.window.page(page), block: self.pages.get(&page) }
+        let window =
+            if self.window.has_blocks_after(height) { self.window.page(page) } else { Default::default() };
+        Since { height, window, block: self.pages.get(&page) }
     }
 
     fn is_marked(&self, mark: Mark, since: Height) -> bool {
@@ -248,15 +256,26 @@ impl<'a> Draft<'a> {
             last = last.filter(|(same, _)| *same == page);
             last.get_or_insert_with(|| (page, page_mark(&take.resource, page))).1
         };
-        let (grant, is_unbroken) = take.wishes.iter().enumerate().find_map(|(nth, wish)| {
+        let needed = take.wishes.iter().map(|wish| wish.count() * wish.span().pages().count()).max()?;
+        let mut look_ups = Some(needed + TAKE_SPARE_LOOK_UPS + self.spare_look_ups);
+        let best = take.wishes.iter().enumerate().find_map(|(nth, wish)| {
             let pages = wish.span().pages().map(|(page, span)| (self.since(read_height, mark(page)), span));
             let pages = SmallVec::<[_; 2]>::from_iter(pages);
+            let cost = pages.iter().filter(|(since, _)| since.window.is_crowded()).count();
+            // Once they have run out, no later wish is looked at either, so none wins in place of a better one.
+            let is_paid = |_: &Lane| {
+                look_ups = look_ups.and_then(|left| left.checked_sub(cost));
+                look_ups.is_some()
+            };
             let is_free =
                 |(_, lane): &(_, Lane)| !pages.iter().any(|(since, span)| since.has_taken(*span, *lane));
-            let mut free = wish.lanes().iter().enumerate().filter(is_free).map(|(place, _)| place).peekable();
+            let lanes = wish.lanes().iter().take_while(is_paid).enumerate();
+            let mut free = lanes.filter(is_free).map(|(place, _)| place).peekable();
             let (first, last) = (*free.peek()?, free.nth(wish.count() - 1)?);
             Some((Grant::new(nth, first), last - first < wish.count()))
-        })?;
+        });
+        self.spare_look_ups = self.spare_look_ups.min(look_ups.unwrap_or(0));
+        let (grant, is_unbroken) = best?;
         // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.
         let Area { span, lanes } = grant.of(take).filter(|_| is_unbroken)?.area;
         for (page, (start, end)) in span.pages().map(|(page, span)| (mark(page), span.offsets())) {

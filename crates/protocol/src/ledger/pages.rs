@@ -3,6 +3,9 @@
 //! A block's footprints travel with its marks. The index follows from those of the window's blocks alone, so a member
 //! that starts from a snapshot gives the same answers. It keeps each minute of a lane under the last block that took it,
 //! so a look-up costs no more for a page that is taken again and again.
+//!
+//! A block copies the events of each page that it touches. A footprint is so copied at most twice in each of the
+//! window's blocks, which its weight pays for.
 
 use std::sync::Arc;
 
@@ -50,7 +53,7 @@ struct Dated {
 }
 
 /// One page's events, in order.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Page<'a>(&'a [Dated]);
 
 /// Cheap to clone. A state shares with its parent every page that its block left alone.
@@ -62,6 +65,8 @@ pub struct Pages {
 
 /// A page's place in a node that is half full, and its allocation's overhead.
 const PAGE_BYTES: usize = 2 * size_of::<(Mark, Arc<[Dated]>)>() + 40;
+
+const UNCROWDED_EVENTS_MAX: usize = 2048;
 
 impl Event {
     pub fn held_until(lapse: Time) -> Self {
@@ -94,6 +99,11 @@ impl Dated {
 }
 
 impl Page<'_> {
+    /// Whether a look-up may miss the cache at each of its steps, and so take microseconds.
+    pub fn is_crowded(self) -> bool {
+        self.0.len() > UNCROWDED_EVENTS_MAX
+    }
+
     /// The events of blocks after `since`, from `first` on for as long as they are `within`. Each step past older events
     /// reaches a later block, so there are at most 64 before each answer.
     pub fn events(
@@ -221,6 +231,7 @@ mod tests {
                     start = end + below(30);
                 }
             }
+            taken.extend((below(40) == 0).then_some(Footprint { page, event: Event::Freed }));
             assert!(Footprint::are_well_formed(&taken));
             pages.add(height, &taken);
             blocks.push_back((height, taken));
@@ -229,6 +240,12 @@ mod tests {
                 pages.forget(height, &taken);
             }
             assert!(pages.events <= 3 * 60);
+            // A page's size can decide a verdict, so a member that starts from a snapshot must have the same events.
+            let mut restarted = Pages::default();
+            blocks.iter().for_each(|(height, taken)| restarted.add(*height, taken));
+            let dated =
+                |pages: &Pages| Vec::from_iter(pages.get(page).0.iter().map(|it| (it.event, it.height)));
+            assert_eq!(dated(&restarted), dated(&pages));
             for _ in 0..50 {
                 let (since, asked, from) = (height.minus(below(66).into()), below(3), below(60));
                 let to = from + 1 + below(8);

@@ -43,12 +43,14 @@ fn granted(claims: &Claims, cost: impl Fn(&Take, usize) -> usize) -> usize {
     claims.takes.iter().filter_map(most).sum()
 }
 
-/// A row or a guard counts as an ordinary write does, and a wish as a read. A page's row has a copy.
+/// A row or a guard counts as an ordinary write does, and a wish or a lane's name as a read.
+/// A page's row has a copy.
 fn deciding_weight(claims: &Claims) -> usize {
     let rows = 2 * (granted(claims, |_, _| 1) + claims.amendments.len()) + other_rows(claims);
     let wishes = claims.takes.iter().flat_map(|take| &take.wishes);
     let lanes: usize = wishes.clone().map(|wish| wish.lanes().len()).sum();
-    (2 * rows + wishes.count() + 2 * claims.guards.len()) * MARK_WEIGHT
+    let namings: usize = claims.plans.iter().map(|plan| plan.lanes.len()).sum();
+    (2 * rows + namings + wishes.count() + 2 * claims.guards.len()) * MARK_WEIGHT
         + lanes.saturating_sub(LANES_COVERED) * LANE_WEIGHT
 }
 

@@ -103,9 +103,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         Question::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
             let feed = match seat.certified_block(height) {
-                Some(block) => {
-                    Feed::new(&block.state.table, block.runs.as_deref().unwrap_or(&Runs::new()), shards)
-                }
+                Some(block) => Feed::new(&block.table, block.runs.as_deref().unwrap_or(&Runs::new()), shards),
                 None => match state {
                     Some(state) => Feed::new(&state.table, &Runs::new(), shards),
                     None => return Some(Err(Cannot::NotHeld)),

@@ -1,4 +1,4 @@
-//! The states that a seat holds: the last certified ones, and those of the blocks that may yet be.
+//! The states that a seat holds: the last certified one, and those of the blocks that may yet be.
 //!
 //! Steps from other members are applied only on the way to a block that is known to be notarized or certified,
 //! so a liar's steps cost nothing but the room that they wait in.
@@ -11,8 +11,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofs::body::Runs;
 use proofs::certificate::BlockId;
 use proofs::codec::encoded_len;
+use proofs::registry::Registry;
+use proofs::table::Table;
 use proofs::{Height, PeerKey};
 
 use super::Done;
@@ -26,7 +29,7 @@ use crate::node::Context;
 use crate::record::Record;
 use crate::time::{Tick, ms};
 
-/// Certified blocks that are kept whole, for keepers that missed their feed. One that no one asks finds out late.
+/// Certified blocks whose rows are kept, for keepers that missed their feed. One that no one asks finds out late.
 const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
 /// Blocks that are not certified yet keep their rows until this many later ones have been decided. Should one be
 /// certified after that, keepers rebuild it from its pieces.
@@ -66,10 +69,18 @@ impl Haste {
     }
 }
 
+/// What it takes to feed a keeper one certified block. It has no window, since each block's window has its own copy of
+/// the pages that the block touched.
+pub struct FeedSource {
+    pub table: Table,
+    pub registry: Arc<Registry>,
+    pub runs: Option<Arc<Runs>>,
+}
+
 pub struct Blocks {
     /// The state after the last certified block that we have. The chain of headers may be ahead of it.
     pub tip: Arc<State>,
-    certified: VecDeque<Arc<Block>>,
+    certified: VecDeque<FeedSource>,
     steps: VecDeque<Arc<Step>>,
     open: BTreeMap<BlockId, Arc<Block>>,
     offered: Offered<Arc<Step>>,
@@ -198,8 +209,8 @@ impl Blocks {
         if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
     }
 
-    pub fn certified(&self, height: Height) -> Option<&Arc<Block>> {
-        self.certified.iter().find(|block| block.state.id.height == height)
+    pub fn certified(&self, height: Height) -> Option<&FeedSource> {
+        self.certified.iter().find(|block| block.table.height() == height)
     }
 
     pub fn step(&self, id: BlockId) -> Option<&Arc<Step>> {
@@ -249,7 +260,8 @@ impl Blocks {
         let descended = || Some(self.path(self.tip.id.height, cx.chain.tip().id()).first()?.leaf.id());
         let id = is_held.then(|| cx.chain.header(height).map(|header| header.id()).or_else(descended))??;
         let block = self.open.remove(&Some(id).filter(|id| id.height == height)?)?;
-        self.certified.push_back(block.clone());
+        let (table, registry) = (block.state.table.clone(), block.state.registry.clone());
+        self.certified.push_back(FeedSource { table, registry, runs: block.runs.clone() });
         self.certified.drain(..self.certified.len().saturating_sub(WHOLE_BLOCKS));
         self.steps.push_back(block.step.clone());
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));

@@ -3,14 +3,15 @@
 use proofs::body::Runs;
 use proofs::certificate::Motion;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::registry::Entry;
+use proofs::registry::{Entry, Registry};
+use proofs::table::Table;
 use proofs::{CertifiedHeader, Shard};
 
 use super::Held;
 use super::duty::Duty;
 use crate::effect::Effect;
 use crate::keeper::{self, Feed};
-use crate::ledger::{Block, State};
+use crate::ledger::Block;
 use crate::message::Message;
 use crate::node::Context;
 
@@ -59,7 +60,7 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
     for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
         // It may be awake, and know no one who is left to ask. A link takes little from a stranger, so it gets no runs.
         if let Some((_, entry)) = called.filter(|(caller, _)| *caller == seat) {
-            feed_one(cx, header, (state, runs), entry, &[]);
+            feed_one(cx, header, (&state.table, &state.registry, runs), entry, &[]);
         }
         for (_, entry) in state.registry.fed_by(seat) {
             let (peer, shards) = (&entry.peer, &entry.shards);
@@ -67,7 +68,7 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
             let needs_nothing =
                 pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member));
             if !needs_nothing {
-                feed_one(cx, header, (state, runs), entry, shards);
+                feed_one(cx, header, (&state.table, &state.registry, runs), entry, shards);
             }
         }
     }
@@ -78,12 +79,12 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
 pub fn feed_one(
     cx: &mut Context,
     header: &CertifiedHeader,
-    (state, runs): (&State, &Runs),
+    (table, registry, runs): (&Table, &Registry, &Runs),
     entry: &Entry,
     shards: &[Shard],
 ) -> Option<()> {
     cx.out.push(Effect::Learn(entry.peer.contact()?));
-    let (feed, changed) = (Feed::new(&state.table, runs, shards), state.registry.place_changed(entry));
+    let (feed, changed) = (Feed::new(table, runs, shards), registry.place_changed(entry));
     cx.out.send(entry.peer.key, Message::Feed { header: Box::new(header.sealed().clone()), feed, changed });
     Some(())
 }

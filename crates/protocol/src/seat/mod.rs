@@ -268,16 +268,16 @@ impl Seat {
         self.held.outcomes.search(cx, asker, ask, id, after)
     }
 
-    pub fn certified_block(&self, height: Height) -> Option<&Block> {
-        self.held.blocks.certified(height).map(Arc::as_ref)
+    pub fn certified_block(&self, height: Height) -> Option<&blocks::FeedSource> {
+        self.held.blocks.certified(height)
     }
 
     /// Feeds `peer` a block that another seat should have, if we decided that block.
     pub fn feed(&self, cx: &mut Context, peer: PeerKey, height: Height) -> Option<()> {
         let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
-        let (registry, runs) = (&block.state.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
+        let (registry, runs) = (&block.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
         let entry = registry.entry(registry.find(&peer)?.0)?;
-        certified::feed_one(cx, &header, (&block.state, runs), entry, &entry.shards)
+        certified::feed_one(cx, &header, (&block.table, registry, runs), entry, &entry.shards)
     }
 
     /// The latest certified state that we hold, which is genesis unless we are in the pool.

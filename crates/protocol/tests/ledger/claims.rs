@@ -324,6 +324,57 @@ fn the_worst_claims_keep_the_window_under_its_cap() {
     }
 }
 
+/// Takes each of 256 doors for each of `minutes`, as a piece of its own.
+fn fragment(log: &mut Log, minutes: std::ops::Range<u32>) {
+    let sliver = |minute| log.claim(3, taking([take([wish(minute..minute + 1, 0..256, 256)])])).sign();
+    assert!(log.add(&Vec::from_iter(minutes.map(sliver))).iter().all(is_claimed));
+}
+
+#[test]
+fn a_block_makes_few_look_ups_in_a_crowded_page_and_every_take_gets_its_first_lanes() {
+    let mut log = Log::default();
+    let stale = |log: &Log, wish| log.claim(1, taking([take([wish])])).read_at(0).sign();
+    // Each passes over 255 doors that were taken since its read, to one that no other wants.
+    let searchers = |log: &Log, minute| {
+        Vec::from_iter(
+            (0..200).map(|nth| stale(log, wish(minute..minute + 1, (0..255).chain([300 + nth]), 1))),
+        )
+    };
+    fragment(&mut log, 0..4);
+    assert!(log.add(&searchers(&log, 0)).iter().all(is_claimed));
+
+    fragment(&mut log, 4..20);
+    let modest = (0..50).map(|nth| stale(&log, wish(1400..1500, 10 * nth..10 * nth + 10, 10)));
+    let verdicts = log.add(&Vec::from_iter(searchers(&log, 1).into_iter().chain(modest)));
+    let (won, lost): (Vec<_>, Vec<_>) = verdicts[..200].iter().copied().partition(is_claimed);
+    assert_eq!((won.len(), lost), (130, vec![contested(Cause::Take(0)); 70]));
+    assert!(verdicts[200..].iter().all(is_claimed));
+
+    let fresh = (0..256).map(|_| log.claim(2, taking([take([wish(60..90, 0..256, 1)])])).sign());
+    assert!(log.add(&Vec::from_iter(fresh)).iter().all(is_claimed));
+}
+
+#[test]
+fn a_lanes_name_weighs_as_much_as_the_memory_that_it_takes_once_decoded() {
+    let naming = Log::default().claim(0, publishing("", &["a"; 256])).sign();
+    assert!(weight(&naming) >= 256 * (size_of::<(Lane, Label)>() + 32));
+}
+
+#[test]
+#[should_panic(expected = "the booking starved")]
+fn a_rival_that_takes_and_releases_one_pallet_in_every_block_starves_no_booking() {
+    let mut log = Log::default();
+    let has_booked = (0..20).any(|_| {
+        assert_eq!(log.board(0).live().count(), 0);
+        let booking = log.claim(1, taking([take([wish(0..1440, 0..26, 4)])])).sign();
+        let own = proofs::claims::Position { height: log.tip.id.height.next(), ..Default::default() };
+        let release = amending([amendment(3, Target::Claim(own), Edit::Release(None))]);
+        commit(&mut log, 3, Claims { takes: List::first_of([take([wish(0..1440, [1], 1)])]), ..release });
+        is_claimed(&log.submit(booking))
+    });
+    assert!(has_booked, "the booking starved");
+}
+
 #[test]
 fn an_appointment_weighs_under_900_for_any_number_of_doors() {
     let (log, plan) = (Log::default(), dock().plan_key(None));
