@@ -6,9 +6,11 @@ use crate::Plan;
 use crate::world::{Sim, World};
 
 impl Plan {
-    /// What the command line and the sweeps run for `seed`. One in four has a switch, which takes no draw.
+    /// What the command line and the sweeps run for `seed`. One in four has a switch, and four in seven have claims.
+    /// Neither takes a draw, so [`Self::new`] keeps the stories of the seeds that tests name.
     pub fn random(seed: u64) -> Self {
-        if seed % 4 == 1 { Self::new(seed).with_switch() } else { Self::new(seed) }
+        let plan = Self { has_claims: (seed % 7).is_multiple_of(2), ..Self::new(seed) };
+        if seed % 4 == 1 { plan.with_switch() } else { plan }
     }
 
     /// Has it start on version 1, and go on for long enough to switch.

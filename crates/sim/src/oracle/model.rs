@@ -66,7 +66,7 @@ impl Model {
         body.folds.iter().for_each(|_| self.count("folds"));
         let stamp = Stamp { generation: self.genesis.federation().generation.0, time: header.time };
         for (index, decided) in (0..).zip(&body.transactions) {
-            self.run(Position { height: header.height, index }, stamp, decided);
+            self.run(Position { height: header.height, index }, stamp, header, decided);
         }
         body.deeds().for_each(|deed| self.roll.check_signer(&deed));
         // Only now, since rights come from the block before.
@@ -80,7 +80,7 @@ impl Model {
         *self.counts.entry(what).or_default() += 1;
     }
 
-    fn run(&mut self, position: Position, stamp: Stamp, decided: &Decided) {
+    fn run(&mut self, position: Position, stamp: Stamp, header: &Header, decided: &Decided) {
         let Decided { transaction, verdict, .. } = decided;
         let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
         // The way to a sheaf's root is written out, so that one which leaves out the id does not go unseen.
@@ -103,8 +103,12 @@ impl Model {
             return;
         }
         let writer = self.roll.writer(&transaction.signer());
-        let expected = self.judge(offer, writer, position.height, age);
+        let mut expected = self.judge(offer, writer, position.height, age);
         if let Some(claims) = &offer.claims {
+            assert!(header.protocol >= proofs::Protocol::V2, "a block of version 1 has claims");
+            if writer.is_some() && offer.read_height < header.protocol_since {
+                expected = Expected::TooOld;
+            }
             self.pages.check(claims, decided.writer.broker, offer.read_height, *verdict);
         }
         let (found, name) = match *verdict {
