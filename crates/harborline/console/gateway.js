@@ -6,11 +6,13 @@ const SILENCE_MS_MAX = 40_000;
 
 export const token = {
   get: () => localStorage.getItem("token"),
-  /** Another user can take a stopped peer's port on loopback. So there the page keeps only a session, which ends with the peer. */
+  /** The page keeps only a session, for which it trades a sign-in code or a token. */
   async trade(bearer) {
-    const session = await (await send("/console/session", { bearer })).json();
-    localStorage.setItem("token", session ?? bearer);
+    const headers = { "harborline-session": token.get() ?? "" };
+    localStorage.setItem("token", await (await send("/console/session", { method: "POST", headers, bearer })).json());
   },
+  /** Says whether the peer has ended that session. */
+  end: (bearer) => send("/console/session", { method: "DELETE", bearer, signal: AbortSignal.timeout(5000), keepalive: true }).then(() => true, () => false),
   forget: () => localStorage.removeItem("token"),
 };
 
@@ -39,7 +41,7 @@ export async function send(path, { headers, bearer = token.get(), signal = Abort
 const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (read?.source ?? `about ${value}`) : value));
 
 /** The routes that would have the log prove each read fresh, unless it names a height. */
-const READS = /^\/v1\/(appointments|facilities|trailers)\b/;
+const READS = /^\/v1\/(appointments|facilities|stranded-appointments|trailers)\b/;
 
 /** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
  * The lowest will do, since a gateway reads no lower than any that it has shown. */

@@ -9,9 +9,9 @@ import { beginView } from "./live.js";
 import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
 import { closePanel, runPanel } from "./panel.js";
-import { address, place } from "./place.js";
+import { address, place, turnDay } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
-import { forgetDoubts, pulse, session, signIn } from "./session.js";
+import { explainSignIn, forgetDoubts, pulse, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
 const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities };
@@ -24,12 +24,14 @@ function route() {
   const { signal } = running;
   // A browser sends no one what follows the `#`. From here on it is not in the address bar either.
   const given = new URLSearchParams(location.hash.slice(1));
-  if (given.has("token")) {
-    const text = given.get("token");
+  const text = given.get("code") ?? given.get("token");
+  if (text !== null) {
+    given.delete("code");
     given.delete("token");
     history.replaceState(null, "", `#${given}`);
     return enter(text);
   }
+  turnDay();
   const { view, facility } = place();
   // Another window may change which facility is remembered, and this one must keep to its own.
   if (view === "doors" && facility && !given.has("facility")) history.replaceState(null, "", address({ facility }));
@@ -40,7 +42,8 @@ function route() {
     link.ariaCurrent = link.dataset.view === view ? "page" : null;
   }
   document.querySelector("nav").hidden = $("who").hidden = $("sign-out").hidden = page === "sign-in";
-  if (page === "sign-in" || document.hidden) return;
+  if (page === "sign-in") return explainSignIn();
+  if (document.hidden) return;
 
   if (page === "work") beginView();
   forgetDoubts();
@@ -49,10 +52,12 @@ function route() {
     const status = await pulse(signal);
     if (!token.get()) return route();
     if (!status || signal.aborted) return;
-    if (page === "operator") return showOperator(status, signal);
-    if (isStarted) return;
+    if (turnDay()) return route();
+    const isFirst = !isStarted;
     isStarted = true;
-    followAppointments(status.height, signal);
+    if (isFirst) followAppointments(status.height, signal);
+    if (page === "operator") return showOperator(status, signal);
+    if (!isFirst) return;
     (VIEWS[view] ?? showDay)(signal);
     runPanel(signal);
     followResult(signal);
@@ -67,8 +72,9 @@ $("sign-in").addEventListener("submit", (event) => {
   enter(event.target.elements.token.value);
   event.target.reset();
 });
-$("sign-out").addEventListener("click", () => {
-  token.forget();
+$("sign-out").addEventListener("click", async () => {
+  running.abort();
+  await signOut();
   location.reload();
 });
 addEventListener("hashchange", () => {

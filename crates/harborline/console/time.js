@@ -1,8 +1,15 @@
 // Times in words. The gateway gives each with its facility's offset, and the page shows it by that facility's clocks.
 
-export const isoDate = (time) => new Date(time).toISOString().slice(0, 10);
+const isoDate = (time) => new Date(time).toISOString().slice(0, 10);
 
 export const today = () => isoDate(Date.now() - new Date().getTimezoneOffset() * 60_000);
+
+export const addDays = (day, days) => isoDate(Date.parse(day) + days * 86_400_000);
+
+/** When an appointment starts and ends, in Unix milliseconds. */
+export const ends = ({ start, minutes }) => [Date.parse(start), Date.parse(start) + minutes * 60_000];
+
+export const overlap = (one, other) => ends(one)[0] < ends(other)[1] && ends(other)[0] < ends(one)[1];
 
 export const clock = (start) => start.slice(11, 16);
 
@@ -39,3 +46,7 @@ export function exactClock(start) {
 
 /** An appointment's door and time. */
 export const where = ({ facility, door, start }) => `${exactClock(start)} on ${dayInWords(dayOf(start))}, door ${door} at ${facility}`;
+
+/** A message of the gateway's, with its times as a dispatcher says them. */
+export const withPlainTimes = (words) =>
+  words.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:00[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));

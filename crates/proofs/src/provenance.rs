@@ -10,6 +10,7 @@ use crate::pool::{Pool, Roster};
 use crate::read::{HistoryProof, ProvenRow, ReadProof};
 use crate::row::Row;
 use crate::transaction::TransactionId;
+use crate::version::Outdated;
 use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Key, Leaf, SealedHeader};
 
 /// A claim that a block is saved: each epoch from genesis or from a landmark, and the block's place under the last of them.
@@ -75,8 +76,8 @@ pub struct Earlier {
 pub enum Held {
     /// Its newest write, if it had one.
     Row(Option<Row>),
-    /// That write has been written over, and no block need have it: it was imported, came before a recovery, or is older
-    /// than the key's history.
+    /// That write has been written over, and no block need have it: protocol version 1 imported it, it came before a
+    /// recovery, or it is older than the key's history.
     Unknown,
 }
 
@@ -93,7 +94,7 @@ pub struct Committed {
 }
 
 impl Earlier {
-    fn verify(self, last: &CertifiedHeader) -> Result<CertifiedHeader, BadProof> {
+    pub(crate) fn verify(self, last: &CertifiedHeader) -> Result<CertifiedHeader, BadProof> {
         let id = self.leaf.id();
         self.tie.check(id.log(), last.id().log())?;
         CertifiedHeader::vouched(self.leaf, id)
@@ -131,6 +132,7 @@ impl Premise {
                 check_body(&body, &block)?;
                 Some(body)
             }
+            (Some(Height(0)), None) if history.imported().is_some() => None,
             (Some(written), None) if Self::may_lack(genesis, written) => return Ok(Held::Unknown),
             (None, _) if !history.is_whole() => return Ok(Held::Unknown),
             _ => None,
@@ -149,6 +151,7 @@ impl Provenance {
         let (federation, mut trusted) = (genesis.federation(), CertifiedHeader::genesis(genesis));
         let landmark = self.landmark.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
         trusted = landmark.clone().unwrap_or(trusted);
+        Outdated::unless_known(trusted.protocol, trusted.protocol_since).map_err(Outdated::refusal)?;
         let first = trusted.epoch.next();
         for (roster, sealed) in self.epochs {
             let is_closing = trusted.height == federation.settings.closing(trusted.epoch);

@@ -5,7 +5,7 @@ mod lifetime;
 use std::thread;
 
 use fixtures::may_fail;
-use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
+use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans, run_until};
 use proofs::{Protocol, memo};
 use protocol::liar::{Habits, Lie};
 
@@ -18,6 +18,14 @@ fn pass(plan: Plan) -> Report {
 fn replay(plan: Plan) {
     pass(Plan { protocol: Protocol::V1, ..plan.clone() });
     pass(plan);
+}
+
+/// Returns the report unless the run ended early with the known `miss`. It must keep every other promise either way.
+fn pass_until(plan: Plan, miss: &str) -> Option<Report> {
+    let name = plan.to_string();
+    let (has_ended, report) =
+        memo::during(|| run_until(plan, miss)).unwrap_or_else(|why| panic!("{name}: {why}"));
+    has_ended.then_some(report)
 }
 
 /// Four equal, honest peers that each keep every shard, with brokers that do all but overload them, and no faults.
@@ -54,12 +62,11 @@ fn with_lying_keepers(seed: u64, count: usize) -> Plan {
     plan
 }
 
-/// A machine with 30 cores or more runs 300 seeds, of which three have 300 peers.
+/// Three of these seeds have 300 peers.
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let (_, failures) =
-        run_plans((1..=(10 * cores as u64).min(300)).map(Plan::random).collect(), cores, |_, _, _| {});
+    let (_, failures) = run_plans((1..=300).map(Plan::random).collect(), cores, |_, _, _| {});
     assert!(
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
@@ -72,6 +79,18 @@ fn a_seed_replays_exactly_with_or_without_the_memo() {
     let first = pass(plan(1));
     assert_eq!(run(plan(1)), Ok(first.clone()));
     assert_ne!(pass(plan(2)).digest, first.digest);
+}
+
+/// Half of the stake is with peers that never vote.
+#[test]
+fn a_known_miss_excuses_no_other_failure() {
+    let mut plan = calm(1);
+    for peer in &mut plan.peers[2..] {
+        peer.habits = Some(Habits { lies: vec![Lie::NoVote], percent: 100 });
+    }
+    let miss = "in vain for the log to move";
+    assert!(run_until(plan.clone(), "no new client catches up").is_err_and(|why| why.contains(miss)));
+    assert_eq!(pass_until(plan, miss), None);
 }
 
 #[test]
@@ -517,25 +536,29 @@ fn a_keeper_that_has_lost_a_row_makes_no_wrong_snapshot() {
     pass(plan);
 }
 
-fn destroy_a_fifth_three_times(ordeal: Ordeal) {
+fn with_a_fifth_destroyed_three_times(ordeal: Ordeal) -> Plan {
     let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);
     let mut plan =
         Plan { ordeal: Some(ordeal), faults, work, rest_ms: 2000, ..equals(1, 20, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(4).unwrap(), 6);
     (plan.settings.crew, plan.settings.presence_epochs) = (1, 2);
-    assert_eq!(pass(plan).count("peers destroyed"), 4 + 3 + 3);
+    plan
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
-    destroy_a_fifth_three_times(Ordeal::Attrition);
+    assert_eq!(
+        pass(with_a_fifth_destroyed_three_times(Ordeal::Attrition)).count("peers destroyed"),
+        4 + 3 + 3
+    );
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_resolution() {
-    may_fail("in vain for the dead to leave the pool", || {
-        destroy_a_fifth_three_times(Ordeal::UnattendedAttrition)
-    });
+    let miss = "in vain for the dead to leave the pool";
+    let report = pass_until(with_a_fifth_destroyed_three_times(Ordeal::UnattendedAttrition), miss);
+    may_fail(report.is_some(), miss);
+    assert!(report.is_none_or(|report| report.count("peers destroyed") == 4 + 3 + 3));
 }
 
 /// This peer owes pieces of blocks whose other seats have gone.
@@ -658,7 +681,8 @@ fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
 /// No one can walk through a lost epoch, and the founders who could second a leap have gone.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
-    may_fail("no new client catches up", || _ = pass(with_lost_epochs()));
+    let miss = "no new client catches up";
+    may_fail(pass_until(with_lost_epochs(), miss).is_some(), miss);
 }
 
 #[test]
@@ -718,7 +742,7 @@ fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plans = (10_001..).map(Plan::random).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
+    let plans = (10_001..).map(Plan::random).filter(|plan| plan.peers.len() <= 16).take(30);
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -29,11 +29,20 @@ pub enum Content {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Write(pub Option<Content>);
 
+/// During an upgrade this program's commands ask peers of release 882db9df, which name no version.
+fn first_protocol() -> u8 {
+    proofs::Protocol::V1.0
+}
+
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
     pub broker: String,
     pub federation: String,
+    /// How many recoveries and restores the log has been through. A peer of release 882db9df does not say.
+    pub generation: Option<u32>,
+    /// Null unless this peer has learned that a resolution closed the log. Then it is the last height that can have a write.
+    pub closed_at: Option<u64>,
     /// The newest certified block that this peer has.
     pub height: u64,
     /// The log's root at that height, in hex.
@@ -43,6 +52,8 @@ pub struct Status {
     pub epoch: u32,
     pub round: u32,
     /// The protocol version that the log runs at that height.
+    #[serde(default = "first_protocol")]
+    #[schema(required)]
     pub protocol: u8,
     /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
     pub ready_for_protocol: Option<u8>,
@@ -103,6 +114,10 @@ pub struct Block {
     /// Unix milliseconds.
     pub time: u64,
     pub transactions: u32,
+    /// How much of a block's room its transactions take.
+    pub weight: u32,
+    /// The size of the block as it is stored.
+    pub body_bytes: u32,
     /// The peer in each of the round's 200 seats. Block 0 is the founding, and has none.
     pub seats: Vec<String>,
     /// For each seat, whether its signature is in this peer's copy of the certificate.
@@ -168,8 +183,7 @@ pub struct Transaction {
     #[serde(default, deserialize_with = "freight::whole_or_none")]
     pub read_height: Option<u64>,
     /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
-    /// in a federation that began with a recovery or a restore, unless the reads were made through this gateway since
-    /// it started, and `read_height` is the lowest of their heights.
+    /// after a restore or a recovery that may have lost blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub federation: Option<String>,
     /// Keys, and folders (which end in a slash), that must not have changed since.
@@ -333,4 +347,17 @@ pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>
         Ok((key(&text)?, value.map(Content::into_value).transpose()?))
     };
     writes.into_iter().map(write).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_status_of_a_peer_of_the_last_release_is_read() {
+        let old = r#"{"name": "p0", "broker": "b0", "federation": "f", "height": 1, "root": "r", "age_ms": 1, "epoch": 1,
+            "round": 1, "serving": true, "mending": false, "revoked": false, "present_percent": 100, "shards": [],
+            "archive": {"archived_epoch": 0, "repairing_vaults": 0, "fragile_vaults": 0, "snapshots": 0, "bytes": 0,
+            "filling": 0}}"#;
+        let status: super::Status = serde_json::from_str(old).unwrap();
+        assert_eq!((status.protocol, status.generation), (1, None));
+    }
 }

@@ -38,7 +38,7 @@ use crate::chain::{Chain, NEXT_ASK, SKIPPED_ASK, Stored};
 use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
 use crate::mempool::Client;
-use crate::message::{Advance, Answer, AskId, Cannot, Message};
+use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::record::{Record, Shelf, Shelved};
 use crate::resume::Doubt;
 use crate::seat::{self, Seat, SeatStatus};
@@ -138,6 +138,10 @@ pub struct Status {
     /// The whole registry, if this peer holds a recent one, as the pool's members do.
     pub registry: Option<Arc<Registry>>,
     pub archive: archive::Status,
+    /// The block that closed the log, once this peer has read a registry that says so.
+    pub closed_at: Option<Height>,
+    /// Set once the log has reached a protocol version that this program does not know.
+    pub outdated: Option<proofs::version::Outdated>,
 }
 
 pub struct Node {
@@ -244,6 +248,8 @@ impl Node {
             seems_revoked: self.roles.place.seems_revoked(),
             registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
                 .map(|state| state.registry.clone()),
+            closed_at: self.roles.place.closed_at,
+            outdated: self.chain.latest_pool().check_known().err().or(self.chain.unknown_ahead),
         }
     }
 
@@ -315,6 +321,9 @@ impl Roles {
             Message::Seat(message) => self.seat.hear(cx, from, message),
             Message::Submit { known, transactions } => {
                 self.seat.hear_submit(cx, Client { key: from, known }, transactions.into_vec())
+            }
+            Message::Ask { id, question: Question::Handover(question), .. } => {
+                self.archivist.hear_handover(cx, from, id, question)
             }
             Message::Ask { id, known, question } => {
                 self.unopened.open(cx, &mut self.place);

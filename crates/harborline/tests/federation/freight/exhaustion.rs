@@ -16,7 +16,9 @@ use crate::harness::{Federation, Peer};
 
 /// A federation whose facility F is from protocol version 1, under which a rival put rubbish at names that `start` so.
 fn littered(doors: &[&str], start: &str, megabytes: usize) -> Federation {
-    let rubbish = Map::from_iter((0..64 * megabytes).map(|nth| (format!("{start}~{nth:06}"), json!("x".repeat(16384)))));
+    let rubbish = Map::from_iter(
+        (0..64 * megabytes).map(|nth| (format!("{start}~{nth:06}"), json!("x".repeat(16384)))),
+    );
     Federation::with_rows("", &[("b0", old_facility(plan(doors))), ("b2", rubbish.into())])
 }
 
@@ -62,6 +64,29 @@ fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
     })
 }
 
+/// A page carries 1,000 tombstones, and a transaction must have every page of a listing within 64 blocks.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the folder cannot be listed")]
+async fn a_rivals_tombstones_do_not_end_a_listing_in_a_transaction() {
+    let federation = Federation::start("");
+    federation.peers[0].put(json!({"dock/day/slot": "load L1"}));
+    for page in 0..40 {
+        for value in [json!("x"), json!(null)] {
+            let rows = (0..1000).map(|nth| (format!("dock/day/~{page:02}{nth:03}"), value.clone()));
+            federation.peers[2].put(Map::from_iter(rows).into());
+        }
+    }
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    let count_keys = async |delay| {
+        let (broker, _) = federation.program(&federation.tapped_client(delay).0, 0).await;
+        let listing = broker.transact(async |tx| Ok(tx.list(&"dock/day/".parse().unwrap()).await?.len()));
+        amid_moves(&federation.peers[1], &id, listing).await.map(|done| done.value)
+    };
+    assert_eq!(count_keys(Duration::ZERO).await, Ok(1));
+    assert_eq!(count_keys(Duration::from_millis(500)).await, Ok(1), "the folder cannot be listed");
+}
+
 /// A federation with a facility whose noon is full of rubbish, a client on a slow link, and the id of
 /// an appointment of b1's.
 async fn with_a_littered_noon() -> (Federation, Client, String) {
@@ -74,16 +99,28 @@ async fn with_a_littered_noon() -> (Federation, Client, String) {
 /// Does `work` while the appointment `id` is moved from the morning to the afternoon and back, without a pause.
 async fn amid_moves<T>(acme: &Peer, id: &str, work: impl Future<Output = T>) -> T {
     let path = format!("/v1/appointments/{id}/move");
-    let move_it = move |acme: &Peer, is_back| _ = acme.post(&path, json!({"start": at(if is_back { "08:00" } else { "16:00" })}));
+    let move_it = move |acme: &Peer, is_back| {
+        _ = acme.post(&path, json!({"start": at(if is_back { "08:00" } else { "16:00" })}))
+    };
     amid(acme, move_it, work).await
 }
 
 /// Does `work` while `change` is made and then taken back, without a pause.
-async fn amid<T>(acme: &Peer, change: impl Fn(&Peer, bool) + Send + 'static, work: impl Future<Output = T>) -> T {
+async fn amid<T>(
+    acme: &Peer,
+    change: impl Fn(&Peer, bool) + Send + 'static,
+    work: impl Future<Output = T>,
+) -> T {
     let (acme, is_done) = (acme.clone(), Arc::new(AtomicBool::new(false)));
     let moves = std::thread::spawn({
         let is_done = is_done.clone();
-        move || [false, true].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)).for_each(|it| change(&acme, it))
+        move || {
+            [false, true]
+                .into_iter()
+                .cycle()
+                .take_while(|_| !is_done.load(Relaxed))
+                .for_each(|it| change(&acme, it))
+        }
     });
     let done = work.await;
     is_done.store(true, Relaxed);
@@ -98,7 +135,9 @@ async fn a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it
     let day = amid_moves(acme, &id, freight.day("F", DAY)).await.unwrap();
 
     let history = acme.get(&format!("/v1/appointments/{id}/history"));
-    let heights = Vec::from_iter(history["revisions"].as_array().unwrap().iter().map(|it| it["height"].as_u64().unwrap()));
+    let heights = Vec::from_iter(
+        history["revisions"].as_array().unwrap().iter().map(|it| it["height"].as_u64().unwrap()),
+    );
     let is_morning_at = |Height(height)| heights.iter().filter(|moved| **moved <= height).count() % 2 == 1;
     let start = at(if is_morning_at(Height(day.height)) { "08:00" } else { "16:00" });
     assert_eq!(Vec::from_iter(day.holdings.iter().map(|each| (&each.start, each.minutes))), [(&start, 30)]);
@@ -131,7 +170,8 @@ async fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() 
     // The traffic is at another facility, so the edit conflicts with none of it.
     federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
     let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
-    let saved = amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
+    let saved =
+        amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit)).await;
     assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
 }
 
