@@ -6,6 +6,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | entry | decision |
 | --- | --- |
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
+| [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |

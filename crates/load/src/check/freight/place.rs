@@ -90,7 +90,8 @@ impl Place<'_> {
             for booking in bookings {
                 let call = by_id.get(&booking.id).or_else(|| by_load.get(booking.load.as_deref()?));
                 let Some(call) = call.filter(|call| call.record.holder == *holder) else {
-                    let words = format!("stands for none: b{holder} has {} at {place}, unasked", booking.id);
+                    let words =
+                        format!("(none): b{holder} has {} at {place}, which it never asked for", booking.id);
                     self.violations.add(Kind::NotInTrace, 0, words);
                     continue;
                 };
