@@ -6,11 +6,13 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | entry | decision |
 | --- | --- |
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
+| [three-designs-for-a-reservation](three-designs-for-a-reservation.md) | Claims, against an occupancy row and against merging at folds |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
 | [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
+| [claims](claims.md) | Reservations that seats decide without rows |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [storage](storage.md) | A keeper's rows on disk |
@@ -145,6 +147,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovery could not be finished](recovery-that-could-not-finish.md)
 - [A recovery abandoned the old archive](abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
+- [A restore dropped confirmed bookings](closing-a-log.md)
+- [An imported row had no history](imported-rows.md)
 - [A restore under a new root key](restored-under-a-new-root.md)
 - [An import dropped one of two holders of a key, and an export did not sync its folder](import-and-export.md)
 - [The archive from before a recovery was never repaired](former-epochs.md)

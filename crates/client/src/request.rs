@@ -325,12 +325,12 @@ impl<'a> Request<'a> {
                 true => staleness.spoils_answers && tx.choice_count() > 1,
                 false => has_read_too_soon(),
             };
-            client.core.unforked()?;
+            client.core.unhalted()?;
             if is_too_soon {
                 return Ok(None);
             }
             let Some(offer) = tx.offer().await? else { return Ok(Some((value, None))) };
-            client.core.unforked()?;
+            client.core.unhalted()?;
             let signed = pen.sign(client.genesis().id(), &offer).await?;
             Ok::<_, Error>(Some((value, Some((offer, signed)))))
         };
@@ -362,6 +362,7 @@ pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Rec
             }
             Verdict::TooOld => too_old,
             Verdict::Denied(Denial::Signer) => Error::SignerDenied,
+            Verdict::Denied(Denial::Closed) => Error::Closed,
             Verdict::Denied(Denial::Key { name: place }) => Error::KeyDenied { key: name(place) },
             Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
             Verdict::Denied(Denial::Action(why)) => Error::Refused(why),

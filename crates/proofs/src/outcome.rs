@@ -64,6 +64,8 @@ pub enum Denial {
     },
     Action(Refusal),
     Claim(claims::Refusal),
+    /// A resolution has closed the log.
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -23,7 +23,6 @@ mod parameters;
 mod reads;
 mod revocations;
 mod rules;
-mod served;
 pub mod sessions;
 pub mod shapes;
 mod shares;
@@ -98,7 +97,6 @@ pub struct Gateway {
     /// The height that the client proved fresh, if a read came before the peer's heartbeat had a receipt.
     proved: OnceCell<Height>,
     freight: freight::Lazy,
-    served: parking_lot::Mutex<served::Served>,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -114,7 +112,7 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (connections, body_bytes, metrics, client, writer, proved, served) = Default::default();
+        let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
         Self {
             peer,
@@ -131,7 +129,6 @@ impl Gateway {
             writer,
             proved,
             freight,
-            served,
         }
     }
 

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
-use proofs::transaction::{Read, WINDOW_BLOCKS};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
 use protocol::resume::Doubt;
 use protocol::seat::SeatStatus;
@@ -138,19 +138,23 @@ pub fn status_of(gateway: &Gateway) -> Status {
     let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
     let attendance = node.pool.roster().attendance;
+    let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
+    let trouble = trouble.or(outdated);
     Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
         federation: gateway.config.genesis.id().to_string(),
+        generation: Some(gateway.config.genesis.federation().generation.0),
+        closed_at: (node.registry.as_ref().and_then(|it| it.closed_at()).or(node.closed_at)).map(|at| at.0),
         height: node.tip.height.0,
         root: node.tip.id().root.to_string(),
         age_ms: age.as_millis() as u64,
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
         protocol: node.tip.protocol.0,
-        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.ready.0),
+        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.readiness().0),
         // A disk that was rolled back has every shard, as of some old block.
-        serving: serving && gateway.first_height().is_some_and(|first| first <= node.tip.height),
+        serving: serving && trouble.is_none() && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         present_percent: attendance.percent(),
@@ -269,7 +273,6 @@ pub async fn key(
     let read = gateway.read(fresh, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;
     let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
-    gateway.note_served(&Read::Key(key), height);
     Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
 }
 
@@ -296,10 +299,6 @@ pub async fn folder(
     let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
     let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
     gateway.meet_writers(&listing.rows).await?;
-    // A later page says nothing of where the first was read.
-    if after.is_none() {
-        gateway.note_served(&Read::Folder(folder.clone()), listing.header.height);
-    }
     Ok(Json(Listing {
         height: listing.header.height.0,
         federation: gateway.config.genesis.id().to_string(),

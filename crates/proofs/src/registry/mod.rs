@@ -7,12 +7,14 @@
 mod action;
 mod archivists;
 mod bars;
+mod closing;
 mod column;
 mod enact;
 mod excerpt;
 mod index;
 mod keepers;
 mod lacks;
+mod mark;
 mod orders;
 mod parts;
 mod places;
@@ -37,6 +39,7 @@ pub use self::enact::Draft;
 pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
 pub use self::lacks::{Lacks, Missing};
+pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::orders::Orders;
 pub use self::parts::Gap;
 pub use self::presence::{Attendance, Presence, Stake};
@@ -92,6 +95,7 @@ extended! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct HeadV2 {
     upgrade: Upgrade,
+    closed_at: Option<Height>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -230,7 +230,9 @@ impl Holding {
 }
 
 fn changes(view: View, watched: &Watched, from: Height, may_wait: bool) -> Result<Answer, Unanswered> {
-    if may_wait && watched.is_unchanged(view, from) {
+    // A reader that is this far behind is catching up, and must know that nothing has changed before the window closes.
+    let is_catching_up = view.entry.height.since(from) > proofs::transaction::WINDOW_BLOCKS / 4;
+    if may_wait && !is_catching_up && watched.is_unchanged(view, from) {
         return Err(Unanswered::NotYet);
     }
     Ok(Answer::Changes(ChangesProof::prove(view, watched, from).ok_or(Unanswered::NotHeld)?.into()))
