@@ -82,7 +82,7 @@ pub async fn prove_and_date(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    if ![Method::GET, Method::HEAD].contains(request.method())
+    if !matches!(*request.method(), Method::GET | Method::HEAD)
         || !READS.contains(&route.as_str().replace("{*", "{"))
     {
         return Ok(next.run(request).await);
@@ -113,7 +113,7 @@ pub async fn prove_and_date(
     let height = match json.and_then(height_of) {
         Some(height) => height,
         // An answer that names no block may be stale, so it gets the earliest date that it can be of.
-        _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0))),
+        _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0)).min(client.tip().height)),
         _ => client.tip().height,
     };
     let time = client.block_time(height).await?.0;
