@@ -1,12 +1,15 @@
 """schemathesis makes requests from the OpenAPI document, well formed and not, and holds each answer to it."""
 
 import json
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.request import urlopen
 
 OPTIONS = "--checks all --max-examples 40 --seed 1 --request-timeout 120 --no-color --suppress-health-check too_slow"
+HOOKS = {"SCHEMATHESIS_HOOKS": "openapi_hooks", "PYTHONPATH": str(Path(__file__).parent)}
 # No schema can say that a time is still to come and within a facility's hours, so a write that fits may be answered with 422.
 OPTIONS_FILE = """
 # A watch has no end, and only its first event is sure to come.
@@ -37,7 +40,7 @@ def test_the_gateway_keeps_to_its_document(federation, tmp_path):
         command += ["--header", f"Authorization: Bearer {peer['token']}"]
         # A made-up webhook would have the peer call a made-up host, so test_office.py covers adding one instead.
         command += ["--exclude-method", "POST"] if path == "/v1/webhooks" else []
-        ran = subprocess.run(command, cwd=folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        ran = subprocess.run(command, cwd=folder, env=os.environ | HOOKS, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         print(ran.stdout)
         return ran.returncode == 0
 
