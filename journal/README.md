@@ -7,6 +7,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | --- | --- |
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
 | [three-designs-for-a-reservation](three-designs-for-a-reservation.md) | Claims, against an occupancy row and against merging at folds |
+| [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
@@ -15,6 +16,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [claims](claims.md) | Reservations that seats decide without rows |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
+| [range-reads](range-reads.md), [views-by-replay](views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
 | [storage](storage.md) | A keeper's rows on disk |
 | [durability](durability.md) | The journal and the shelf |
 | [links](links.md) | TLS over TCP, with lanes |
@@ -158,6 +160,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](gleaning.md)
+- [Holders hand over what is left of a damaged epoch](handover.md)
 
 **Requests and their answers**
 

@@ -7,6 +7,7 @@ pub mod code;
 pub mod erase;
 mod feasible;
 mod grant;
+pub mod handover;
 pub mod join;
 mod passphrase;
 mod reseal;
