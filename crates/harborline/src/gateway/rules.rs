@@ -1,6 +1,6 @@
 //! The rules for keys, values, names, days, tickets and events, in JSON Schema. A request that fits them is well formed.
 //!
-//! The one exception is size, which a schema counts in characters and the gateway in bytes.
+//! The exceptions are size, which a schema counts in characters and the gateway in bytes, and which keys can be booked.
 
 use std::sync::LazyLock;
 
@@ -36,6 +36,7 @@ pub fn add_to(document: &mut Value) {
     let (doors, slot) = (json!({"minItems": 1, "maxItems": 256}), json!({"multipleOf": 5}));
     for (place, rule) in [
         ("Content/oneOf/0", json!({"maxLength": proofs::Value::BYTES_MAX})),
+        ("Content/oneOf/1", json!({"additionalProperties": false})),
         ("Content/oneOf/1/properties/base64", json!({"pattern": BASE64})),
         ("Transaction", reads_or_not),
         ("Transaction/properties/reads", json!({"items": either})),

@@ -197,7 +197,8 @@ pub struct Transaction {
 #[serde(deny_unknown_fields)]
 pub struct Booking {
     /// 1 to 32 choices, best first. The first whose keys are all free is booked, and no other. If this broker has one
-    /// already, with the same value, that booking is the answer.
+    /// already, with the same value, that booking is the answer. A key to book is in NFC, and has no invisible character
+    /// and no space at the edge of a part.
     pub any_of: Vec<Vec<String>>,
     pub value: Content,
     /// Written in the same transaction, if a choice is booked.
