@@ -18,7 +18,7 @@ HOST = "dispatch.acme.example"
 
 
 def recipe(folder, peer, public, private):
-    server = re.search("```nginx\n(.*?)```", (Path(__file__).parents[1] / "docs/office.md").read_text(), re.S)[1]
+    server = re.search("```nginx\n(.*?)```", (Path(__file__).parents[1] / "docs/office.md").read_text(), re.DOTALL)[1]
     for old, new in {"listen 443": f"listen 127.0.0.1:{public}", ":7443": f":{private}", "/etc/ssl/dispatch": f"{peer}/https", "/srv/peer": str(peer)}.items():
         server = server.replace(old, new)
     paths = "".join(f"{kind}_temp_path {folder}/{kind};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
