@@ -3,6 +3,7 @@
 
 import base64
 import hmac
+import itertools
 import json
 import lzma
 import re
@@ -18,6 +19,7 @@ from model import NEVER, Model, Plan, Stamp, at, fold, instant
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
+TELLING = 30  # seconds in which the holders must hear of an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release")
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
@@ -46,6 +48,23 @@ def is_passing(call):
     return call["status"] == 503 or call["status"] == 200 and call["answer"].get("result") == "failed"
 
 
+def awaits_the_switch(call):
+    """Whether a write was refused because freight is read-only until the log has switched. Its key may then be used again."""
+    return call["status"] == 409 and "upgrade ready" in words(call)
+
+
+def name_changes(found):
+    """The program of protocol version 1 names no `change`, since there the state and the sequence tell it."""
+    if isinstance(found, dict) and {"state", "sequence"} <= found.keys():
+        found.setdefault("change", holders_change(found))
+    for inner in found.values() if isinstance(found, dict) else found if isinstance(found, list) else ():
+        name_changes(inner)
+
+
+def holders_change(shown):
+    return "cancelled" if shown["state"] == "cancelled" else "moved" if shown["sequence"] else "booked"
+
+
 def plain(appointment):
     return {name: value for name, value in appointment.items() if name != "stranded"}
 
@@ -56,6 +75,13 @@ def run_of(call):
 
 class Checker:
     def __init__(self, events):
+        is_old = events[0].get("protocol", 1) == 1
+        for event in events:
+            event["is_old"] = is_old = is_old and event["what"] != "replaced"
+            if event["what"] == "webhook":
+                event["told"] = json.loads(event["body"])
+            if is_old:
+                name_changes(event)
         self.events, self.model, self.violations = events, Model(events), []
         self.broker_of = events[0]["peers"]
         self.calls = sorted(self.all("call"), key=lambda call: call["began"])
@@ -79,8 +105,8 @@ class Checker:
         for event in self.all("leak"):
             self.expect(False, "a load is in the clear on a disk", event["file"])
         if self.expect(self.all("end"), "the record has no end", "the log could not be read back"):
-            for part in (self.floors, self.doors, self.pallets, self.cells, self.writes, self.answers, self.secrecy, self.webhooks, self.feeds):
-                part()
+            self.floors(), self.doors(), self.changes(), self.pallets(), self.cells(), self.claims()
+            self.writes(), self.answers(), self.dates(), self.secrecy(), self.receipts(), self.webhooks(), self.feeds()
         return self.violations
 
     # ---- The log by itself
@@ -89,7 +115,7 @@ class Checker:
         for id, revisions in self.model.appointments.items():
             is_whole = [each.sequence for each in revisions] == list(range(len(revisions))) and all(each.is_booked for each in revisions[:-1])
             self.expect(is_whole and revisions[0].is_booked, "a history has a gap, or goes on after a cancellation", id)
-            for each in (each for each in revisions if each.is_booked):
+            for each in (each for each in revisions if each.is_booked and not each.is_owners):
                 plan = at(self.model.plans[each.facility], each.height - 1)  # An edit in the same block came after it.
                 self.expect(not plan.strands(each), "an appointment was booked against the plan", f"{id} at height {each.height}")
                 for other in self.model.booked(self.model.by_facility[each.facility], each.height):
@@ -97,6 +123,30 @@ class Checker:
                     self.expect(not is_clash, "a door went twice", f"{id} and {other.id} at height {each.height}")
         for id, plans in self.model.plans.items():
             self.expect(len({plan.owner for plan in plans}) <= 1, "a facility changed hands", id)
+
+    def changes(self):
+        """Each revision is named for what it did."""
+        for id, revisions in self.model.appointments.items():
+            plans = self.model.plans[revisions[0].facility]
+            for before, each in zip([None] + revisions, revisions):
+                self.expect(each.shown["state"] in ("booked", "cancelled"), "an honest booking is queued, evicted or held", each.shown)
+                if each.is_owners:
+                    is_stranded = each.shown["change"] == "stranded"
+                    is_right = before and each.spots() == before.spots() and is_stranded == bool(each.shown["stranded"]) and (is_stranded or before.is_owners)
+                    is_right = is_right and any(at(plans, height).strands(each) == is_stranded for height in (each.height - 1, each.height))
+                else:
+                    is_right = each.shown["change"] == holders_change(each.shown)
+                self.expect(is_right, "a revision names the wrong change", f"{each.shown} at height {each.height}")
+
+    def holders_are_told(self, plan, saved):
+        """By the time that an edit is confirmed, each appointment's last revision says whether it is stranded. An edit that replaces it sooner takes that over."""
+        facility = next(id for id, plans in self.model.plans.items() if plan in plans)
+        replaced = min((each.time for each in self.model.plans[facility] if each.height > plan.height), default=NEVER)
+        due = min(each["ended"] for each in saved) + SLACK if saved else plan.time + TELLING
+        for revisions in self.model.by_facility[facility] if due < replaced else ():
+            if (was := at(revisions, plan.height)) and was.is_booked and plan.strands(was) != (was.shown["change"] == "stranded"):
+                kind = f"a holder was not told that its appointment was {'stranded' if plan.strands(was) else 'restored'}" + " [by an edit that was left unknown]" * (not saved)
+                self.expect(any(each.height > plan.height and each.time <= due for each in revisions), kind, f"{was.id} at height {plan.height}")
 
     def pallets(self):
         for detail in self.model.overwrites:
@@ -107,18 +157,39 @@ class Checker:
             self.expect(len({size.owner for size in sizes}) == 1, "a run changed hands", run)
             for height in {each.height for each in sizes + [space for space in self.model.spaces.values() if space.run == run]}:
                 sold = {position for space in self.model.sold(run, height) for position in space.positions}
-                self.expect(sold <= at(sizes, height).positions, "a run was oversold", f"{run} at height {height}")
+                size = at(sizes, height)
+                self.expect(len(sold) <= size.pallets and (size.positions is None or sold <= size.positions), "a run was oversold", f"{run} at height {height}")
 
     def cells(self):
+        """Version 1's cells are those of the appointments that stood at its end, whatever has become of them since."""
         for id, plans in self.model.plans.items():
             wanted = {
                 (f"facility/{id}/{datetime.fromtimestamp(start, timezone.utc):%Y-%m-%dT%H:%MZ} {each.door}", each.id, each.broker)
-                for each in self.model.booked(self.model.by_facility[id], NEVER)
-                for start in range(each.start, each.end, plans[-1].cell)
+                for each in self.model.frozen(id)
+                for start in range(each.start, each.end, [plan for plan in plans if plan.is_old][-1].cell)
             }
             found = {(row["key"], row["value"], row["writer"]) for row in self.model.folders[f"facility/{id}/"] if row["key"] != f"facility/{id}/plan"}
             self.expect(found <= wanted, "a cell is held for no appointment", sorted(found - wanted))
             self.expect(wanted <= found, "an appointment lacks a cell", sorted(wanted - found))
+
+    def claims(self):
+        """At every height, an appointment's live claims cover exactly its door and time."""
+        for facility, changes in self.model.changes.items():
+            frozen, by_id = {each.id: each for each in self.model.frozen(facility)}, defaultdict(list)
+            for change in changes:
+                by_id[change.id].append(change)
+            for id in by_id.keys() | {revisions[0].id for revisions in self.model.by_facility[facility]}:
+                revisions = self.model.appointments.get(id, [])
+                held_by = lambda revision: Counter((revision.broker, spot) for spot in revision.spots()) if revision else Counter()
+                found = held_by(frozen.get(id))
+                for height in sorted({each.height for each in by_id[id] + [each for each in revisions if not each.is_old]}):
+                    for change in (change for change in by_id[id] if change.height == height):
+                        found.update({(change.holder, spot): 1 if change.is_gain else -1 for spot in change.spots})
+                    wanted = held_by(at(revisions, height))
+                    self.expect(found <= wanted, "a claim is live for no appointment", f"{id} at height {height}: {list(found - wanted)}")
+                    self.expect(wanted <= found, "an appointment lacks a claim", f"{id} at height {height}: {list(wanted - found)}")
+        for key in self.model.strays:
+            self.expect(False, "a resource has a row that no route makes", key)
 
     # ---- Writes against the log
 
@@ -132,8 +203,15 @@ class Checker:
             for found in filter(None, [call["answer"].get("space"), *call["answer"].get("bookings", [])]):
                 self.space_of_load[found["load"]].add(found["id"])
 
+        self.askers = defaultdict(list)  # a load -> the calls with no key that asked to book it
+        for call in (call for call in self.calls if call["kind"] == "book" and not call["key"]):
+            self.askers[call["body"]["load"]].append(call)
+
         for calls in self.requests.values():
             first = calls[0]
+            if first["kind"] == "book" and not first["key"] and verdict(first) == SAVED and first["answer"]["repeat"]:
+                self.found_again(first)
+                continue
             saved = [call for call in calls if verdict(call) == SAVED]
             effects = getattr(self, f"effects_of_{first['kind']}")(first, saved)
             self.expect(len(effects) <= 1, "a request took effect twice", [each.height for each in effects], first)
@@ -145,6 +223,17 @@ class Checker:
                 self.explained.update(map(id, effects))
             self.one_answer(calls)
         self.leftovers()
+
+    def is_identical(self, revision, body):
+        asked = (instant(body["start"]), body["minutes"], fold(body.get("door", revision.door)))
+        return revision.is_booked and (revision.start, revision.shown["minutes"], revision.door) == asked
+
+    def found_again(self, call):
+        """With no key, only an identical appointment that still stands is a repeat."""
+        shown = call["answer"]["appointment"]
+        possible = filter(None, self.possible(call, self.model.appointments.get(shown["id"], [])))
+        is_right = any(self.is_identical(each, call["body"]) and self.may_show(call, each, shown) for each in possible)
+        self.expect(is_right and shown["load"] == call["body"]["load"], "a repeat with no key was given what does not stand", shown, call)
 
     def refusals_of_what_was_saved(self, calls, effect):
         causes = [call for call in calls if call["began"] <= effect.time + SLACK and call["answer"] != "ConnectionRefusedError"]
@@ -158,6 +247,7 @@ class Checker:
 
     def one_answer(self, calls):
         """A key's first result stands. So does a refusal that invites another try, since under a key only "unknown" may do that."""
+        calls = [call for call in calls if not awaits_the_switch(call)] or calls[:1]
         results = sorted((call for call in calls if verdict(call) != UNKNOWN and not is_passing(call)), key=lambda call: call["ended"])
         if saved := next((call for call in results if verdict(call) == SAVED), None):
             for call in (call for call in calls if verdict(call) == NO and is_passing(call) and call["ended"] < saved["began"]):
@@ -168,8 +258,8 @@ class Checker:
             if call["status"] != 200:
                 return call["status"]
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
-            present = ("stranded",) if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
-            passing = ("repeat", "message", "ticket") if "result" in answer else present
+            present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
+            passing = ("repeat", "message", "ticket", "current", "current_space") if "result" in answer else present
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -194,17 +284,36 @@ class Checker:
         for call in saved if effects else ():
             is_right = call["answer"]["height"] == effects[0].height and plain(call["answer"]["appointment"]) == plain(effects[0].shown)
             self.expect(is_right, "what was saved is not what was confirmed", effects[0].shown, call)
+            self.is_current(call, effects[0])
         return effects
 
+    def is_current(self, call, effect):
+        """A repeat says what has become of its appointment, unless that is as it was."""
+        possible = [each for each in self.possible(call, self.model.appointments.get(effect.id, [])) if each and each.sequence >= effect.sequence]
+        if current := call["answer"].get("current"):
+            self.expect(any(self.may_show(call, each, current) for each in possible), "a repeat's `current` is wrong", current, call)
+        elif call["answer"]["repeat"] and not call["is_old"]:
+            is_as_it_was = any(each.spots() == effect.spots() and each.shown["change"] != "stranded" for each in possible)
+            self.expect(is_as_it_was, "a repeat hides what has become of its booking", words(call), call)
+
     def effects_of_book(self, call, saved):
-        effects = self.by_load[call["body"]["load"]]
+        effects = sorted(self.by_load[call["body"]["load"]], key=lambda each: each.height)
+        if len(askers := self.askers[call["body"]["load"]]) > 1:
+            for earlier, later in itertools.combinations(effects, 2):
+                stood = at(self.model.appointments[earlier.id], later.height)
+                self.expect(later.is_old or not self.is_identical(stood, call["body"]), "a retry with no key booked a second door", [earlier.id, later.id], call)
+            # Each is its own call's if an answer says so, and the rest go in turn to the calls that were left unknown.
+            named = {each["request"]: each["answer"]["appointment"]["id"] for each in askers if verdict(each) == SAVED and not each["answer"]["repeat"]}
+            unknown = [each["request"] for each in askers if verdict(each) == UNKNOWN and each["answer"] != "ConnectionRefusedError"]
+            named |= dict(zip(unknown, [each.id for each in effects if each.id not in named.values()]))
+            effects = [each for each in effects if each.id == named.get(call["request"])]
         for each in effects:
             self.is_as_asked(each, call)
         return self.is_as_answered(effects, saved)
 
     def effects_of_move(self, call, saved):
         revisions = self.model.appointments.get(call["about"]["id"], [])
-        effects = [each for each in revisions[1:] if each.is_booked and each.start == instant(call["body"]["start"])]
+        effects = [each for each in revisions[1:] if each.is_booked and not each.is_owners and each.start == instant(call["body"]["start"])]
         for each in effects:
             self.is_as_asked(each, call, revisions[revisions.index(each) - 1])
         return self.is_as_answered(effects, saved)
@@ -225,7 +334,15 @@ class Checker:
             before = at(plans, plan.height - 1)
             standing = self.model.booked(self.model.by_facility[fold(call["about"]["facility"])], plan.height)
             stranded = {each.id for each in standing if plan.strands(each) and not before.strands(each)}
-            self.expect(not standing or plan.cell == before.cell, "the cells' length changed under an appointment", plan, call)
+            self.expect(not (plan.is_old and standing) or plan.cell == before.cell, "the cells' length changed under an appointment", plan, call)
+            if replaces := call["about"].get("replaces"):
+                self.expect(replaces == before.height, "an edit replaced a version that it had not read", f"{before.height}", call)
+            elif before and not plan.is_old and call["method"] == "PUT":
+                self.expect(not plan.drops_a_closure_of(before), "an edit dropped a closure that it had not read", plan, call)
+            if call["method"] == "PATCH":
+                self.expect(plan.plan == before.patched(call["body"]), "a PATCH changed what it was not given", plan, call)
+            if not plan.is_old:
+                self.holders_are_told(plan, saved)
             self.expect(call["about"]["strand"] or not stranded, "an edit silently stranded an appointment", sorted(stranded), call)
             for each in saved:
                 is_untouched = lambda id: all(later.height <= plan.height or later.time > each["ended"] + SLACK for later in self.model.appointments[id])
@@ -236,7 +353,7 @@ class Checker:
     def effects_of_resize(self, call, saved):
         sizes = self.model.sizes[run_of(call)]
         first, last = self.requests[call["request"]][0]["began"], min((each["ended"] for each in saved), default=0)
-        possible = [size for size in sizes if len(size.positions) == call["body"]["pallets"] and first - EARLY <= size.time <= last + SLACK]
+        possible = [size for size in sizes if size.pallets == call["body"]["pallets"] and first - EARLY <= size.time <= last + SLACK]
         # A version that had been shown before the request began is another's.
         possible = [size for size in possible if size.height > self.requests[call["request"]][0]["newest"]]
         self.expect(possible or not saved, "a confirmed write is not in the log", call["body"], call)
@@ -249,7 +366,7 @@ class Checker:
     def is_sized_as_shown(self, call, answer, written=None):
         """A run's size is that of the answer's height. So is its version in a read, but a change gives the version that it has `written`."""
         size = at(self.model.sizes[run_of(call)], answer["height"])
-        is_right = size and answer["pallets"] == len(size.positions)
+        is_right = size and answer["pallets"] == size.pallets
         is_right = is_right and answer.get("version") in [each.height for each in written or [size] if each.height <= size.height]
         self.expect(is_right, "a run's size or version is wrong", answer, call)
 
@@ -260,6 +377,10 @@ class Checker:
             self.expect(is_right, "what was saved is not what was asked for", space, call)
             for each in saved:
                 self.expect((each["answer"]["space"]["id"], each["answer"]["height"]) == (space.id, space.height), "what was saved is not what was confirmed", space, each)
+                if each["answer"].get("current_space"):
+                    self.expect(space.released_time <= each["ended"] + SLACK, "a repeat's `current` is wrong", each["answer"], each)
+                elif not each["is_old"]:
+                    self.expect(space.released > each["floor"], "a repeat hides what has become of its booking", words(each), each)
         return effects
 
     def effects_of_release(self, call, saved):
@@ -276,14 +397,14 @@ class Checker:
         was_asked = lambda kind, subject, time: min(unrefused[kind, subject], default=NEVER) <= time
         kind = "the log has a write that was refused or never asked for"
         for each in (each for revisions in self.model.appointments.values() for each in revisions):
-            self.expect(id(each) in self.explained or not each.is_booked and was_asked("cancel", each.id, each.time), kind, each.shown)
+            self.expect(id(each) in self.explained or each.is_owners or not each.is_booked and was_asked("cancel", each.id, each.time), kind, each.shown)
         for plan in (plan for plans in self.model.plans.values() for plan in plans):
             self.expect(id(plan) in self.explained, kind, plan)
         for space in self.model.spaces.values():
             self.expect(id(space) in self.explained and (space.released == NEVER or was_asked("release", space.id, space.released_time)), kind, space)
         for run, sizes in self.model.sizes.items():
             for size in sizes:
-                self.expect(was_asked("resize", (run, len(size.positions)), size.time), kind, size)
+                self.expect(was_asked("resize", (run, size.pallets), size.time), kind, size)
 
     # ---- Answers that say how things stand
 
@@ -315,13 +436,31 @@ class Checker:
                 self.confirmed[shown["id"]] = min(call["ended"], self.confirmed.get(shown["id"], NEVER))
         for call in self.calls:
             status, kind = call["status"], call["kind"]
+            if kind == "cheat":
+                is_refused = status is None or status in (400, 403, 422, 503) or status == 200 and verdict(call) != SAVED
+                self.expect(is_refused, "a raw write to freight's rows was taken", f"{call['body']}: {status} {words(call)}", call)
+                continue
             self.expect(status in (None, 200, 403, 404, 409, 422, 503, 504), "a status that is not documented", f"{status} {words(call)}", call)
             if status == 404 and kind != "pry":
                 self.absence(call)
             elif status == 200 and kind not in WRITES + ("pry",):
                 getattr(self, f"read_{kind}")(call, call["answer"])
+            elif kind in WRITES and awaits_the_switch(call):
+                is_due = any(call["began"] < event["at"] for event in self.all("switched"))
+                self.expect(is_due, "a write was told to wait for a switch that was over", words(call), call)
             elif kind in WRITES and verdict(call) == NO and not is_passing(call):
                 self.refusal(call)
+        for event in self.all("cheated"):
+            self.expect(False, "a raw write to freight's rows was taken", event["row"])
+
+    def dates(self):
+        """A read gives its block's date, and a block has one date, which is no earlier than those before it."""
+        dates = {(each.height, round(1000 * each.time)) for revisions in self.model.appointments.values() for each in revisions}
+        for call in (call for call in self.calls if call["status"] == 200 and not call["is_old"] and call["kind"] in ("day", "free", "list", "history", "trailer")):
+            if self.expect("block_time" in call["answer"], "a read has no date", "", call):
+                dates.add((call["answer"]["height"], call["answer"]["block_time"]))
+        for one, other in itertools.pairwise(sorted(dates)):
+            self.expect(one[0] < other[0] and one[1] <= other[1], "a block's date is wrong", f"{one} and {other}")
 
     def absence(self, call):
         subject = call["about"].get("id") or fold(call["about"].get("facility", ""))
@@ -332,7 +471,8 @@ class Checker:
     def refusal(self, call):
         """A refusal must have been true at some height that its gateway could have read."""
         if call["key"]:
-            call = {**call, "floor": min(each["floor"] for each in self.requests[call["request"]])}
+            calls = self.requests[call["request"]]
+            call = {**call, "floor": min(each["floor"] for each in calls), "is_old": calls[0]["is_old"]}
         kind, body = call["kind"], call["body"]
         if kind in ("book", "move"):
             own = self.model.appointments.get(call["about"].get("id"), [])
@@ -356,8 +496,13 @@ class Checker:
             def is_true(height):
                 if call["status"] == 403:
                     return plans and plans[0].owner != call["broker"]
-                plan, standing = Plan(0, 0, "", body), self.model.booked(histories, height)
-                return standing and (plan.cell != at(plans, height).cell or not call["about"]["strand"] and any(map(plan.strands, standing)))
+                if not (before := at(plans, height)):
+                    return False
+                plan, standing = Plan(0, 0, "", before.patched(body)), self.model.booked(histories, height)
+                replaces = call["about"].get("replaces")
+                if replaces != before.height if replaces else not call["is_old"] and call["method"] == "PUT" and plan.drops_a_closure_of(before):
+                    return call["status"] == 409
+                return standing and (call["is_old"] and plan.cell != before.cell or not call["about"]["strand"] and any(map(plan.strands, standing)))
 
             versions = plans + [each for revisions in histories for each in revisions]
         elif kind in ("space", "resize"):
@@ -367,7 +512,7 @@ class Checker:
             def is_true(height):
                 sold, size = sum(len(space.positions) for space in self.model.sold(run, height)), at(sizes, height)
                 if kind == "space":
-                    return size and len(size.positions) - sold < body["pallets"]
+                    return size and size.pallets - sold < body["pallets"]
                 return sizes[0].owner != call["broker"] if call["status"] == 403 else body["pallets"] < sold
 
             versions = sizes + spaces + [Stamp(each.released, each.released_time) for each in spaces]
@@ -391,6 +536,10 @@ class Checker:
         ]
         found = [(instant(each["start"]), fold(each["door"]), each["minutes"], each["holder"], each["id"], each["load"], bool(each["stranded"])) for each in answer["holdings"]]
         self.expect(Counter(found) == Counter(wanted), "a facility's day is wrong", set(found) ^ set(wanted), call)
+        # Every client is honest, and every appointment is days ahead.
+        unfounded = [] if call["is_old"] else answer["queued"] + answer["late_cancellations"] + answer["flooders"]
+        unfounded += [each for each in answer["holdings"] if each.get("disputed") or not call["is_old"] and each["state"] != "booked"]
+        self.expect(not unfounded, "a day lists a queue, a dispute, a late cancellation or a flood that never was", unfounded, call)
         is_right = answer["facility"]["name"] == plan.plan["name"] and list(map(instant, answer["slots"])) == plan.slots(day)
         self.expect(is_right, "a day's plan or slots are wrong", answer["slots"], call)
 
@@ -429,7 +578,7 @@ class Checker:
         size, sold = at(self.model.sizes[run_of(call)], answer["height"]), self.model.sold(run_of(call), answer["height"])
         wanted = sorted((space.id, space.broker, len(space.positions), call["broker"] in (space.broker, size.owner)) for space in sold)
         found = sorted((each["id"], each["holder"], each["pallets"], bool(each["load"])) for each in answer["bookings"])
-        is_right = (found, answer["pallets"], answer["free"]) == (wanted, len(size.positions), len(size.positions) - sum(each[2] for each in wanted))
+        is_right = (found, answer["pallets"], answer["free"]) == (wanted, size.pallets, size.pallets - sum(each[2] for each in wanted))
         self.expect(is_right, "a run is shown wrongly", answer, call)
         self.is_sized_as_shown(call, answer)
 
@@ -460,12 +609,19 @@ class Checker:
             if call["kind"] == "pry" and "/appointments/" in call["path"]:
                 self.expect(call["status"] != 200 or verdict(call) != SAVED, "a rival's appointment was shown or cancelled", call["answer"], call)
 
+    def receipts(self):
+        for event in self.all("receipt"):
+            last = self.model.appointments.get(event["id"], [None])[-1]
+            said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
+            found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
+            wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
+            self.expect(event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
+
     # ---- What is told of changes
 
     def in_order(self, name, broker, changes):
         """`changes` are heights, kinds and appointments, and must be all of the broker's, once each and in order."""
-        kind = lambda each: "cancelled" if not each.is_booked else "moved" if each.sequence else "booked"
-        wanted = {(each.id, each.sequence): (each.height, kind(each), each.shown) for revisions in self.model.by_broker[broker] for each in revisions}
+        wanted = {(each.id, each.sequence): (each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions}
         found = [((change[2]["id"], change[2]["sequence"]), change) for change in changes]
         what = name.split()[0]
         self.expect(not (missed := wanted.keys() - dict(found).keys()), f"a {what} missed a change", f"{name}: {sorted(missed)}")
@@ -481,7 +637,7 @@ class Checker:
             for post in (post for post in self.all("webhook") if post["peer"] == hook["peer"]):
                 signature = hmac.digest(secret, f"{post['id']}.{post['timestamp']}.{post['body']}".encode(), "sha256")
                 self.expect(f"v1,{base64.b64encode(signature).decode()}" in post["signature"].split(), "a webhook's signature is wrong", post)
-                body = json.loads(post["body"])
+                body = post["told"]
                 bodies[body["data"]["appointment"]["id"], body["data"]["appointment"]["sequence"]].add(post["id"])
                 if post["taken"]:
                     taken.setdefault(post["id"], (body["data"]["height"], body["type"].removeprefix("appointment."), body["data"]["appointment"]))
@@ -512,6 +668,12 @@ def main(path):
     print("Faults:", ", ".join(f"{count} {kind}" for kind, count in Counter(fault["kind"] for fault in checker.all("fault")).items()) or "none")
     if not model.appointments or not model.spaces:
         violations.append(("the run proves nothing", "no appointment or no space was booked"))
+    if checker.all("replaced"):
+        later = Counter(each.shown["change"] for revisions in model.appointments.values() for was, each in itertools.pairwise(revisions) if was.is_old and not each.is_old)
+        repeats = sum({call["is_old"] for call in calls if verdict(call) == SAVED} == {True, False} for calls in checker.requests.values())
+        print(f"Across the upgrade, {repeats} request keys were repeated, and old appointments were next", ", ".join(f"{change} ({count})" for change, count in later.items()))
+        if not (repeats and later["moved"] and later["cancelled"]):
+            violations.append(("the run proves nothing", "no old appointment was moved, none was cancelled, or no old key was repeated"))
     return known.report(violations)
 
 

@@ -15,6 +15,13 @@ from federation import until
 WEEK = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 DOORS = ["1", "2", "3A", "North 4"]
 MARK = "SEALED"  # Every load has this in it, so that it can be looked for on disks.
+FORGED = "FORGED"  # Every cheat's value has this in it.
+
+
+def in_key(number):
+    """A number as docs/claims.md spells it in a key."""
+    digits = f"{number:x}".lstrip("0")
+    return chr(ord("A") + len(digits)) + digits
 
 
 def next_clock_change(zone):
@@ -80,6 +87,9 @@ class Office:
         self.troubled = set()  # the peers that a fault is on now
         self.appointments = {broker: {} for broker in federation.brokers}  # id -> its site, and the starts that were asked for
         self.spaces = {broker: {} for broker in federation.brokers}  # id -> its run's path
+        self.protocol = 2  # 1 until every gateway has seen the switch
+        self.old_keys = 0  # how many of `keyed` were first sent to the old program
+        self.forged = set()  # the keys that a cheat has tried to write
         self.keyed = []  # every request that has a key, and whether it has had a result
 
     def ask(self, peer, request, timeout=None):
@@ -113,6 +123,8 @@ class Office:
 
 
 def is_result(status, answer):
+    if status == 409 and "upgrade ready" in answer["error"]:
+        return False
     return status is not None and status < 500 and (status != 200 or isinstance(answer, str) or answer.get("result") not in ("unknown", "failed"))
 
 
@@ -130,7 +142,7 @@ class Dispatcher:
         weights = {
             self.book: 20, self.move: 20, self.cancel: 8, self.edit: 4, self.found: 1, self.resize: 2, self.book_space: 7,
             self.release: 7, self.repeat: 6, self.look: 6, self.day: 6, self.free: 3, self.list: 4, self.trailer: 3,
-            self.calendar: 1, self.history: 1, self.pry: 1, self.visit: 1, self.recut: 4,
+            self.calendar: 1, self.history: 1, self.pry: 1, self.visit: 1, self.recut: 4, self.cheat: 2,
         }  # fmt: skip
         while not stop.wait(self.rng.random() * 0.2):
             self.rng.choices(list(weights), weights.values())[0]()
@@ -187,7 +199,8 @@ class Dispatcher:
 
     def repeat(self):
         """As one does whose first answer was lost."""
-        recent = [request for request, _ in self.office.keyed[-60:] if request["broker"] == self.broker]
+        among = self.office.keyed[: self.office.old_keys] if self.office.old_keys and self.rng.random() < 0.5 else self.office.keyed[-60:]
+        recent = [request for request, _ in among if request["broker"] == self.broker]
         if recent:
             self.send(self.rng.choice(self.gateways), self.rng.choice(recent))
 
@@ -210,7 +223,11 @@ class Dispatcher:
             return self.cancel()
         site = self.rng.choice(self.office.sites)
         body = {"facility": respell(self.rng, site.id), "start": self.when(site.start(self.rng)), "minutes": site.slot * self.rng.randint(1, 4)}
-        self.write("book", "POST", "/v1/appointments", body | self.door() | self.sealed(), facility=site.id)
+        body |= self.door() | self.sealed()
+        if self.rng.random() < 0.85:
+            return self.write("book", "POST", "/v1/appointments", body, facility=site.id)
+        for _ in range(2):  # as a program does that retries with no key
+            self.send(self.gateway(), self.office.request(self.broker, "book", "POST", "/v1/appointments", body, facility=site.id))
 
     asked = {}  # No two moves of one appointment ask for the same start, so each revision has one cause.
 
@@ -232,7 +249,35 @@ class Dispatcher:
         site = self.rng.choice(own if own and self.rng.random() < 0.9 else self.office.sites)
         plan, strand = site.plan(secrets.token_hex(6), self.rng), self.rng.random() < 0.3
         path = f"/v1/facilities/{quote(respell(self.rng, site.id))}?strand={str(strand).lower()}"
-        self.write("edit", "PUT", path, plan, facility=site.id, strand=strand)
+        how = self.rng.choice(["bare", "read first", "read first", "patch"])
+        if how == "patch" and self.office.protocol > 1:
+            self.write("edit", "PATCH", path, {name: plan[name] for name in ("name", "doors")}, facility=site.id, strand=strand)
+        elif how == "read first" and (read := self.read("plan", f"/v1/facilities/{quote(site.id)}", facility=site.id))[0] == 200:
+            self.write("edit", "PUT", f"{path}&replaces={read[1]['version']}", plan, facility=site.id, strand=strand, replaces=read[1]["version"])
+        else:
+            self.write("edit", "PUT", path, plan, facility=site.id, strand=strand)
+
+    def cheat(self):
+        """An owner or a rival goes around freight's routes, and writes or deletes a plan, a deed, a claim, a cell, a pallet or an old record."""
+        if self.office.protocol == 1:  # Version 1 trusted owners not to.
+            return
+        site, (trailer, day, owner) = self.rng.choice(self.office.sites), self.rng.choice(self.office.runs)
+        number = lambda broker: in_key(int(broker[1:]))
+        facility, trailer = site.id.lower(), trailer.lower()
+        folder, name = self.rng.choice([
+            (f"~facility/{facility}/", "deed"), (f"~facility/{facility}/{number(site.owner)}/", "plan"), (f"~facility/{facility}/{number(self.broker)}/", "plan"),
+            (f"~trailer/{trailer}/", "deed"), (f"~trailer/{trailer}/{number(owner)}/", "plan"), (f"~held/{number(self.broker)}/", "h"), ("~listed/facility/", facility),
+            (f"facility/{facility}/", "plan"), (f"facility/{facility}/", f"{site.start(self.rng):%Y-%m-%dT%H:%MZ} 1"),
+            (f"space/{day}/", trailer), (f"space/{day}/{trailer}/", "0001"),
+            (f"@{self.broker}/.freight/appointments/", "0" * 20), (f"@{self.broker}/.freight/days/{day}/", "0" * 20),
+        ])  # fmt: skip
+        peer = self.gateway()
+        status, page = peer.call("GET", f"/v1/folders/{quote(folder)}")
+        key = self.rng.choice(page["rows"])["key"] if status == 200 and page["rows"] and self.rng.random() < 0.5 else folder + name
+        value = json.dumps({"id": site.id, "plan": site.plan(FORGED) | {"slot_minutes": 5, "doors": DOORS[::-1]}})
+        path, body = self.rng.choice([("transactions", {"writes": {key: value}}), ("transactions", {"writes": {key: None}}), ("bookings", {"any_of": [[key]], "value": value})])
+        self.office.forged.add(key)
+        self.office.ask(peer, self.office.request(self.broker, "cheat", "POST", f"/v1/{path}", body))
 
     def visit(self):
         site, ask = self.office.flex, lambda *request, **about: self.office.insist(self.office.request(self.broker, *request, keyed=True, **about))
@@ -300,5 +345,6 @@ class Dispatcher:
         rival = self.rng.choice([broker for broker in self.office.appointments if broker != self.broker])
         if id := self.pick(self.office.appointments[rival]):
             self.read("pry", f"/v1/appointments/{id}", id=id)
-            self.read("pry", f"/v1/keys/@{rival}/.freight/loads/{id}", id=id)
+            for key in (f".freight/loads/{id}", f".requests/{id[:2]}/{id[2:]}"):
+                self.read("pry", f"/v1/keys/@{rival}/{key}", id=id)
             self.send(self.gateway(), self.office.request(self.broker, "pry", "DELETE", f"/v1/appointments/{id}", id=id))

@@ -28,11 +28,11 @@ def until(seconds, what, condition):
 
 
 class Peer:
-    def __init__(self, federation, name, broker, port):
+    def __init__(self, federation, name, broker, port, public_port=None, flags=()):
         self.federation, self.name, self.broker = federation, name, broker
         self.dir = federation.dir / name
-        self.port, self.public_port, self.http_port = port, port + 1, port + 2
-        self.process = None
+        self.port, self.public_port, self.http_port = port, public_port or port + 1, port + 2
+        self.process, self.flags = None, flags
         federation.wires.add(name, self.public_port, self.port)
 
     def place(self):
@@ -42,14 +42,15 @@ class Peer:
     def configure(self):
         path = self.dir / "settings.toml"
         text = path.read_text()
-        for name, value in {"http_port": self.http_port, "patience_seconds": self.federation.patience}.items():
-            text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {value}", text)
+        places = {"listen": f'"127.0.0.1:{self.port}"', "address": f'"127.0.0.1:{self.public_port}"'}
+        for name, value in (places | {"http_port": self.http_port, "patience_seconds": self.federation.patience}).items():
+            text = f"{name} = {value}\n" + re.sub(rf"(?m)^{name} = .*$", "", text)
         path.write_text(text)
         self.token = tomllib.loads((self.dir / "secrets.toml").read_text())["token"]
 
     def start(self):
         with open(self.dir / "output", "ab") as output:
-            command = [self.federation.program, "peer", "--dir", self.dir]
+            command = [self.federation.program, "peer", "--dir", self.dir, *self.flags]
             # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
         self.federation.wires.pids[self.name] = self.process.pid
@@ -115,7 +116,7 @@ class Federation:
         self.dir.mkdir(parents=True)
         self.wires = Wires()
         self.brokers = [f"b{nth}" for nth in range(brokers)]
-        self.peers = [Peer(self, f"p{nth}", f"b{nth % brokers}", base_port + 3 * nth) for nth in range(peers)]
+        self.ports, self.peers, self.liars = range(base_port, base_port + 3 * peers, 3), [], []
 
     def of(self, broker):
         return [peer for peer in self.peers if peer.broker == broker]
@@ -146,10 +147,11 @@ class Federation:
         return self
 
     def __exit__(self, *_):
-        for peer in self.peers:
+        for peer in self.peers + self.liars:
             peer.kill()
 
     def found(self):
+        self.peers = [Peer(self, f"p{nth}", self.brokers[nth % len(self.brokers)], port) for nth, port in enumerate(self.ports)]
         founders, later = self.peers[: len(self.brokers)], self.peers[len(self.brokers) :]
         for peer in founders:
             card = self.command("card", peer.broker, "--root", f"{peer.broker}.root", *peer.place())
@@ -189,3 +191,29 @@ class Federation:
         while not all(map(in_pool, self.peers)) and time.monotonic() < deadline:
             for nth in range(10):  # An idle log is slow to reach the next draw.
                 self.peers[0].call("POST", "/v1/transactions", {"writes": {"trailer/tick": str(nth)}})
+
+
+class WithLiars(Federation):
+    """Only a test federation's peers can be told to lie, so `dev` founds this one. `peers` and `brokers` are the honest ones."""
+
+    def __init__(self, percent, *arguments):
+        super().__init__(*arguments)
+        self.percent = percent
+
+    def found(self):
+        flags = ["--peers", len(self.ports), "--brokers", len(self.brokers), "--liars", self.percent, "--epoch-blocks", self.epoch_blocks]
+        with subprocess.Popen([self.program, "dev", "--dir", self.dir, *map(str, flags)], stdout=subprocess.PIPE, text=True) as dev:
+            is_ready = any(line.startswith("ready") for line in dev.stdout)
+            listed = json.loads((self.dir / "peers.json").read_text()) if is_ready else []
+            dev.terminate()
+        for each, port in zip(listed, self.ports):
+            listen = tomllib.loads((self.dir / each["name"] / "settings.toml").read_text())["listen"]
+            peer = Peer(self, each["name"], each["broker"], port, int(listen.rsplit(":", 1)[1]), ["--lie"] * each["liar"])
+            (self.liars if each["liar"] else self.peers).append(peer)
+        assert self.liars, "`dev` failed, or no broker fits within that share of the stake"
+        self.brokers = [broker for broker in self.brokers if self.of(broker)]
+        for peer in self.peers + self.liars:
+            peer.configure()
+            peer.start()
+        for peer in self.peers:
+            peer.wait_until_well()

@@ -4,6 +4,7 @@
 Each must add a violation of its own kind to those that the record has already. Exits with 0 only if all do.
 """
 
+import base64
 import copy
 import json
 import pickle
@@ -11,13 +12,15 @@ import sys
 from collections import Counter
 
 sys.dont_write_bytecode = True
-from check import SAVED, Checker, load, run_of, verdict
+from check import NO, SAVED, Checker, load, verdict
+from claims import Reader
 
 PLANTS = []
+IS_HOLD, FIRST_LANE = 19, 28  # where a claim's row has these
 
 
-def catches(kind):
-    return lambda plant: PLANTS.append((kind, plant))
+def catches(kind, needs_upgrade=False):
+    return lambda plant: PLANTS.append((kind, plant, needs_upgrade))
 
 
 def every(events, what):
@@ -25,13 +28,18 @@ def every(events, what):
 
 
 def call(events, kind, fits=lambda call: True, status=200):
-    """A call from the middle of the run."""
-    found = [each for each in every(events, "call") if each["kind"] == kind and each["status"] == status and fits(each)]
+    """A call from the middle of the new program's part of the run."""
+    found = [each for each in every(events, "call") if not each["is_old"] and each["kind"] == kind and each["status"] == status and fits(each)]
     return found[len(found) // 2]
 
 
 def saved(events, kind, keyed=False):
-    return call(events, kind, lambda each: verdict(each) == SAVED and bool(each["key"]) == keyed and each["answer"].get("height", 1))
+    return call(events, kind, lambda each: verdict(each) == SAVED and bool(each["key"]) == keyed and each["answer"].get("height", 1) and not each["answer"].get("repeat") and is_alone(events, each))
+
+
+def is_alone(events, call):
+    """Whether no other request has this one's load."""
+    return call["kind"] != "book" or all(each["request"] == call["request"] for each in every(events, "call") if each["body"] == call["body"])
 
 
 def history(events, id):
@@ -46,6 +54,27 @@ def standing(events):
 
 def cells(events):
     return next(each for each in every(events, "folder") if each["folder"] == "facility/ord-17/")["rows"]
+
+
+def folder_with_claims(events, resource):
+    return max((each["rows"] for each in every(events, "folder") if each["folder"].startswith(resource)), key=len)
+
+
+def holders_rows(events, resource, is_claim):
+    return [row for row in folder_with_claims(events, resource) if ".h." in row["key"] and (Reader(row["value"]).rest[8] == 0) == is_claim]
+
+
+def rewrite(row, offset, content):
+    value = Reader(row["value"]).rest
+    row["value"] = {"base64": base64.b64encode(value[:offset] + content + value[offset + len(content) :]).decode()}
+
+
+def sizes(events, trailer):
+    return next(each for each in every(events, "key") if each["key"].startswith(f"~trailer/{trailer.lower()}/"))["writes"]
+
+
+def revision(events, change):
+    return next((each["revisions"], found) for each in every(events, "history") for found in each["revisions"] if found["appointment"]["change"] == change)
 
 
 def refuse(call):
@@ -70,6 +99,12 @@ def share_a_door(events):
 
 
 @catches("a pallet went twice")
+def claim_a_pallet_that_is_sold(events):
+    for row in holders_rows(events, "~trailer/t7/", is_claim=True):
+        rewrite(row, FIRST_LANE, b"\0\0")
+
+
+@catches("a pallet went twice", needs_upgrade=True)
 def write_over_a_pallet(events):
     writes = max((each["writes"] for each in every(events, "key") if each["key"].endswith("/0001")), key=len)
     del writes[1]
@@ -77,6 +112,12 @@ def write_over_a_pallet(events):
 
 @catches("a run was oversold")
 def shrink_a_run(events):
+    for write in sizes(events, "t7"):
+        write["value"] = json.dumps({"pallets": 0})
+
+
+@catches("a run was oversold", needs_upgrade=True)
+def shrink_an_old_run(events):
     write = next(each for each in every(events, "key") if each["key"].endswith("/t7"))["writes"][0]
     write["value"] = json.dumps({"positions": []})
 
@@ -94,6 +135,13 @@ def lose_a_cancellation(events):
 @catches("a confirmed write is not in the log")
 def lose_pallets(events):
     id = saved(events, "space")["answer"]["space"]["id"]
+    for rows in (each["rows"] for each in every(events, "folder") if each["folder"].startswith("~trailer/")):
+        rows[:] = [row for row in rows if bytes.fromhex(id) not in Reader(row["value"]).rest]
+
+
+@catches("a confirmed write is not in the log", needs_upgrade=True)
+def lose_old_pallets(events):
+    id = next(each for each in every(events, "call") if each["kind"] == "space" and verdict(each) == SAVED)["answer"]["space"]["id"]
     for write in (write for each in every(events, "key") for write in each["writes"] if write["value"] == id):
         write["value"] = None
 
@@ -159,8 +207,8 @@ def give_a_repeat_another_version(events):
 def resize_again(events):
     """Adds two true resizes after the run, each to the size that the trailer has, and returns their calls."""
     model = saved(events, "resize")
-    writes = next(each for each in every(events, "key") if each["key"] == run_of(model))["writes"]
-    pallets, ended = len(json.loads(writes[-1]["value"])["positions"]), max(each["ended"] for each in every(events, "call"))
+    writes = sizes(events, model["about"]["trailer"])
+    pallets, ended = json.loads(writes[-1]["value"])["pallets"], max(each["ended"] for each in every(events, "call"))
     for nth in (1, 2):
         height = 10**6 + nth
         writes.append(writes[-1] | {"height": height, "time": 1000 * (ended + 2)})
@@ -215,14 +263,161 @@ def call_a_free_door_taken(events):
             each["body"]["pallets"] = 0
 
 
-@catches("a cell is held for no appointment")
+@catches("a cell is held for no appointment", needs_upgrade=True)
 def leave_a_cell_behind(events):
     cells(events).append({"key": "facility/ord-17/2100-01-04T14:00Z 1", "value": standing(events)[0]["id"], "writer": "b0"})
 
 
-@catches("an appointment lacks a cell")
+@catches("an appointment lacks a cell", needs_upgrade=True)
 def move_by_halves(events):
     del cells(events)[0]
+
+
+@catches("a claim is live for no appointment")
+def leave_a_claim_behind(events):
+    folder_with_claims(events, "~facility/ord-17/").remove(holders_rows(events, "~facility/ord-17/", is_claim=False)[-1])
+
+
+@catches("an appointment lacks a claim")
+def claim_another_door(events):
+    rewrite(holders_rows(events, "~facility/ord-17/", is_claim=True)[0], FIRST_LANE, b"\x09\0")
+
+
+@catches("a resource has a row that no route makes")
+def make_a_claim_a_hold(events):
+    rewrite(holders_rows(events, "~facility/ord-17/", is_claim=True)[0], IS_HOLD, b"\1")
+
+
+@catches("an honest booking is queued, evicted or held")
+def queue_a_booking(events):
+    standing(events)[0]["revisions"][-1]["appointment"]["state"] = "queued"
+
+
+@catches("an honest booking is queued, evicted or held")
+def evict_unasked(events):
+    revision(events, "cancelled")[1]["appointment"].update(state="evicted", change="evicted")
+
+
+@catches("a revision names the wrong change")
+def call_a_move_a_stranding(events):
+    revision(events, "moved")[1]["appointment"]["change"] = "stranded"
+
+
+@catches("a revision names the wrong change")
+def move_a_door_in_a_stranding(events):
+    revision(events, "stranded")[1]["appointment"]["door"] = "9"
+
+
+@catches("a holder was not told that its appointment was stranded")
+def strand_with_no_revision(events):
+    list.remove(*revision(events, "stranded"))
+
+
+@catches("a holder was not told that its appointment was restored")
+def restore_with_no_revision(events):
+    list.remove(*revision(events, "restored"))
+
+
+@catches("a feed missed a change")
+def keep_strandings_from_a_feed(events):
+    for each in every(events, "feed"):
+        each["changes"] = [change for change in each["changes"] if change["kind"] != "stranded"]
+
+
+@catches("a repeat's `current` is wrong")
+def give_a_repeat_a_false_present(events):
+    call(events, "book", lambda each: each["answer"].get("current"))["answer"]["current"]["minutes"] += 5
+
+
+@catches("a repeat hides what has become of its booking")
+def repeat_as_if_nothing_had_moved(events):
+    for each in (each for each in every(events, "call") if each["kind"] == "book" and each["status"] == 200):
+        each["answer"].pop("current", None)
+
+
+@catches("a repeat hides what has become of its booking")
+def repeat_as_if_pallets_were_still_held(events):
+    call(events, "space", lambda each: each["answer"].get("current_space"))["answer"].pop("current_space")
+
+
+def found_again(events):
+    return call(events, "book", lambda each: not each["key"] and verdict(each) == SAVED and each["answer"]["repeat"])
+
+
+@catches("a repeat with no key was given what does not stand")
+def find_another_appointment_again(events):
+    found_again(events)["body"]["minutes"] += 60
+
+
+@catches("a retry with no key booked a second door")
+def book_a_retry_again(events):
+    twin = copy.deepcopy(history(events, found_again(events)["answer"]["appointment"]["id"]))
+    events.append(twin | {"id": "twin"})
+
+
+@catches("an edit dropped a closure that it had not read")
+def take_a_bare_put_that_drops_a_closure(events):
+    for each in every(events, "call"):
+        each["about"].pop("replaces", None)
+
+
+@catches("an edit replaced a version that it had not read")
+def take_an_outdated_edit(events):
+    call(events, "edit", lambda each: each["about"].get("replaces") and not each["key"])["about"]["replaces"] = 1
+
+
+@catches("a PATCH changed what it was not given")
+def patch_the_hours_too(events):
+    name = call(events, "edit", lambda each: each["method"] == "PATCH")["body"]["name"]
+    write = next(write for each in every(events, "key") for write in each["writes"] if name in str(write["value"]))
+    write["value"] = write["value"].replace(':00"]', ':30"]')
+
+
+@catches("a refusal was never true [edit: 409")
+def refuse_a_bare_put_that_drops_no_closure(events):
+    refused = again(events, call(events, "edit", lambda each: each["about"]["facility"] == "FLEX" and each["about"]["strand"]))
+    refused.update(request=-1, status=409, answer={"error": "It would drop a closure."}, body=refused["body"] | {"name": "planted"})
+
+
+for field in ("queued", "late_cancellations", "flooders"):
+
+    def list_what_never_was(events, field=field):
+        call(events, "day")["answer"][field].append({"holder": "b0"})
+
+    list_what_never_was.__name__ += f"_in_{field}"
+    catches("a day lists a queue, a dispute, a late cancellation or a flood that never was")(list_what_never_was)
+
+
+@catches("a read has no date")
+def leave_out_a_date(events):
+    del call(events, "day")["answer"]["block_time"]
+
+
+@catches("a block's date is wrong")
+def date_a_read_by_the_clock(events):
+    call(events, "list")["answer"]["block_time"] += 60000
+
+
+@catches("a raw write to freight's rows was taken")
+def let_a_cheat_write(events):
+    call(events, "cheat", lambda each: verdict(each) == NO)["answer"]["result"] = "done"
+
+
+@catches("a receipt does not prove its appointment")
+def prove_another_door(events):
+    receipt = every(events, "receipt")[0]
+    receipt["text"] = receipt["text"].replace('door "', 'door "9')
+
+
+@catches("a write was told to wait for a switch that was over")
+def stay_read_only(events):
+    again(events, saved(events, "book", keyed=True)).update(status=409, answer={"error": "Run `harborline upgrade ready`."})
+
+
+@catches("told that nothing changed, though a call under that key was saved [409", needs_upgrade=True)
+def forget_an_old_key_until_the_switch(events):
+    first, now = next(each for each in every(events, "call") if each["kind"] == "book" and each["key"] and verdict(each) == SAVED), every(events, "replaced")[0]["at"]
+    events.append(first | {"began": now, "ended": now + 1, "status": 409, "answer": {"error": "Run `harborline upgrade ready`."}})
 
 
 @catches("a facility's day is wrong")
@@ -285,7 +480,8 @@ def repeat_a_change(events):
 
 
 def main(path):
-    record = pickle.dumps(load(path))
+    true = Checker(load(path))  # It marks what the old program answered.
+    record, plants = pickle.dumps(true.events), [(kind, plant) for kind, plant, needs_upgrade in PLANTS if true.all("replaced") or not needs_upgrade]
 
     def count(plant):
         events = pickle.loads(record)
@@ -293,11 +489,11 @@ def main(path):
         return Counter(kind for kind, _ in Checker(events).run())
 
     before, missed = count(lambda events: None), 0
-    for kind, plant in PLANTS:
+    for kind, plant in plants:
         is_caught = any(found.startswith(kind) for found in count(plant) - before)
         print("caught" if is_caught else "MISSED", plant.__name__.replace("_", " "), flush=True)
         missed += not is_caught
-    print(f"{len(PLANTS) - missed} of {len(PLANTS)} planted faults were caught")
+    print(f"{len(plants) - missed} of {len(plants)} planted faults were caught")
     return 1 if missed else 0
 
 

@@ -1,23 +1,28 @@
 """Runs dispatchers and faults against a new federation, and writes down all that was asked, answered and stored."""
 
+import base64
+import itertools
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
-from clients import MARK, Dispatcher, Office, Record, is_result
+from clients import FORGED, MARK, Dispatcher, Office, Record, in_key, is_result
 from faults import Faults
-from federation import Federation, until
+from federation import Federation, WithLiars, until
 from listeners import Follower, receive_webhooks
 
 
 def record_run(how):
     """Returns the path of the record."""
-    with Federation(how.program, how.dir, how.peers, how.brokers, how.base_port + 1, how.patience, how.epoch_blocks) as federation:
+    shape = (how.old_program or how.program, how.dir, how.peers, how.brokers, how.base_port + 1, how.patience, how.epoch_blocks)
+    with WithLiars(how.liars, *shape) if how.liars else Federation(*shape) as federation:
         path = federation.dir / "record.jsonl"
         record, stop = Record(path), threading.Event()
         office = Office(federation, record)
-        record.write("run", seed=how.seed, peers={peer.name: peer.broker for peer in federation.peers})
+        office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
+        record.write("run", seed=how.seed, protocol=office.protocol, peers={peer.name: peer.broker for peer in federation.peers})
         federation.wait_until_all_have_seats()
         receive_webhooks(record, how.base_port, stop)
         for peer in federation.peers:
@@ -27,13 +32,15 @@ def record_run(how):
         followers = {broker: Follower(record, federation.of(broker)) for broker in federation.brokers}
         office.open()
 
-        workers = [Dispatcher(office, federation.brokers[nth % how.brokers], f"{how.seed} {nth}").work for nth in range(how.clients)]
+        workers = [Dispatcher(office, federation.brokers[nth % len(federation.brokers)], f"{how.seed} {nth}").work for nth in range(how.clients)]
         workers += [Dispatcher(office, broker, how.seed).pester for broker in federation.brokers]
-        if how.faults != ["none"]:
-            workers.append(Faults(office, how.seed, how.faults).run)
-        with ThreadPoolExecutor(len(workers)) as pool:
+        strike = Faults(office, how.seed, how.faults).run if how.faults != ["none"] else threading.Event.wait
+        with ThreadPoolExecutor(len(workers) + 1) as pool:
             running = [pool.submit(worker, stop) for worker in workers]
             try:
+                if how.old_program:
+                    upgrade(office, how, strike)
+                running.append(pool.submit(strike, stop))
                 time.sleep(how.seconds)
                 until(60 * how.patient, "an appointment and some space to be booked", lambda: office.booked >= {"book", "space"})
             finally:
@@ -46,10 +53,8 @@ def record_run(how):
             read_back(office, followers)
         except TimeoutError as why:
             record.write("stuck", why=str(why))
-        for peer in federation.peers:
-            if peer.process.poll() is not None:
-                record.write("stuck", why=f"{peer.name} exited by itself, with {peer.process.returncode}")
-    for file in (file for peer in federation.peers for file in peer.dir.rglob("*") if file.is_file()):
+        note_exits(office)
+    for file in (file for peer in federation.peers + federation.liars for file in peer.dir.rglob("*") if file.is_file()):
         content = file.read_bytes()
         if MARK.encode() + b"-" in content:
             record.write("leak", file=str(file.relative_to(federation.dir)))
@@ -58,12 +63,54 @@ def record_run(how):
     return path
 
 
+def note_exits(office):
+    for peer in office.federation.peers + office.federation.liars:
+        if peer.process.poll() is not None:
+            office.record.write("stuck", why=f"{peer.name} exited by itself, with {peer.process.returncode}")
+
+
+def upgrade(office, how, strike):
+    """Follows docs/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
+    federation, everyone = office.federation, office.federation.peers + office.federation.liars
+
+    def amid_faults(step):
+        with ThreadPoolExecutor(1) as pool:
+            striking = pool.submit(strike, stop := threading.Event())
+            try:
+                step()
+            finally:
+                stop.set()
+        striking.result()
+
+    def switch():
+        time.sleep(how.seconds / 6)
+        for peer in everyone:
+            federation.command("upgrade", "ready", "--dir", peer.name)
+        for peer in federation.peers:
+            until(180, f"{peer.name} to see the switch", lambda: peer.status().get("protocol") == 2)
+        office.record.write("switched", at=time.time())
+        office.protocol = 2
+
+    amid_faults(lambda: time.sleep(how.seconds / 2))
+    note_exits(office)
+    for peer in everyone:
+        peer.kill()
+    time.sleep(1)  # for the last answers to be written down
+    federation.program, office.old_keys = os.path.abspath(how.program), len(office.keyed)
+    office.record.write("replaced", at=time.time())
+    for peer in everyone:
+        peer.start()
+    for peer in federation.peers:
+        peer.wait_until_well()
+    amid_faults(switch)
+
+
 def settle(office):
     """Asks again for what has no result and for a sample of what has, and lets the window of every other write pass."""
     federation = office.federation
     for peer in federation.peers:
         peer.wait_until_well()
-    again = [request for nth, (request, has_result) in enumerate(office.keyed) if not has_result or nth % 8 == 0]
+    again = [request for nth, (request, has_result) in enumerate(office.keyed) if not has_result or nth % (2 if nth < office.old_keys else 8) == 0]
     with ThreadPoolExecutor(24) as pool:
         list(pool.map(office.insist, again))
     peer = federation.peers[0]
@@ -100,20 +147,38 @@ def read_back(office, followers):
         record.write("key", key=key, writes=writes)
 
     def history(peer, id):
-        record.write("history", broker=peer.broker, id=id, **get(peer, f"/v1/appointments/{id}/history"))
+        found = get(peer, f"/v1/appointments/{id}/history")
+        record.write("history", broker=peer.broker, id=id, **found)
+        changed[peer.broker].append(found["revisions"][-1]["height"])
+        if id < "2" and "-" in found["revisions"][-1]["transaction"]:  # an eighth of those that were last changed under version 2
+            saved = federation.attempt("appointment", "receipt", id, f"{id}.receipt", "--dir", peer.name)
+            done = saved if saved.returncode else federation.attempt("verify", f"{id}.receipt", "--genesis", "p0/genesis")
+            record.write("receipt", id=id, exit=done.returncode, text=done.stdout + done.stderr)
 
-    newest = {}
+    def resource(kind, name):
+        """Reads every broker's folder for this name, and returns the holder and the id of each claim there."""
+        found = [row for nth in range(len(federation.brokers)) for row in rows(federation.peers[0], f"~{kind}/{name.lower()}/{in_key(nth)}/")]
+        jobs.extend(pool.submit(key_history, row["key"]) for row in found if "/plan" in row["key"])
+        content = lambda value: base64.b64decode(value["base64"]) if isinstance(value, dict) else value.encode()
+        return {(row["writer"], value[9:19].hex()) for row in found if ".h." in row["key"] and (value := content(row["value"]))[8] == 0}
+
+    def look_for_forgery(key):
+        if FORGED in str((row := get(federation.peers[0], f"/v1/keys/{key}"))["value"]):
+            record.write("cheated", row=row)
+
+    changed, appointments = {broker: [0] for broker in federation.brokers}, set()
     with ThreadPoolExecutor(16) as pool:
-        jobs = []
+        jobs = [pool.submit(look_for_forgery, key) for key in office.forged]
         for broker in federation.brokers:
-            peers = federation.of(broker)
-            found = rows(peers[0], f"@{broker}/.freight/appointments/")
-            newest[broker] = max((row["written_at"] for row in found), default=0)
-            jobs += [pool.submit(history, peers[nth % len(peers)], row["key"].rsplit("/")[-1]) for nth, row in enumerate(found)]
-        for id in [site.id for site in office.sites] + sorted(office.new_sites):
-            rows(federation.peers[0], f"facility/{id.lower()}/")
-            jobs.append(pool.submit(key_history, f"facility/{id.lower()}/plan"))
+            appointments |= {(broker, row["key"].rsplit("/")[-1]) for row in rows(federation.of(broker)[0], f"@{broker}/.freight/appointments/")}
+        facilities = [id.lower() for id in [site.id for site in office.sites] + sorted(office.new_sites)]
+        appointments.update(*pool.map(resource, itertools.repeat("facility"), facilities))
+        gateways = {broker: itertools.cycle(federation.of(broker)) for broker in federation.brokers}
+        jobs += [pool.submit(history, next(gateways[broker]), id) for broker, id in sorted(appointments)]
+        for id in facilities:
+            jobs += [pool.submit(rows, federation.peers[0], f"facility/{id}/"), pool.submit(key_history, f"facility/{id}/plan")]
         for name, day, _ in office.runs:
+            resource("trailer", name)
             run = f"space/{day}/{name.lower()}"
             rows(federation.peers[0], f"{run}/")
             jobs += [pool.submit(key_history, key) for key in [run] + [f"{run}/{position:04}" for position in range(1, 41)]]
@@ -136,6 +201,6 @@ def read_back(office, followers):
     record.write("end")
     for peer in federation.peers:
         through = lambda: get(peer, "/v1/webhooks")["webhooks"][0]["delivered_through"]
-        until(150, f"{peer.name}'s webhook", lambda: through() >= newest[peer.broker])
+        until(150, f"{peer.name}'s webhook", lambda: through() >= max(changed[peer.broker]))
     for broker, follower in followers.items():
-        until(60, f"{broker}'s feed", lambda: follower.height >= newest[broker])
+        until(60, f"{broker}'s feed", lambda: follower.height >= max(changed[broker]))

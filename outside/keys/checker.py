@@ -411,7 +411,7 @@ class Checker:
         for call in self.answered:
             answer, name, query = call["answer"], call["name"], call["query"]
             if call["route"] == "keys":
-                if {word: answer[word] for word in answer if word not in ("height", "federation")} != (row := log.row(name, answer["height"])):
+                if {word: answer[word] for word in answer if word not in ("height", "federation", "block_time")} != (row := log.row(name, answer["height"])):
                     self.broken("P11/wrong-read", f"read {answer}, but the log has {row}", call)
                 elif answer["value"] is None and "/fresh" in name and call["client"] != "read-back" and log.writes[name]:
                     self.broken("P32/own-booking-absent", f"{call['client']} was told that {name} is booked, and then that it does not exist", call)

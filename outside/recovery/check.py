@@ -8,12 +8,13 @@ import re
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import datetime
 from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 import known
+from claims import GRAIN, lane_names, replay
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
@@ -42,7 +43,7 @@ def mark_of(appointment):
 
 
 def span(appointment):
-    return range(start := instant(appointment["start"]), start + 60 * appointment["minutes"], 900)
+    return range(start := instant(appointment["start"]), start + 60 * appointment["minutes"], GRAIN)
 
 
 def seen_by(read):
@@ -140,15 +141,19 @@ class Checker:
         def cells(height):
             standing = [next((each for each in reversed(revisions) if each.height <= height), None) for revisions in self.appointments]
             return [
-                (f"facility/{each.shown['facility']}/{datetime.fromtimestamp(start, timezone.utc):%Y-%m-%dT%H:%MZ} {each.shown['door']}", each.subject, each.writer)
+                ((each.shown["facility"], each.shown["door"], start), each.subject, each.writer)
                 for each in standing if each and each.mark != "cancelled" for start in span(each.shown)
             ]  # fmt: skip
 
         for height in {each.height for revisions in self.appointments for each in revisions}:
             twice = [cell for cell, count in Counter(cell for cell, _, _ in cells(height)).items() if count > 1]
             self.expect(not twice, "P90/door-went-twice", f"{twice} at height {height}")
-        found = {(row["key"], row["value"], row["writer"]) for entry in self.entries["folder"] for row in entry["rows"] if " " in row["key"]}
-        self.expect(not (odd := found ^ set(cells(float("inf")))), "P90/cells-are-not-the-appointments", sorted(odd))
+        unclaimed, strays = Counter(cells(float("inf"))), []
+        for entry in (entry for entry in self.entries["folder"] if entry["folder"].startswith("~")):
+            facility, doors = entry["folder"].split("/")[1], lane_names(entry["rows"])
+            for change in replay(entry["rows"], {}, strays):
+                unclaimed.update({((facility, doors[lane], start), change.id, change.holder): -1 if change.is_gain else 1 for lane, start in change.spots})
+        self.expect(not (odd := strays + [cell for cell, count in unclaimed.items() if count]), "P90/claims-are-not-the-appointments", odd)
         for each in (each for revisions in self.appointments for each in revisions):
             step = each.shown["sequence"] - (each.before.shown["sequence"] if each.before else -1)
             may_leap = self.log_at(each.height) > (self.log_at(each.before.height) if each.before else 0)

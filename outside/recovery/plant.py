@@ -97,7 +97,7 @@ def a_kept_block_lacks_an_appointment(record):
 @plant("P76/saved-but-lost")
 def a_kept_block_lacks_an_edit(record):
     call = record.saved_in(0, "edit")
-    record.writes_of(f"facility/{call['subject']}/plan").remove(record.effects([call])[0].shown)
+    record.first("key", lambda entry: entry["key"].startswith(f"~facility/{call['subject']}/"))["writes"].remove(record.effects([call])[0].shown)
 
 
 @plant("P76/loss-not-named")
@@ -146,6 +146,12 @@ def a_read_gives_another_version(record):
 def two_appointments_have_one_door(record):
     first, second = [revisions[-1].shown for revisions in record.appointments if revisions[-1].mark != "cancelled"][:2]
     second.update({word: first[word] for word in ("facility", "door", "start")})
+
+
+@plant("P90/claims-are-not-the-appointments")
+def a_recovery_drops_the_claims_before_it(record):
+    rows = record.first("folder", lambda entry: entry["folder"].startswith("~"))["rows"]
+    rows[:] = [row for row in rows if ".h." not in row["key"] or row["written_at"] > record.kept[0]]
 
 
 @plant("P43/history-has-a-gap")

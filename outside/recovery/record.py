@@ -1,5 +1,6 @@
 """Programs that act on what they have read, also after a recovery, and the recoveries. None judges anything."""
 
+import base64
 import collections
 import contextlib
 import http.client
@@ -106,10 +107,10 @@ class Program:
         if requests := self.office.keyed[self.office.log - self.rng.randrange(2), self.broker]:
             self.office.ask(self.gateway(), **self.rng.choice(requests[-self.rng.choice([5, 60]) :]))
 
-    # Plain keys. A slot is read in one log only, since a gateway cannot tell a lost read from one that it has given out again.
+    # Plain keys. A slot's name follows the height, so a log that uses lost heights again reads the same slots at them.
 
     def slot(self):
-        key = f"{SLOTS}{self.office.log}-{self.office.height // 2 + self.rng.randrange(6)}-{self.rng.randrange(3)}"
+        key = f"{SLOTS}{self.office.height // 2 + self.rng.randrange(6)}-{self.rng.randrange(3)}"
         self.office.slots.add(key)
         if (read := self.read("slot", f"/v1/keys/{key}", key)) and self.rng.random() < 0.4:
             self.book_as_read(read)
@@ -322,12 +323,15 @@ def read_back(office):
             found, after = found + page[field], f"?after={page['next'].replace(' ', '%20') if field == 'rows' else page['next']}" if page.get("next") else None
         return found
 
-    first, keys = office.brokers[0], [*office.slots, *(f"facility/{each}/plan" for each in FACILITIES)]
+    resources = ["~facility/f0/A/", "~facility/f1/B1/"]  # Their owners have the numbers 0 and 1.
+    first, keys, claims = office.brokers[0], [*office.slots, *(f"{each}plan" for each in resources)], set()
     in_parallel(lambda key: federation.record.add("key", key=key, writes=whole(first, f"/v1/history/{key}", "writes")), keys, 16)
+    for folder in [SLOTS, *resources]:
+        rows = federation.record.add("folder", folder=folder, rows=whole(first, f"/v1/folders/{folder}", "rows"))["rows"]
+        content = lambda value: base64.b64decode(value["base64"]) if isinstance(value, dict) else value.encode()
+        claims |= {(row["writer"], value[9:19].hex()) for row in rows if ".h." in row["key"] and (value := content(row["value"]))[8] == 0}
     for broker in office.brokers:
-        ids = [row["key"].rsplit("/")[-1] for row in whole(broker, f"/v1/folders/@{broker}/.freight/appointments/", "rows")]
+        ids = [id for holder, id in claims if holder == broker]
         in_parallel(lambda id: federation.record.add("history", broker=broker, id=id, revisions=whole(broker, f"/v1/appointments/{id}/history", "revisions")), ids, 16)
-    for folder in [SLOTS, *(f"facility/{each}/" for each in FACILITIES)]:
-        federation.record.add("folder", folder=folder, rows=whole(first, f"/v1/folders/{folder}", "rows"))
     time.sleep(10)  # The followers have had all of the read-back too
     federation.record.add("end")
