@@ -7,6 +7,7 @@ use client::export;
 use fixtures::secret;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
+use proofs::legacy;
 use proofs::provenance::{Earlier, Held, Premise, Provenance, ReceiptFile, Witnesses};
 use proofs::read::{HistoryProof, KeyRange, Scan, ScanProof};
 use proofs::registry::Topic;
@@ -20,6 +21,11 @@ use store::{Simulated, Store};
 use crate::bytes::{journal, shelved};
 use crate::history::{HISTORY, TIP};
 
+const LEGACY_FILES: [&[u8]; 2] = [
+    include_bytes!("../../harborline/tests/exports/7089d78/genesis"),
+    include_bytes!("../../harborline/tests/exports/7089d78/snapshot"),
+];
+
 fn provenance() -> Provenance {
     let log = &HISTORY.log;
     let epochs = List::first_of([4, TIP].map(|last| (log.pool(last).roster().clone(), log.sealed(last))));
@@ -28,7 +34,12 @@ fn provenance() -> Provenance {
 
 fn true_export() -> Vec<u8> {
     let log = &HISTORY.log;
-    let mut file = encode(&(export::MAGIC, provenance(), log.tip.registry.excerpt(Topic::Brokers)));
+    let mut file = encode(&(
+        export::MAGIC,
+        provenance(),
+        log.tip.registry.excerpt(Topic::Accounts),
+        proofs::Generation(0),
+    ));
     for shard in log.tip.table.shards().all() {
         let proof = log.tip.table.prove(shard).unwrap();
         let unfolded = proof.entry.folded.height.0 + 1..=TIP;
@@ -50,7 +61,7 @@ fn exported(file: &[u8]) -> Result<Vec<Row>, Box<dyn Error>> {
         rows.push(row);
         Ok::<_, Box<dyn Error>>(())
     };
-    export::read_to_restore(file, found)?.verify(&HISTORY.log.genesis, Witnesses::Believed)?;
+    export::read(file, found)?.verify(&HISTORY.log.genesis, Witnesses::Believed)?;
     Ok(rows)
 }
 
@@ -60,6 +71,13 @@ pub fn exports(bytes: &[u8]) {
     assert!(exported(bytes).ok().is_none_or(|rows| rows == *ROWS));
     // No door was ever held in this log.
     assert!(freight::ClaimReceipt::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed).is_err());
+    static LEGACY: LazyLock<(legacy::Genesis, proofs::Leaf)> = LazyLock::new(|| {
+        let [genesis, mut export] = LEGACY_FILES;
+        (legacy::Genesis::read(genesis).unwrap(), legacy::Export::read(&mut export).unwrap().leaf().clone())
+    });
+    assert!(legacy::Genesis::read(bytes).is_none_or(|genesis| genesis.federation() == LEGACY.0.federation()));
+    let vouched = legacy::Export::read(&mut &bytes[..]).and_then(|export| export.verify(&LEGACY.0).ok());
+    assert!(vouched.is_none_or(|block| *block.header.leaf() == LEGACY.1));
     if let Ok(committed) = ReceiptFile::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed) {
         assert!(committed.writes.iter().all(|row| written().any(|each| each == *row)));
         if let Some((key, held)) = committed.premise {
@@ -118,6 +136,7 @@ pub fn export_seeds() -> Vec<Vec<u8>> {
     [true_export(), receipt, appointment_receipt()]
         .into_iter()
         .chain(premises.map(|(key, at)| receipt_with(key, at)))
+        .chain(LEGACY_FILES.map(Vec::from))
         .collect()
 }
 

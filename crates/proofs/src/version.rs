@@ -27,6 +27,29 @@ impl Protocol {
     }
 }
 
+/// A certified roster names a protocol version that this program does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the log runs protocol version {protocol} from height {since}, and this program knows only versions up to {}. \
+     Install a newer release",
+    Protocol::NEWEST
+)]
+pub struct Outdated {
+    pub protocol: Protocol,
+    pub since: crate::Height,
+}
+
+impl Outdated {
+    pub fn refusal(self) -> crate::BadProof {
+        crate::BadProof("it is of a protocol version that only a newer release can check")
+    }
+
+    /// Fails unless this program knows `protocol`, which a log runs from height `since`.
+    pub(crate) fn unless_known(protocol: Protocol, since: crate::Height) -> Result<(), Self> {
+        if protocol <= Protocol::NEWEST { Ok(()) } else { Err(Self { protocol, since }) }
+    }
+}
+
 /// Whatever names no version is of version 1.
 impl Default for Protocol {
     fn default() -> Self {
@@ -42,6 +65,8 @@ impl fmt::Display for Protocol {
 
 /// The version of the genesis file of a federation that starts on each protocol version, oldest first.
 pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)];
+/// That of release 7089d78. [`crate::legacy`] reads it, only to check an export.
+pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
 pub const LINKS: RangeInclusive<u16> = 9..=9;
 /// A peer's write-ahead journal.
@@ -54,7 +79,9 @@ pub const SEALING: u8 = 1;
 // Files that users keep or pass on start with these. The last byte is the version.
 pub const RECEIPT: &[u8; 20] = b"harborline receipt\0\x02";
 pub const APPOINTMENT_RECEIPT: &[u8; 24] = b"harborline appointment\0\x01";
-pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x02";
+pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x03";
+/// What release 882db9df wrote. It lacks the brokers' accounts and the log's generation.
+pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
 
 /// Starts a struct that has fields which version 1 lacks. It is no reachable height, epoch or count, and no name's length.

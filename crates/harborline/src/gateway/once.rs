@@ -25,7 +25,7 @@ pub struct Once {
     /// how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
     /// repeats this header. One that lacks it, as a proxy's does, says nothing of the request. The key may be bare or in
     /// double quotes, and cannot be empty.
-    #[param(rename = "Idempotency-Key")]
+    #[param(rename = "Idempotency-Key", pattern = r#"[^\s"\x85]|^\s*"\s*$|"\s*"\s*""#)]
     pub key: Option<String>,
 }
 

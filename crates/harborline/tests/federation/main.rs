@@ -4,6 +4,8 @@ mod answers;
 mod archive;
 mod attacks;
 mod bad_input;
+mod bench;
+mod closing;
 mod commands;
 mod dev;
 mod documents;

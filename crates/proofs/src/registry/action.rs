@@ -41,7 +41,8 @@ pub enum Action {
     Cosign(Height, BlsSignature),
     /// What it has done for this vault.
     Archive(Shard, Report),
-    /// Its operator has said that it may run this protocol version.
+    /// Its operator has said that it may run this protocol version. Under version 1 a peer
+    /// [marks its address](super::with_ready_mark) instead.
     Ready(Protocol),
     /// Bars a broker from the resources of the signer's broker, or lifts the bar. Signed by any key that may write.
     Bar {
@@ -127,6 +128,8 @@ pub enum Decree {
     Remove(BrokerId),
     Stake(BrokerId, u32),
     Declare(Namespace),
+    /// Ends all writes for good, so that an export has every one.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -181,6 +184,8 @@ pub enum Refusal {
         "it needs a newer protocol version than the log runs: finish the upgrade with `harborline upgrade ready`"
     )]
     NotUpgraded,
+    #[error("the log is closed, so its brokers and their keys can no longer change")]
+    Closed,
 }
 
 impl Card {
@@ -266,6 +271,7 @@ impl Action {
     pub fn protocol(&self) -> Protocol {
         let of_decree = |decree: &Decree| match decree {
             Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
+            Decree::Close => Protocol::V2,
         };
         match self {
             Self::Order { order, .. } => match order {
@@ -277,9 +283,7 @@ impl Action {
             }
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
-            Self::Bar { .. } => Protocol::V2,
-            // The only addition to version 1, which had no way to leave it.
-            Self::Ready(_) => Protocol::V1,
+            Self::Ready(_) | Self::Bar { .. } => Protocol::V2,
         }
     }
 
