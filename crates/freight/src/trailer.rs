@@ -24,7 +24,7 @@ use crate::repeat::{BY_CLAIMS, Dated};
 use crate::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
 use crate::taking::{amend, list};
 use crate::write::{Ask, Decision, Written};
-use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen};
+use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen, keys};
 
 /// Version 1 gave a trailer no owner, but only each run. A new deed heeds its runs within this many days.
 const OLD_RUNS_DAYS: u32 = 31;
@@ -193,14 +193,21 @@ impl Freight {
                 Err(which.not_offered())
             };
         };
-        let space = |(id, holder, pallets): (Option<String>, String, u16)| {
-            let opened = shown.bookings.iter().find(|each| (&each.id, &each.holder) == (&id, &holder));
-            let (load, details) =
-                opened.map(|each| (each.load.clone(), each.details.clone())).unwrap_or_default();
+        // Version 1 left no trace on the run of pallets that it gave back, but their loads are still there.
+        let places = Vec::from_iter(listed.iter().map(|(id, holder, _)| {
+            let holder = holder.parse::<proofs::registry::Name>().ok()?;
+            Some(keys::load(&holder, Id::parse(id.as_deref()?)?))
+        }));
+        let rows =
+            self.client().get(&Vec::from_iter(places.iter().flatten().cloned()), position.height).await?;
+        let sealed = rows.rows.iter().map(|row| Some((row.key().clone(), row.value()?.clone()))).collect();
+        let mut loads = self.open_loads(sealed).await?.into_iter();
+        let bookings = listed.iter().cloned().zip(places).map(|((id, holder, pallets), place)| {
+            let (load, details) = Load::split(place.and_then(|_| loads.next()?));
             Space { id, holder, pallets, load, details }
-        };
+        });
         let free = listed.iter().fold(pallets, |left, (.., sold)| left.saturating_sub(*sold));
-        Ok(TrailerRun { free, bookings: listed.iter().cloned().map(space).collect(), ..shown })
+        Ok(TrailerRun { free, bookings: bookings.collect(), ..shown })
     }
 
     /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
