@@ -180,6 +180,21 @@ class Federation:
         for peer in later:
             peer.wait_until_well()
 
+    def replace_program(self, program, meanwhile=lambda: None):
+        self.__exit__()
+        self.program = os.path.abspath(program)
+        meanwhile()
+        for peer in self.peers + self.liars:
+            peer.start()
+        for peer in self.peers:
+            peer.wait_until_well()
+
+    def switch(self):
+        for peer in self.peers + self.liars:
+            self.command("upgrade", "ready", "--dir", peer.name)
+        for peer in self.peers:
+            until(180, f"{peer.name} to see the switch", lambda: peer.status().get("protocol") == 2)
+
     def wait_until_all_have_seats(self):
         """Until then a founder has all of its broker's seats, and two founders that are down stop the log."""
 

@@ -2,7 +2,6 @@
 
 import base64
 import itertools
-import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -71,7 +70,6 @@ def note_exits(office):
 
 def upgrade(office, how, strike):
     """Follows docs/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
-    federation, everyone = office.federation, office.federation.peers + office.federation.liars
 
     def amid_faults(step):
         with ThreadPoolExecutor(1) as pool:
@@ -84,24 +82,18 @@ def upgrade(office, how, strike):
 
     def switch():
         time.sleep(how.seconds / 6)
-        for peer in everyone:
-            federation.command("upgrade", "ready", "--dir", peer.name)
-        for peer in federation.peers:
-            until(180, f"{peer.name} to see the switch", lambda: peer.status().get("protocol") == 2)
+        office.federation.switch()
         office.record.write("switched", at=time.time())
         office.protocol = 2
 
+    def note_the_replacement():
+        time.sleep(1)  # for the last answers to be written down
+        office.old_keys = len(office.keyed)
+        office.record.write("replaced", at=time.time())
+
     amid_faults(lambda: time.sleep(how.seconds / 2))
     note_exits(office)
-    for peer in everyone:
-        peer.kill()
-    time.sleep(1)  # for the last answers to be written down
-    federation.program, office.old_keys = os.path.abspath(how.program), len(office.keyed)
-    office.record.write("replaced", at=time.time())
-    for peer in everyone:
-        peer.start()
-    for peer in federation.peers:
-        peer.wait_until_well()
+    office.federation.replace_program(how.program, note_the_replacement)
     amid_faults(switch)
 
 
