@@ -111,4 +111,4 @@ Nothing in the console, calendars, webhooks, Python or the command line takes a 
 Remembering which reads a gateway had served was a guess: a new read at the same height vouched for a lost one. That code is gone, and such a log takes a `read_height` only with its `federation`.
 Starting the new log above any height that the old one could have reached was rejected, since heights are the log's leaves.
 Requiring the field after every recovery would break programs for nothing, so genesis records whether the recovery kept every block. Drafters judge differently whether a liar may be hiding blocks,
-and must make the same genesis, so the flag `--accept-loss unproved` decides that. An import of JSON lines is not a restore, and needs no field.
+and must make the same genesis, so blocks that are only `unproved` do not count. An import of JSON lines is not a restore, and needs no field.

@@ -173,12 +173,11 @@ pub fn draft(
         }
     })?;
     remains.trusted.extend(trusted);
-    let mut founding: Founding = remains.successor(&old, &drops.find(&remains)?)?.founding().clone();
-    // All of the founding goes into the draw of the first pool, on which the losses depend.
-    founding.name = name.unwrap_or(founding.name);
-    // Each drafter judges by its own peer's seats whether a liar could hide blocks. Only the flag is the same for all.
-    founding.v2.keeps_heights &= !drops.losses.contains(&LossKind::Unproved);
-    let genesis = Genesis::new(founding)?;
+    let mut genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    if let Some(name) = name {
+        // The name goes into the draw of the first pool, on which the losses depend.
+        genesis = Genesis::new(Founding { name, ..genesis.founding().clone() })?;
+    }
     let (accepted, refused): (Vec<_>, Vec<_>) =
         remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
     let (kinds, reasons): (BTreeSet<_>, Vec<_>) = refused.into_iter().unzip();

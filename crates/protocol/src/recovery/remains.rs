@@ -285,7 +285,7 @@ impl Remains {
             predecessor: Some(Box::new(predecessor)),
             v2: old.founding().v2.clone(),
         };
-        // Blocks that a liar may be hiding are left to the caller, since each drafter judges that by its own peer's seats.
+        // Blocks that a liar may be hiding do not count, since each drafter judges that by its own peer's seats.
         let is_whole =
             self.seats_heard >= ONE_HONEST && self.abandoned.is_none() && self.unrebuilt.is_empty();
         founding.v2.keeps_heights =
