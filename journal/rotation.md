@@ -49,3 +49,8 @@ In simulations with a term of 300 blocks, where both keepers went bad, a shard w
 
 Eligibility first applied only to moves that even the load. But a liar can make an empty place by leaving, have an ineligible fellow's idle peer take it, and come back
 at an honest keeper's cost. So the eligible come first for empty places too, and are sought out for them.
+
+## A stalled shard could draw the keepers that had failed it
+
+`a_shard_whose_keepers_fold_nothing_gets_another_within_a_thousand_blocks` failed once version 2's genesis changed the lots. The shard gets two draws in that time, and both fell on its two keepers,
+which among twelve brokers happens one time in 36. The test had passed by luck. From version 2 on, a stalled shard's draw passes over brokers with no further peer present. The line of stake is unchanged, so liars still cannot shift it under a known lot.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::places::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
-use crate::{BrokerId, Hash, Header, Height, PeerId, Shard};
+use crate::{BrokerId, Hash, Header, Height, PeerId, Protocol, Shard};
 
 /// If this many brokers running have no peer present, the shard waits for its next term.
 const TRIES_MAX: u8 = 16;
@@ -33,19 +33,21 @@ impl Draft<'_> {
         let in_turn =
             age.is_multiple_of(gap).then(|| Shard((age / gap % self.settings.shards.count() as u64) as u16));
         let listed_max = usize::from(self.settings.keepers_per_shard) + RESCUERS_MAX;
-        let stalled =
-            stalled.iter().copied().filter(|shard| self.registry.keeper_ids(*shard).len() < listed_max);
-        for shard in BTreeSet::from_iter(stalled.chain(in_turn)) {
-            self.draw_keeper(shard, last);
+        let has_room = |shard: &Shard| self.registry.keeper_ids(*shard).len() < listed_max;
+        let stalled = BTreeSet::from_iter(stalled.iter().copied().filter(has_room));
+        for shard in &stalled | &BTreeSet::from_iter(in_turn) {
+            // Version 1 could spend a stalled shard's draw on one of the keepers that had failed it.
+            self.draw_keeper(shard, last, stalled.contains(&shard) && self.protocol() >= Protocol::V2);
         }
     }
 
-    fn draw_keeper(&mut self, shard: Shard, last: &Header) -> Option<()> {
+    fn draw_keeper(&mut self, shard: Shard, last: &Header, must_be_new: bool) -> Option<()> {
         // No keeper could make way yet, and a drawn one could not fill from the archive.
         if self.registry.archive().began_with_rows && self.registry.vault(shard)?.snapshot.is_none() {
             return None;
         }
-        let (broker, listed) = (self.draw_broker(shard, last)?, self.registry.keeper_ids(shard));
+        let listed = self.registry.keeper_ids(shard);
+        let broker = self.draw_broker(shard, last, |id| !must_be_new || !listed.contains(&id))?;
         let idlest = self.registry.present_of(broker).find(|id| !listed.contains(id));
         match idlest.filter(|_| listed.len() < u8::MAX.into()) {
             Some(heir) => {
@@ -62,12 +64,12 @@ impl Draft<'_> {
     }
 
     /// The line has every broker, present or not, or liars could shift it under a lot that they know.
-    fn draw_broker(&self, shard: Shard, last: &Header) -> Option<BrokerId> {
+    fn draw_broker(&self, shard: Shard, last: &Header, is_fit: impl Fn(PeerId) -> bool) -> Option<BrokerId> {
         let line = self.stakes(false);
         let total = line.last()?.0;
         let draw =
             |turn: u8| owner_of(&line, Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total);
-        (0..TRIES_MAX).map(draw).find(|broker| self.registry.present_of(*broker).next().is_some())
+        (0..TRIES_MAX).map(draw).find(|broker| self.registry.present_of(*broker).any(&is_fit))
     }
 
     /// `id` has filled `shard`. If it was drawn, its tenure counts from now.
