@@ -85,7 +85,7 @@ fn four_brokers_found_book_invite_revoke_and_recover_as_the_documents_say() {
     for words in [
         "Warning: acme and bolt together hold 50%",
         "Not booked: bolt has door 1",
-        "broker bolt saved transaction",
+        "So bolt held door \"1\" at \"ORD-17\"",
         "3 in all (proved complete",
         "has 6 of its 26 pallets left",
         "2,dock/ORD-17/2027-01-04/0800,taken,",

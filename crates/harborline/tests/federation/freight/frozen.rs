@@ -169,7 +169,7 @@ fn one_feed_and_one_history_go_across_the_switch() {
         let paths = ["appointments", "facilities/ORD-17/free", "facilities/ORD-17/day", "trailers"];
         let paths =
             paths.map(|path| format!("/v1/{path}?day={DAY}")).into_iter().chain(["/v1/facilities".into()]);
-        Vec::from_iter(paths.map(|path| with(acme.get(&path), json!({"height": null}))))
+        Vec::from_iter(paths.map(|path| with(acme.get(&path), json!({"height": null, "block_time": null}))))
     };
     let (early, before) = (watch(), reads());
     assert_eq!(next(&early), json!(["booked", "undelivered"]));

@@ -547,6 +547,8 @@ fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_seq
 
     // The old log is recovered too, and makes the same leap.
     old.stop(Signal::TERM);
+    let roots = ["roots", "b0.root"].map(|name| fs::read_to_string(old.path(name)).unwrap());
+    fs::write(old.path("roots"), roots.concat()).unwrap();
     old.run("dev recover").says(0, "resumes it");
     old.resume();
     let (_, lost) = move_over(&old.peers[0], &kept, &json!(null), "11:00");
