@@ -7,13 +7,16 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | --- | --- |
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
 | [three-designs-for-a-reservation](three-designs-for-a-reservation.md) | Claims, against an occupancy row and against merging at folds |
+| [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
 | [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
+| [claims](claims.md) | Reservations that seats decide without rows |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
+| [range-reads](range-reads.md), [views-by-replay](views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
 | [storage](storage.md) | A keeper's rows on disk |
 | [durability](durability.md) | The journal and the shelf |
 | [links](links.md) | TLS over TCP, with lanes |
@@ -45,6 +48,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [quiet-peers](quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
+| [freight-on-claims](freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [upgrades](upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs
@@ -144,6 +149,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovery could not be finished](recovery-that-could-not-finish.md)
 - [A recovery abandoned the old archive](abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
+- [A restore dropped confirmed bookings](closing-a-log.md)
+- [An imported row had no history](imported-rows.md)
 - [A restore under a new root key](restored-under-a-new-root.md)
 - [An import dropped one of two holders of a key, and an export did not sync its folder](import-and-export.md)
 - [The archive from before a recovery was never repaired](former-epochs.md)
@@ -153,6 +160,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](gleaning.md)
+- [Holders hand over what is left of a damaged epoch](handover.md)
 
 **Requests and their answers**
 
@@ -188,10 +196,14 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An edit that undid a colleague's](edit-over-a-colleagues.md)
 - [A second tab booked a load again](second-tab.md)
 - [The console showed what was not so](console-showed-what-was-not-so.md)
+- [The console joined two loads, and kept quiet about strandings](console-drafts-and-notices.md)
+- [Where the gateway departed from standards](http-standards.md)
 - [Python and the console misreported a write](clients-at-their-edges.md)
 - [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)
 - [Rows that `book-csv` dropped](dropped-rows.md)
+- [Input that was silently misread](typed-input.md)
+- [Firms with different time zone rules](time-zone-rules.md)
 - [Freight's input at its edges](freight-at-its-edges.md)
 - [Appointments that were stranded, and not named](stranded-unnamed.md)
 - [Appointments after a change of time zone or slot length](changed-clocks-and-slots.md)
@@ -210,7 +222,10 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A request outlived its token](begun-before-revocation.md)
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
+- [Repeated requests that got wrong answers](repeated-requests.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+- [An invitation or a revoked peer opened later loads](sealing-key-in-invitations.md)
+- [Tokens and keys that rested on one disk or one port](secrets-on-one-disk.md)
 - [A `rekey` that was cut short could not be run again](rekey-cut-short.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [Peers that were named by each other's numbers could not be revoked](peers-named-by-numbers.md)

@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import socket
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
@@ -15,6 +17,21 @@ ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.sta
 fetch = build_opener(ProxyHandler({})).open
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Under `cargo xtask test --skip-nothing`, a skipped test fails."""
+    report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and "HARBORLINE_TEST_SKIP_NOTHING" in os.environ:
+        report.outcome, report.longrepr = "failed", report.longrepr[2]
+    return report
+
+
+def pytest_terminal_summary(terminalreporter):
+    """`cargo xtask test` shows only such lines of a job that passes."""
+    for report in terminalreporter.stats.get("skipped", []):
+        terminalreporter.write_line(f"SKIPPED: {report.nodeid}, since {report.longrepr[2].removeprefix('Skipped: ')}")
+
+
 @contextmanager
 def running(*words, errors=None, **environment):
     """The program, which is stopped however the test ends."""
@@ -24,6 +41,14 @@ def running(*words, errors=None, **environment):
             yield process
         finally:
             process.terminate()
+
+
+def wait_for_port(port):
+    while True:
+        with socket.socket() as call:
+            if call.connect_ex(("127.0.0.1", port)) == 0:
+                return
+        time.sleep(0.05)
 
 
 class KnownIssue(AssertionError):

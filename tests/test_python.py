@@ -295,7 +295,7 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(request, federation,
     ann, facility, ended = brokers[0], f"signalled {kind}".replace(" ", "-"), threading.Event()
     federation.add_facility("b1", facility)
     place, heard = ann.place(), []
-    follower = ann.watch("@b0/.freight/appointments/", after=place) if kind == "watch" else ann.freight.changes(after=place)
+    follower = ann.watch("@b0/signalled/", after=place) if kind == "watch" else ann.freight.changes(after=place)
 
     def interrupt(_, frame):
         if frame.f_code is type(follower).next.__code__:
@@ -310,6 +310,9 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(request, federation,
         heard.extend(each.key.split("/")[-1] if kind == "watch" else each.appointment.id for each in changes)
 
     def book(load):
+        if kind == "watch":
+            federation.run("put", f"@b0/signalled/{load}", load)
+            return load
         return federation.book("b0", facility, "2100-01-04T08:00:00-06:00", load)
 
     request.addfinalizer(partial(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt)))
@@ -421,3 +424,20 @@ def test_a_ticket_from_before_a_recovery_is_settled(tmp_path):
         assert any(line.startswith("ready") for line in dev.stdout)
         assert "Saved" in federation.run("outcome", booked["ticket"])
         assert harborline.connect(tmp_path / "p0", patience=10).outcome(booked["ticket"]).height == booked["height"]
+
+
+def test_a_read_gives_its_blocks_date_and_a_fresh_one_fails_in_a_stall(federation, dock, day):
+    broker = harborline.connect(federation.folder / "p0", patience=8)
+    federation.add_facility("b0", dock)
+    height = broker.book(day + "0800", "L1").receipt.height
+    rows = broker.list(day, min_height=height, fresh=True)
+    assert rows.height > height
+    assert round(rows.block_time.timestamp() * 1000) == federation.ask("b0", f"GET /v1/blocks/{rows.height}")["time"]
+    assert broker.freight.at_least(height, fresh=True).facility(dock).block_time > rows.block_time
+    with federation.pausing(2, 3):
+        assert broker.get(day + "0800", min_height=height).block_time >= rows.block_time
+        assert broker.get_all([day + "0900"], min_height=height).block_time >= rows.block_time
+        assert broker.freight.at_least(height).facilities().block_time >= rows.block_time
+        for read in [partial(broker.get, day + "0800", min_height=height, fresh=True), broker.freight.at_least(height, fresh=True).facilities]:
+            with pytest.raises(harborline.HarborlineError):
+                read()

@@ -2,11 +2,12 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from datetime import date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
 
 from . import _core
+from .answers import Dated, Listed, dated
 
 T = TypeVar("T")
 Time = datetime | str
@@ -31,8 +32,7 @@ class Holding:
     stranded: str | None
     """Why the facility's present plan no longer allows it."""
     disputed: bool = False
-    """Whether another holding claims some of this time, and it cannot be told which is true.
-    Also if its length is unknown, since it changed during a slow listing."""
+    """Whether protocol version 1 let another appointment be booked over some of this time."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +44,7 @@ class FacilityEntry:
 
 
 @dataclass(frozen=True)
-class Facility(FacilityEntry):
+class Facility(FacilityEntry, Dated):
     slot_minutes: int
     doors: Sequence[str]
     hours: Mapping[str, Sequence[str]]
@@ -61,7 +61,7 @@ class DoorSlot:
 
 
 @dataclass(frozen=True)
-class Appointment:
+class Appointment(Dated):
     id: str
     facility: str
     door: str
@@ -69,14 +69,20 @@ class Appointment:
     minutes: int
     load: str | None
     details: Details | None
-    state: Literal["booked", "cancelled"]
+    state: Literal["booked", "held", "requested", "queued", "lapsed", "cancelled", "evicted"]
     sequence: int
-    """0 when it is booked, and one more with each move and with its cancellation.
+    """0 when it is booked, and one more with each change by its holder or by its facility's owner.
     Its first change after a recovery or a restore leaps further."""
     version: int
     """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
-    """In a listing or a look-up, why the facility's present plan no longer allows it."""
+    """Why it must be moved: the facility's plan no longer allows it, or it has lost some of its time."""
+    change: Literal["booked", "moved", "cancelled", "stranded", "restored", "evicted"] = "booked"
+    """The change that left it as it is."""
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Appointment | None" = field(default=None, compare=False)
+    """For a repeat, the appointment as it is now, if it has since been moved, cancelled or stranded."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +102,10 @@ class Space:
     pallets: int
     load: str | None
     details: Details | None
+    repeat: bool = field(default=False, compare=False, repr=False)
+    """Whether an earlier request had done what this answers."""
+    current: "Space | None" = field(default=None, compare=False)
+    """For a repeat, the space as it is now, if it has since been given back. It then has no pallets."""
 
 
 @dataclass(frozen=True)
@@ -106,7 +116,7 @@ class TrailerEntry:
 
 
 @dataclass(frozen=True)
-class TrailerRun(TrailerEntry):
+class TrailerRun(TrailerEntry, Dated):
     day: str
     free: int
     bookings: Sequence[Space]
@@ -130,7 +140,7 @@ class ChangeFeed:
         """The height of `place`."""
         return int(self._place.partition("@")[0])
 
-    def next(self, timeout: float | None = None) -> list[Revision]:
+    def next(self, timeout: float | None = None) -> Listed[Revision]:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
         place, changes = self._core.next(self._place, None if timeout is None else timedelta(seconds=timeout))
         revisions = None if changes is None else _all(Revision, changes, "changes")
@@ -143,7 +153,7 @@ class ChangeFeed:
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> list[Revision]:
+    def __next__(self) -> Listed[Revision]:
         return self.next()
 
 
@@ -153,9 +163,12 @@ class Freight:
     def __init__(self, core: _core.Freight) -> None:
         self._core = core
 
-    def at_least(self, min_height: int) -> Self:
-        """The same freight, whose reads are of `min_height` or later. They are not proved fresh, and go on in a stall."""
-        return type(self)(self._core.at_least(min_height))
+    def at_least(self, min_height: int, *, fresh: bool = False) -> Self:
+        """The same freight, whose reads are of `min_height` or later.
+
+        Unless they are `fresh`, they go on in a stall, and each answer's `block_time` says how old it is.
+        """
+        return type(self)(self._core.at_least(min_height, fresh))
 
     def put_facility(
         self,
@@ -183,14 +196,14 @@ class Freight:
     def facility(self, id: str) -> Facility:
         return _one(Facility, self._core.facility(id))
 
-    def facilities(self) -> list[FacilityEntry]:
+    def facilities(self) -> Listed[FacilityEntry]:
         return _all(FacilityEntry, self._core.facilities(), "facilities")
 
-    def day(self, facility: str, day: Day) -> list[Holding]:
+    def day(self, facility: str, day: Day) -> Listed[Holding]:
         """Who holds the facility's doors on that day, in order of start."""
         return _all(Holding, self._core.day(facility, str(day)), "holdings")
 
-    def free(self, facility: str, day: Day, minutes: int | None = None) -> list[DoorSlot]:
+    def free(self, facility: str, day: Day, minutes: int | None = None) -> Listed[DoorSlot]:
         """Where an appointment of `minutes`, or of one slot, could start. Earliest first."""
         return _all(DoorSlot, self._core.free(facility, str(day), minutes), "free")
 
@@ -234,11 +247,11 @@ class Freight:
     def appointment(self, id: str) -> Appointment:
         return _one(Appointment, self._core.appointment(id))
 
-    def appointments(self, day: Day) -> list[Appointment]:
+    def appointments(self, day: Day) -> Listed[Appointment]:
         """This broker's appointments that start on that day, at every facility."""
         return _all(Appointment, self._core.appointments(str(day)), "appointments")
 
-    def history(self, id: str) -> list[Revision]:
+    def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
         return _all(Revision, self._core.history(id), "revisions")
 
@@ -262,7 +275,7 @@ class Freight:
     def trailer(self, trailer: str, day: Day) -> TrailerRun:
         return _one(TrailerRun, self._core.trailer(trailer, str(day)))
 
-    def trailers(self, day: Day) -> list[TrailerEntry]:
+    def trailers(self, day: Day) -> Listed[TrailerEntry]:
         return _all(TrailerEntry, self._core.trailers(str(day)), "trailers")
 
     def book_space(
@@ -298,20 +311,22 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     if "start" in made:
         made["start"] = datetime.fromisoformat(made["start"])
-    if kind is Holding:
-        made.setdefault("disputed", False)
+    if made.get("current"):
+        made["current"] = _make(kind, made["current"])
     if kind is Facility:
         made["stranded"] = [_make(Holding, each) for each in made.get("stranded", ())]
     if kind is TrailerRun:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
     if kind is Revision:
         made["appointment"] = _make(Appointment, made["appointment"])
-    return kind(**{field.name: made[field.name] for field in fields(kind)})  # type: ignore[arg-type]
+    return kind(**{each.name: made[each.name] for each in fields(kind) if each.name in made})  # type: ignore[arg-type]
 
 
 def _one(kind: type[T], answer: str) -> T:
-    return _make(kind, json.loads(answer))
+    found = json.loads(answer)
+    return dated(_make(kind, found), found.get("block_time"))
 
 
-def _all(kind: type[T], answer: str, part: str) -> list[T]:
-    return [_make(kind, each) for each in json.loads(answer)[part]]
+def _all(kind: type[T], answer: str, part: str) -> Listed[T]:
+    found = json.loads(answer)
+    return dated(Listed(_make(kind, each) for each in found[part]), found.get("block_time"))

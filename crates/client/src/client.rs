@@ -16,12 +16,14 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::ask::HEDGES_MAX;
+use crate::expelled::Memberships;
 use crate::fresh::Freshness;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
 use crate::registry::Known;
 use crate::remote::Rooms;
+use crate::scan::ScanCache;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
 use crate::submit::Outbox;
@@ -70,12 +72,15 @@ pub struct Core {
     pub canvassed: tokio::sync::Mutex<Option<Instant>>,
     /// How far ahead of our clock the tip was dated when it came, in milliseconds.
     pub lead_ms: AtomicU64,
-    pub fork: OnceLock<Error>,
+    /// Why it has stopped for good: a fork, or a protocol version that it does not know.
+    pub halt: OnceLock<Error>,
     pub freshness: Freshness,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
     pub rooms: Rooms,
     pub keepers: Keepers,
+    pub scans: ScanCache,
+    pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
@@ -155,12 +160,14 @@ impl Client {
             checking: Default::default(),
             canvassed: Default::default(),
             lead_ms: AtomicU64::new(0),
-            fork: OnceLock::new(),
+            halt: OnceLock::new(),
             freshness: Freshness::default(),
             stored,
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            scans: ScanCache::default(),
+            memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),
@@ -221,8 +228,8 @@ impl Core {
         longest.mul_f64(self.random.lock().random())
     }
 
-    pub fn unforked(&self) -> Result<(), Error> {
-        self.fork.get().cloned().map_or(Ok(()), Err)
+    pub fn unhalted(&self) -> Result<(), Error> {
+        self.halt.get().cloned().map_or(Ok(()), Err)
     }
 }
 

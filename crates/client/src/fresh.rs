@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, SecretKey};
+use proofs::{Hash, Height, SecretKey, Time};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -41,6 +41,17 @@ impl Client {
     pub async fn fresh_height(&self) -> Result<Height, Error> {
         let height = self.core.fresh_height(self.core.deadline()).await?;
         self.core.report(self.tip()).await.map(|_| height)
+    }
+
+    /// The `min_height` for a read that must be proved fresh, and also be no lower than a height seen elsewhere.
+    pub async fn fresh_from(&self, min_height: Height) -> Result<Height, Error> {
+        let fresh = self.fresh_height().await?;
+        self.reach(min_height).await.map(|()| fresh.max(min_height))
+    }
+
+    /// The date of the block at an answer's `height`. A read that names a `min_height` may be of any age.
+    pub async fn block_time(&self, height: Height) -> Result<Time, Error> {
+        Ok(self.core.header(height, self.core.deadline()).await?.time)
     }
 
     /// Brings the client up to a height that the caller has seen elsewhere. The client may only be cut off, so it says
@@ -80,7 +91,7 @@ impl Core {
             match timeout_at(deadline, until(ended, proof)).await {
                 Ok((_, Err(error))) if error.may_pass() && Instant::now() < deadline => {}
                 Ok((_, proved)) => return proved,
-                Err(_) => return self.unforked().and(Err(Error::Stale { height: self.height() })),
+                Err(_) => return self.unhalted().and(Err(Error::Stale { height: self.height() })),
             }
         }
     }
@@ -113,12 +124,12 @@ impl Core {
         let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
         let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);
         let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
-        let offer = Offer { nonce, read_height, common, choices, holders, action: None };
+        let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
         let signed = offer.sign(self.config.genesis.id(), &secret)?;
         let doubt = Doubt::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
         match self.see_through(&signed, doubt, true, deadline).await {
             (Fate::Included(receipt), _) => Ok(receipt.header().height),
-            _ => self.unforked().and(Err(Error::Stale { height: self.height() })),
+            _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
         }
     }
 }

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::Row;
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key, Value, codec};
+use proofs::{Folder, Height, Key, Value};
 
-use crate::{At, Done, Error, Evidence, Request, Tx};
+use crate::{Done, Error, Evidence, Request, Tx};
 
 /// One way for a transaction to commit. The seats take the first choice whose `takes` are all unchanged.
 #[derive(Clone, Debug)]
@@ -35,22 +35,20 @@ impl Tx {
         self.header().map(|header| header.height)
     }
 
-    /// The most bytes that it takes to prove who holds `keys`, which a transaction must do to write them. Rivals can
-    /// make that large, by writing keys with names close to these.
-    pub async fn holders_bytes(&self, keys: &[Key]) -> Result<usize, Error> {
-        self.fetch(keys.iter()).await?;
-        let ((core, deadline), mut bytes) = (self.reader(), 0);
-        for (shard, places) in core.by_shard(keys) {
-            let keys = Vec::from_iter(places.into_iter().map(|place| keys[place].clone()));
-            let at = At::Exactly(self.height().expect("the keys have been read"));
-            bytes += codec::encode(&core.read_shard(shard, &keys, at, deadline).await?.proof).len();
-        }
-        Ok(bytes)
-    }
-
     /// Makes any write in `folder` a conflict, for a caller that pages through the folder at [`Self::height`].
     pub fn depend_on(&self, folder: &Folder) {
         self.check(Read::Folder(folder.clone()));
+    }
+
+    /// Makes any write to `key` a conflict, for a caller that has read it through [`Self::snapshot`].
+    pub fn depend_on_key(&self, key: &Key) {
+        self.check(Read::Key(key.clone()));
+    }
+
+    /// Whether `key` has ever been written, even if it has since been deleted. The transaction depends on it.
+    pub async fn was_written(&self, key: &Key) -> Result<bool, Error> {
+        self.fetch([key].into_iter()).await?;
+        Ok(self.row(key).is_some())
     }
 
     /// Adds the next best choice. The transaction's other writes commit together with one choice, or not at all.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use proofs::claims::{Claims, GUARDS_MAX, Guard, Name};
 use proofs::codec::List;
 use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
@@ -55,6 +56,7 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    claims: Option<Arc<Claims>>,
     /// The keys whose values rule out a choice, and where each was last written.
     occupied: BTreeMap<Key, Position>,
     /// Those of them that rule out a choice which is better than any that is free.
@@ -70,6 +72,10 @@ struct Draft {
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
     needs_fresh_reads: bool,
+    is_fresh: bool,
+    /// Whether it has read through a snapshot, which names nothing as read.
+    has_unnamed_reads: bool,
+    refusal_guards: Option<List<Guard, GUARDS_MAX>>,
 }
 
 impl Tx {
@@ -109,6 +115,22 @@ impl Tx {
         self.write(key, None);
     }
 
+    /// Sets what the transaction asks of resources. That commits with its writes, all or nothing. It can make no choices.
+    pub fn claim(&self, claims: impl Into<Arc<Claims>>) {
+        self.0.draft.lock().claims = Some(claims.into());
+    }
+
+    /// Whether its reads reflect every write that was confirmed before the request began.
+    pub fn is_fresh(&self) -> bool {
+        self.0.draft.lock().is_fresh
+    }
+
+    /// Says that the refusal which the body is about to give stays true unless one of `guards` is tripped. Without any, a
+    /// refusal that rests on a [snapshot](Self::snapshot) is stored only after a proof of freshness.
+    pub fn guard_refusal(&self, guards: List<Guard, GUARDS_MAX>) {
+        self.0.draft.lock().refusal_guards = Some(guards);
+    }
+
     /// Has nothing sent unless the reads reflect every write that was confirmed before the request began. That takes a
     /// block more. It is for a transaction that would do harm just by being seen, since even one that conflicts is.
     pub fn send_only_if_fresh(&self) {
@@ -119,6 +141,24 @@ impl Tx {
     /// those keep changing, the best is then offered alone.
     pub fn may_drop_fallbacks(&self) {
         self.0.draft.lock().may_drop_fallbacks = true;
+    }
+
+    pub(crate) fn note_fresh(&self) {
+        self.0.draft.lock().is_fresh = true;
+    }
+
+    pub(crate) fn note_unnamed_reads(&self) {
+        self.0.draft.lock().has_unnamed_reads = true;
+    }
+
+    /// Leaves only what makes sure that a refusal is true where it is stored.
+    pub(crate) fn withdraw_for_refusal(&self) {
+        self.withdraw_writes();
+        let draft = &mut *self.0.draft.lock();
+        match draft.refusal_guards.take() {
+            Some(guards) => draft.claims = Some(Arc::new(Claims { guards, ..Claims::default() })),
+            None => draft.needs_fresh_reads |= draft.has_unnamed_reads,
+        }
     }
 
     pub(crate) fn needs_fresh_reads(&self) -> bool {
@@ -167,6 +207,11 @@ impl Tx {
         let draft = &mut *self.0.draft.lock();
         draft.checked.insert(Read::Key(key.clone()));
         draft.rows.get(key).expect("the key has been fetched").row().cloned()
+    }
+
+    /// The same for a marker that can no longer be begun. Its key stays out of the transaction, and so out of the block.
+    pub(crate) fn closed_marker(&self, key: &Key) -> Option<Row> {
+        self.0.draft.lock().rows.get(key).expect("the key has been fetched").row().cloned()
     }
 
     /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed. Those keys are named
@@ -226,7 +271,7 @@ impl Tx {
     /// Forgets all that was to be written, and keeps what has been read.
     pub(crate) fn withdraw_writes(&self) {
         let draft = &mut *self.0.draft.lock();
-        (draft.writes, draft.choices) = Default::default();
+        (draft.writes, draft.choices, draft.claims) = Default::default();
     }
 
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
@@ -277,7 +322,17 @@ impl Tx {
         self.0.draft.lock().needs_certifying = true;
     }
 
-    fn at(&self) -> At {
+    /// What a key that has been fetched holds. The transaction does not depend on it.
+    pub(crate) fn peek(&self, key: &Key) -> ProvenRow {
+        self.0.draft.lock().rows[key].clone()
+    }
+
+    /// Reads at the height of `header` from now on, unless an earlier answer has fixed another.
+    pub(crate) fn fix(&self, header: CertifiedHeader) {
+        self.keep(header, |_| {});
+    }
+
+    pub(crate) fn at(&self) -> At {
         self.0
             .draft
             .lock()
@@ -307,25 +362,25 @@ impl Tx {
         self.0.draft.lock().header.clone()
     }
 
+    /// Whether there is anything to write or to certify.
+    pub(crate) fn has_offer(&self) -> bool {
+        let draft = self.0.draft.lock();
+        !draft.writes.is_empty()
+            || !draft.choices.is_empty()
+            || draft.claims.is_some()
+            || draft.needs_certifying
+    }
+
     /// What is to be signed, unless there is nothing to write or to certify.
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
+        if !self.has_offer() {
+            return Ok(None);
+        }
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
             let Draft {
-                named_height,
-                checked,
-                writes,
-                choices,
-                occupied,
-                dropped,
-                restless,
-                overwrites,
-                needs_certifying,
-                ..
+                named_height, checked, writes, choices, occupied, dropped, restless, overwrites, ..
             } = &mut *draft.lock();
-            if writes.is_empty() && choices.is_empty() && !*needs_certifying {
-                return Ok(None);
-            }
             let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
             checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));
             let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };
@@ -359,11 +414,13 @@ impl Tx {
             choices,
             holders: List::default(),
             action: None,
+            claims: draft.lock().claims.take(),
         };
         core.learn_namespaces(&offer, *deadline).await?;
         let is_held = |key: &&Key| self.is_held(key);
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
-        let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
+        let deeds = offer.claims.iter().flat_map(|claims| &claims.deeds).flat_map(Name::deed_keys);
+        let held = Vec::from_iter(BTreeSet::from_iter(written.filter(is_held).cloned().chain(deeds)));
         // One that is too old already is aborted before the seats look for proofs.
         if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {

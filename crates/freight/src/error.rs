@@ -30,12 +30,10 @@ pub enum Error {
     NotOwner { what: String, owner: String },
     /// The request makes sense, but not together with what is stored.
     #[error("Nothing changed: {0}.")]
+    #[serde(alias = "NotMoved")]
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
-    /// A move was refused, in these words, once it may have written a crowded appointment's cells again, which a watch can see.
-    #[error("{0} The appointment's cells may have been written again as they were.")]
-    NotMoved(String),
 }
 
 impl Error {
@@ -48,19 +46,10 @@ impl Error {
         }
     }
 
-    /// The ending of an edit that is saved, and whose answer would leave out `what`. It must not read as "nothing
-    /// changed", and the same edit made again gives the whole answer.
-    pub(crate) fn unlisted(what: &str) -> Self {
-        client::Error::unsettled(format!("the edit is saved, but {what} could not be listed")).into()
-    }
-
-    /// The ending of a move that may have written its cells again. These refusals would say that it wrote nothing.
-    pub(crate) fn after_rewriting(self) -> Self {
-        match &self {
-            Self::Taken(_) | Self::NotMoved(_) => self,
-            Self::Client(trouble) if trouble.ending() != client::Ending::Invalid => self,
-            _ => Self::NotMoved(self.to_string()),
-        }
+    /// The ending of an edit that is saved, and left unfinished for this reason. It must not read as "nothing changed",
+    /// and the same edit made again finishes it.
+    pub(crate) fn unfinished(why: &str) -> Self {
+        client::Error::unsettled(format!("the edit is saved, but {why}")).into()
     }
 
     /// What a request key's row keeps of this refusal. That is in the clear, and must fit in a value.

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{decode, encode};
 use proofs::registry::{Applicant, Card};
-use serde_json::from_slice;
 
-use crate::bulk::listed;
+use crate::bulk::lines;
 use crate::bulk::owners::{LostRoots, Owners};
+use crate::gateway::json::parse as from_slice;
 use crate::gateway::shapes::{self, Booking, Held, Move, Transaction};
 use crate::gateway::tokens::NewToken;
 use crate::gateway::webhooks::NewWebhook;
@@ -31,7 +31,7 @@ pub fn body(bytes: &[u8]) -> bool {
         })
         | from_slice::<NewToken>(bytes).is_ok()
         | from_slice::<NewWebhook>(bytes).is_ok()
-        | listed::parse(&String::from_utf8_lossy(bytes), &owners).is_ok()
+        | lines::parse(&String::from_utf8_lossy(bytes), &owners).is_ok()
 }
 
 pub fn cursor(bytes: &[u8]) -> bool {
@@ -39,10 +39,10 @@ pub fn cursor(bytes: &[u8]) -> bool {
 }
 
 pub fn sheet(bytes: &[u8]) -> bool {
-    crate::desk::sheet::records(bytes).is_ok()
+    crate::desk::sheet::table::read(bytes, encoding_rs::UTF_8).is_ok()
 }
 
-/// An invitation or a card: as text, or as the bytes inside, which are given a right checksum.
+/// An invitation or a card: as text, or as the bytes inside, which are given a right checksum. Also a backup's contents.
 pub fn code(bytes: &[u8]) -> bool {
     fn is<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> bool {
         let inside = decode::<T>(bytes).inspect(|value| {
@@ -51,5 +51,8 @@ pub fn code(bytes: &[u8]) -> bool {
         });
         inside.is_ok() | code::read::<T>(&String::from_utf8_lossy(bytes)).is_ok()
     }
-    is::<Code>(bytes) | is::<Card>(bytes) | is::<Applicant>(bytes)
+    is::<Code>(bytes)
+        | is::<Card>(bytes)
+        | is::<Applicant>(bytes)
+        | crate::care::backup::unpack(bytes).is_ok()
 }

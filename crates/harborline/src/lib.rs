@@ -27,12 +27,14 @@ mod gateway;
 mod home;
 mod office;
 mod past;
+mod peer_rows;
 mod recover;
 mod roll;
 mod serve;
 mod signals;
 mod terminal;
 mod torture;
+mod upgrade;
 
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -44,9 +46,14 @@ use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
+/// What `--version` and `doctor` print.
+static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+    format!("{} (time zone rules {})", env!("CARGO_PKG_VERSION"), freight::zone_rules_release())
+});
+
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]
-#[command(name = "harborline", version, after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
+#[command(name = "harborline", version = VERSION.as_str(), after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
 enum Command {
     Demo(demo::Args),
     Dev(dev::Args),
@@ -71,6 +78,9 @@ enum Command {
         after_help = "Example, which docs/runbook.md goes on with:\n  harborline recover salvage --dir ~/peer"
     )]
     Recover(recover::Command),
+    /// Move the log to this program's protocol version
+    #[command(subcommand, after_help = "Example:\n  harborline upgrade ready --dir ~/peer")]
+    Upgrade(upgrade::Command),
     #[command(flatten)]
     Past(past::Command),
     #[command(
@@ -129,6 +139,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Office(command) => office::run(command)?,
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
+        Command::Upgrade(command) => upgrade::run(command)?,
         Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", load::bench::run(&args)?),

@@ -8,6 +8,7 @@ pub mod body;
 pub mod bundle;
 pub mod certificate;
 pub mod chunk;
+pub mod claims;
 pub mod codec;
 pub mod committee;
 mod consent;
@@ -21,6 +22,7 @@ pub mod identity;
 mod key;
 pub mod landmark;
 pub mod lanes;
+pub mod legacy;
 pub mod lent;
 pub mod log;
 pub mod memo;
@@ -41,13 +43,15 @@ pub mod transaction;
 pub mod tree;
 pub mod trie;
 mod twig;
+pub mod version;
 
 pub use genesis::{Federation, Genesis};
 pub use hash::{FederationId, Hash};
 pub use header::{CertifiedHeader, Descendant, Header, Leaf, SealedHeader};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
-pub use numbers::{BrokerId, Epoch, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use numbers::{BrokerId, Epoch, Generation, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use version::Protocol;
 
 /// Why a proof was rejected. Whoever sent it is lying, or belongs to another federation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

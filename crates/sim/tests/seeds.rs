@@ -5,13 +5,27 @@ mod lifetime;
 use std::thread;
 
 use fixtures::may_fail;
-use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
-use proofs::memo;
+use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans, run_until};
+use proofs::{Protocol, memo};
 use protocol::liar::{Habits, Lie};
 
 fn pass(plan: Plan) -> Report {
     let name = plan.to_string();
     memo::during(|| run(plan)).unwrap_or_else(|why| panic!("{name}: {why}"))
+}
+
+/// A seed that once found a fault. The genesis decides every draw, so only version 1 has the run that found it.
+fn replay(plan: Plan) {
+    pass(Plan { protocol: Protocol::V1, ..plan.clone() });
+    pass(plan);
+}
+
+/// Returns the report unless the run ended early with the known `miss`. It must keep every other promise either way.
+fn pass_until(plan: Plan, miss: &str) -> Option<Report> {
+    let name = plan.to_string();
+    let (has_ended, report) =
+        memo::during(|| run_until(plan, miss)).unwrap_or_else(|why| panic!("{name}: {why}"));
+    has_ended.then_some(report)
 }
 
 /// Four equal, honest peers that each keep every shard, with brokers that do all but overload them, and no faults.
@@ -52,7 +66,7 @@ fn with_lying_keepers(seed: u64, count: usize) -> Plan {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let (_, failures) = run_plans((1..=300).map(Plan::new).collect(), cores, |_, _, _| {});
+    let (_, failures) = run_plans((1..=300).map(Plan::random).collect(), cores, |_, _, _| {});
     assert!(
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
@@ -65,6 +79,18 @@ fn a_seed_replays_exactly_with_or_without_the_memo() {
     let first = pass(plan(1));
     assert_eq!(run(plan(1)), Ok(first.clone()));
     assert_ne!(pass(plan(2)).digest, first.digest);
+}
+
+/// Half of the stake is with peers that never vote.
+#[test]
+fn a_known_miss_excuses_no_other_failure() {
+    let mut plan = calm(1);
+    for peer in &mut plan.peers[2..] {
+        peer.habits = Some(Habits { lies: vec![Lie::NoVote], percent: 100 });
+    }
+    let miss = "in vain for the log to move";
+    assert!(run_until(plan.clone(), "no new client catches up").is_err_and(|why| why.contains(miss)));
+    assert_eq!(pass_until(plan, miss), None);
 }
 
 #[test]
@@ -365,47 +391,56 @@ fn an_empty_disk_is_mended_even_if_the_clock_is_behind() {
     }
 }
 
+#[test]
+fn the_log_switches_versions_under_every_fault_and_a_liar() {
+    for seed in 1..=4 {
+        let plan =
+            Plan { faults: Fault::ALL.into(), blocks: 120, ..with_liar(seed, &Habits::default().lies) };
+        assert_eq!(pass(plan.with_switch()).count("switches of protocol version"), 1, "seed {seed}");
+    }
+}
+
 /// Seed 4874. Peers that restarted with a record from before a snapshot had its digest freed their pieces of it.
 #[test]
 fn a_snapshot_is_not_freed_on_the_word_of_an_older_record() {
-    pass(Plan::new(4874));
+    replay(Plan::new(4874));
 }
 
 /// Seed 3589. A peer's word for a snapshot reached the log after its disk was wiped, and it called itself mended.
 #[test]
 fn a_peer_is_mending_while_it_lacks_what_it_reported_before_its_disk_was_lost() {
-    pass(Plan::new(3589));
+    replay(Plan::new(3589));
 }
 
 /// Seed 257. Each old write cost a turn round all the keepers, and a liar could hold each turn for seconds.
 #[test]
 fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {
-    pass(Plan::new(257));
+    replay(Plan::new(257));
 }
 
 /// Every disk kept a header that a descendant had certified, and lost those after it. Each peer then threw away
 /// the notarizations that it needed to seal them again, as being of rounds that were over.
 #[test]
 fn headers_that_every_disk_lost_are_sealed_again() {
-    pass(Plan::new(3286));
+    replay(Plan::new(3286));
 }
 
 /// A peer that had leapt came back at a tip from before the leap, without its votes since.
 #[test]
 fn a_leap_is_not_forgotten() {
-    pass(Plan::new(4336));
+    replay(Plan::new(4336));
 }
 
 /// A flipped bit lengthened the shelf's last item, which read well until the next was added.
 #[test]
 fn a_piece_that_seems_whole_after_a_flipped_bit_stays_whole() {
-    pass(Plan::new(8588));
+    replay(Plan::new(8588));
 }
 
 /// A minute's pause counted as a minute wasted on one epoch, so a withheld snapshot had the next minute to itself.
 #[test]
 fn a_pause_is_not_held_against_the_bundle_that_was_being_sought() {
-    pass(Plan::new(1206));
+    replay(Plan::new(1206));
 }
 
 /// `count` equal peers, of which the last lies.
@@ -501,31 +536,35 @@ fn a_keeper_that_has_lost_a_row_makes_no_wrong_snapshot() {
     pass(plan);
 }
 
-fn destroy_a_fifth_three_times(ordeal: Ordeal) {
+fn with_a_fifth_destroyed_three_times(ordeal: Ordeal) -> Plan {
     let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);
     let mut plan =
         Plan { ordeal: Some(ordeal), faults, work, rest_ms: 2000, ..equals(1, 20, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(4).unwrap(), 6);
     (plan.settings.crew, plan.settings.presence_epochs) = (1, 2);
-    assert_eq!(pass(plan).count("peers destroyed"), 4 + 3 + 3);
+    plan
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
-    destroy_a_fifth_three_times(Ordeal::Attrition);
+    assert_eq!(
+        pass(with_a_fifth_destroyed_three_times(Ordeal::Attrition)).count("peers destroyed"),
+        4 + 3 + 3
+    );
 }
 
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_resolution() {
-    may_fail("in vain for the dead to leave the pool", || {
-        destroy_a_fifth_three_times(Ordeal::UnattendedAttrition)
-    });
+    let miss = "in vain for the dead to leave the pool";
+    let report = pass_until(with_a_fifth_destroyed_three_times(Ordeal::UnattendedAttrition), miss);
+    may_fail(report.is_some(), miss);
+    assert!(report.is_none_or(|report| report.count("peers destroyed") == 4 + 3 + 3));
 }
 
 /// This peer owes pieces of blocks whose other seats have gone.
 #[test]
 fn an_empty_disk_is_mended_though_the_other_seats_of_its_old_blocks_have_gone() {
-    pass(Plan::new(234).with_churn());
+    replay(Plan::new(234).with_churn());
 }
 
 #[test]
@@ -615,7 +654,7 @@ fn every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie() {
 fn a_revoked_peer_with_half_of_the_stake_hands_on_its_part_of_the_archive() {
     let plan = Plan { stakes: vec![1400, 1400, 10_700, 6499], ..equals(1, 4, &[Lie::Garbled]) };
     pass(plan.with_churn());
-    pass(Plan::new(151).with_churn());
+    replay(Plan::new(151).with_churn());
 }
 
 /// The same for a snapshot, which no seat has. It must be handed on long before the next would take its place.
@@ -642,7 +681,8 @@ fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
 /// No one can walk through a lost epoch, and the founders who could second a leap have gone.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
-    may_fail("no new client catches up", || _ = pass(with_lost_epochs()));
+    let miss = "no new client catches up";
+    may_fail(pass_until(with_lost_epochs(), miss).is_some(), miss);
 }
 
 #[test]
@@ -702,7 +742,7 @@ fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(30);
+    let plans = (10_001..).map(Plan::random).filter(|plan| plan.peers.len() <= 16).take(30);
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }
@@ -722,7 +762,7 @@ fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() 
 /// Seed 4568. A peer reckoned its start as the tip's time less all that it had run, though the tip had stood still.
 #[test]
 fn a_stall_does_not_end_the_mending_of_a_peer_that_started_with_its_clock_behind() {
-    pass(Plan::new(4568));
+    replay(Plan::new(4568));
     for seed in 1..=3 {
         pass(Plan { ordeal: Some(Ordeal::Stall), work: vec![Work::Book], ..calm(seed) });
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -15,14 +16,15 @@ use hyper_util::service::TowerToHyperService;
 use links::files;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::https::Certificate;
 use super::shares::{Share, Total};
 use super::tokens::Grant;
-use super::unread::Explaining;
+use super::unread::{Explaining, HEAD_TIME_MAX, Phase};
 
 /// A broker's own connections count until their first request is read, and it may open hundreds at once.
 const STRANGERS_MAX: usize = 1024;
@@ -36,7 +38,7 @@ const STRANGERS_GAP: Duration = Duration::from_millis(5);
 /// Comes with each request, and stands for its connection.
 #[derive(Clone)]
 pub struct Caller {
-    /// Whether it came to the plain listener on loopback, and not over TLS.
+    /// Whether it came from this machine, on loopback or at the socket, and not over TLS.
     pub is_loopback: bool,
     /// The place that a token has given it, and that token's revocation.
     place: watch::Sender<Option<(Share, CancellationToken)>>,
@@ -100,12 +102,30 @@ impl Caller {
     }
 }
 
+/// A call that a listener has accepted.
+pub trait Call: AsyncRead + AsyncWrite + Unpin + Send + Sized + 'static {
+    /// Makes it ready to be answered, unless the peer cannot spare its file.
+    fn take(self) -> Option<Self>;
+}
+
+impl Call for TcpStream {
+    fn take(self) -> Option<Self> {
+        _ = self.set_nodelay(true);
+        files::spare(self).ok()
+    }
+}
+
+impl Call for UnixStream {
+    fn take(self) -> Option<Self> {
+        files::is_spare(&self).then_some(self)
+    }
+}
+
 /// Each listener has its own limits for strangers, so a flood from the network leaves loopback alone.
-pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, router: Router) {
+pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Certificate>, router: Router) {
     let strangers = Arc::<Strangers>::default();
     loop {
-        let Ok(socket) = files::spare(Listener::accept(&mut listener).await.0) else { continue };
-        _ = socket.set_nodelay(true);
+        let Some(socket) = Call::take(listener.accept().await.0) else { continue };
         let is_loopback = certificate.is_none();
         let displaced = strangers.join(is_loopback);
         let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };
@@ -113,7 +133,10 @@ pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, 
         tokio::spawn(async move {
             let served = async {
                 match tls {
-                    Some(tls) => answer(tls.accept(socket).await.ok()?, caller.clone(), router).await,
+                    Some(tls) => {
+                        let stream = timeout(HEAD_TIME_MAX, tls.accept(socket)).await.ok()?.ok()?;
+                        answer(stream, caller.clone(), router).await
+                    }
                     None => answer(socket, caller.clone(), router).await,
                 }
             };
@@ -128,11 +151,14 @@ pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, 
 
 async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, router: Router) -> Option<()> {
     let router = TowerToHyperService::new(router);
+    let phase = Arc::new(Mutex::new(Phase::head()));
+    let mut stream = Explaining::new(stream, phase.clone());
     let answer = service_fn(move |mut request| {
         request.extensions_mut().insert(caller.clone());
-        router.call(request)
+        let phase = phase.clone();
+        *phase.lock() = Phase::Handling;
+        router.call(request).inspect(move |_| *phase.lock() = Phase::Answered)
     });
-    let mut stream = Explaining::new(stream);
     _ = http1::Builder::new()
         .max_buf_size(HEAD_BYTES_MAX)
         .serve_connection(TokioIo::new(&mut stream), answer)
@@ -142,8 +168,6 @@ async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, rou
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::super::tokens::Tokens;
     use super::*;
 

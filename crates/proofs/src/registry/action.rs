@@ -12,7 +12,8 @@ use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::identity::{Signature, all_signed};
 use crate::{
-    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards, Time,
+    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, SecretKey, Shard,
+    Shards, Time,
 };
 
 /// A BLS signature takes about as long to check as this many transactions do.
@@ -40,6 +41,14 @@ pub enum Action {
     Cosign(Height, BlsSignature),
     /// What it has done for this vault.
     Archive(Shard, Report),
+    /// Its operator has said that it may run this protocol version. Under version 1 a peer
+    /// [marks its address](super::with_ready_mark) instead.
+    Ready(Protocol),
+    /// Bars a broker from the resources of the signer's broker, or lifts the bar. Signed by any key that may write.
+    Bar {
+        broker: BrokerId,
+        is_barred: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -119,6 +128,8 @@ pub enum Decree {
     Remove(BrokerId),
     Stake(BrokerId, u32),
     Declare(Namespace),
+    /// Ends all writes for good, so that an export has every one.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -169,6 +180,12 @@ pub enum Refusal {
     TooOften,
     #[error("that is this broker's last voter, and its empty seats would stop the log within two epochs")]
     LastVoter,
+    #[error(
+        "it needs a newer protocol version than the log runs: finish the upgrade with `harborline upgrade ready`"
+    )]
+    NotUpgraded,
+    #[error("the log is closed, so its brokers and their keys can no longer change")]
+    Closed,
 }
 
 impl Card {
@@ -208,6 +225,11 @@ impl Applicant {
         Self { signature: root.sign(&Self::digest(&broker)), broker }
     }
 
+    /// Whether the root key that it names has signed it.
+    pub fn is_signed(&self) -> bool {
+        all_signed(&[(self.broker.root, Self::digest(&self.broker), self.signature)])
+    }
+
     fn digest(broker: &Broker) -> Hash {
         Hash::of("applicant", &(&broker.name, broker.sealing))
     }
@@ -245,6 +267,26 @@ impl Resolution {
 }
 
 impl Action {
+    /// The oldest protocol version whose blocks may carry it.
+    pub fn protocol(&self) -> Protocol {
+        let of_decree = |decree: &Decree| match decree {
+            Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
+            Decree::Close => Protocol::V2,
+        };
+        match self {
+            Self::Order { order, .. } => match order {
+                Order::Enrol { .. } | Order::Rotate(..) | Order::Rekey { .. } => Protocol::V1,
+                Order::Revoke(_) | Order::Retire(_) => Protocol::V1,
+            },
+            Self::Resolve(resolution, _) => {
+                resolution.decrees.iter().map(of_decree).max().unwrap_or_default()
+            }
+            Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
+            Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
+            Self::Ready(_) | Self::Bar { .. } => Protocol::V2,
+        }
+    }
+
     fn card(&self) -> Option<(BrokerId, &Card)> {
         match self {
             Self::Order { broker, order: Order::Enrol { card, .. } | Order::Rotate(_, card), .. } => {
@@ -298,10 +340,10 @@ impl Action {
                 BLS_CHECKS + approvals.len() + resolution.applicants().count()
             }
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
-            Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
+            Self::Order { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
             Self::Archive(..) => 8,
-            Self::Present(_) | Self::Leave | Self::Move(_) => 2,
+            Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,
         };
         besides_keys + BLS_CHECKS * self.new_keys().len()
     }

@@ -1,8 +1,10 @@
 //! Proofs about rows, against a plain map of every write.
 
 mod honest;
+mod imports;
 mod lies;
 mod limits;
+mod scans;
 
 use std::collections::BTreeMap;
 

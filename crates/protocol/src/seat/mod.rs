@@ -236,7 +236,8 @@ impl Seat {
         let is_closing =
             cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= HANDOVER_BLOCKS + 2;
         let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
-        let is_in = |epoch| cx.chain.pool(epoch).is_some_and(has_us);
+        let is_in =
+            |epoch| cx.chain.pool(epoch).is_some_and(|pool| has_us(pool) && pool.check_known().is_ok());
         is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
     }
 
@@ -268,16 +269,16 @@ impl Seat {
         self.held.outcomes.search(cx, asker, ask, id, after)
     }
 
-    pub fn certified_block(&self, height: Height) -> Option<&Block> {
-        self.held.blocks.certified(height).map(Arc::as_ref)
+    pub fn certified_block(&self, height: Height) -> Option<&blocks::FeedSource> {
+        self.held.blocks.certified(height)
     }
 
     /// Feeds `peer` a block that another seat should have, if we decided that block.
     pub fn feed(&self, cx: &mut Context, peer: PeerKey, height: Height) -> Option<()> {
         let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
-        let (registry, runs) = (&block.state.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
+        let (registry, runs) = (&block.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
         let entry = registry.entry(registry.find(&peer)?.0)?;
-        certified::feed_one(cx, &header, (&block.state, runs), entry, &entry.shards)
+        certified::feed_one(cx, &header, (&block.table, registry, runs), entry, &entry.shards)
     }
 
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
@@ -448,7 +449,7 @@ impl Seat {
 
     fn enter_epoch(&mut self, cx: &mut Context) {
         let pool = cx.chain.latest_pool().clone();
-        let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
+        let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some() && pool.check_known().is_ok());
         self.epoch = pool.epoch();
         self.batcher.enter_epoch(cx, &self.held.blocks.tip);
         self.folds.enter_epoch(me.is_some());

@@ -1,7 +1,7 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod claims;
 mod couriers;
-mod deeds;
 mod false_folds;
 mod hogs;
 mod markers;

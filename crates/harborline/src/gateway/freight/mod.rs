@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use client::Ending as Kind;
-use freight::{Appointment, Error, Freight, Replaces, Saved, Secret, Space};
+use freight::{Appointment, ChangeKind, Error, Freight, Replaces, Saved, Secret, Space, State};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use utoipa::{IntoParams, ToSchema};
@@ -40,13 +40,19 @@ pub struct FreightAnswer {
     /// The trailer space that was booked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub space: Option<Space>,
+    /// For a repeat, the appointment as it is now, if it has since been moved, cancelled or stranded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub current: Option<Appointment>,
+    /// For a repeat, the space as it is now, if it has since been given back. It then has no pallets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub current_space: Option<Space>,
     /// For `taken`, the brokers whose bookings were in the way.
     pub holders: Vec<String>,
     /// The certified block that holds the write.
     pub height: Option<u64>,
     /// For `unknown`, what `/v1/outcomes` settles it by. Under an `Idempotency-Key` there is none.
     pub ticket: Option<String>,
-    /// Whether an earlier request with the same `Idempotency-Key` had done it already.
+    /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking.
     pub repeat: bool,
 }
 
@@ -82,7 +88,7 @@ impl Gateway {
         self.client().await?;
         let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
         let least = self.least(since.min_height).await?;
-        let open = || Freight::open_at_least(writer.clone(), secret.clone(), least);
+        let open = || Freight::open(writer.clone(), secret.clone());
         Ok(opened.get_or_try_init(open).await?.at_least(least))
     }
 
@@ -98,12 +104,13 @@ impl Gateway {
 pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::new()
         .routes(routes!(facilities::list_facilities))
-        .routes(routes!(facilities::get_facility, facilities::put_facility))
+        .routes(routes!(facilities::get_facility, facilities::put_facility, facilities::change_facility))
         .routes(routes!(facilities::free_doors))
         .routes(routes!(facilities::facility_day))
         .routes(routes!(facilities::facility_changes))
         .routes(routes!(appointments::list_appointments, appointments::book_appointment))
         .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
+        .routes(routes!(appointments::stranded_appointments))
         .routes(routes!(appointments::move_appointment))
         .routes(routes!(appointments::appointment_history))
         .routes(routes!(appointments::appointment_receipt))
@@ -121,9 +128,7 @@ impl From<Error> for Refusal {
             Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::NotOwner { .. } => StatusCode::FORBIDDEN,
-            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) | Error::NotMoved(_) => {
-                StatusCode::CONFLICT
-            }
+            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
         };
         Self(status, error.to_string())
     }
@@ -132,14 +137,35 @@ impl From<Error> for Refusal {
 impl FreightAnswer {
     /// An answer that says only how the request ended.
     pub fn new(result: Ending, message: String) -> Self {
-        let (appointment, space, holders, height, ticket, repeat) = Default::default();
-        Self { result, message, appointment, space, holders, height, ticket, repeat }
+        let (appointment, space, current, current_space, holders, height, ticket, repeat) =
+            Default::default();
+        Self { result, message, appointment, space, current, current_space, holders, height, ticket, repeat }
+    }
+
+    /// What a repeat is told first, if this answer has the booking as it now is.
+    fn what_became_of_it(&self) -> String {
+        let since = match (&self.appointment, &self.space) {
+            (Some(Appointment { state: State::Cancelled, .. }), _) => {
+                "has since been cancelled, and has no door".into()
+            }
+            (Some(Appointment { state, .. }), _) if !state.holds_door() => "has since lost its door".into(),
+            (Some(Appointment { stranded: Some(why), door, start, .. }), _) => {
+                format!("is now stranded at door {door}, {start}: {why}")
+            }
+            (Some(Appointment { change, door, start, minutes, .. }), _) => {
+                let how = if *change == ChangeKind::Moved { "moved" } else { "changed" };
+                format!("has since been {how}, and now has door {door}, {start} for {minutes} minutes")
+            }
+            (None, Some(Space { pallets: pallets @ 1.., .. })) => format!("now has only {pallets} pallets"),
+            (None, _) => "has since been cancelled, and has no pallets".into(),
+        };
+        format!("This booking {since}. The first answer was:")
     }
 
     /// `tell` says what a saved write did, in a sentence without its full stop.
-    fn of<T>(written: Result<Saved<T>, Error>, tell: impl FnOnce(T) -> Self) -> Reply<Self> {
+    fn of<T>(written: Result<Saved<T>, Error>, tell: impl Fn(T) -> Self) -> Reply<Self> {
         let error = match written {
-            Ok(Saved { value, height, is_repeat }) => {
+            Ok(Saved { value, height, is_repeat, current }) => {
                 let (mut answer, height) = (tell(value), height.map(|height| height.0));
                 answer.message += &match height {
                     Some(height) if is_repeat => {
@@ -148,6 +174,10 @@ impl FreightAnswer {
                     Some(height) => format!(", certified at height {height}."),
                     None => " already.".into(),
                 };
+                if let Some(now) = current.map(tell) {
+                    answer.message = format!("{} {}", now.what_became_of_it(), answer.message);
+                    (answer.current, answer.current_space) = (now.appointment, now.space);
+                }
                 return Ok(Json(Self { height, repeat: is_repeat, ..answer }));
             }
             Err(error) => error,
@@ -155,7 +185,6 @@ impl FreightAnswer {
         let says = |result| Self::new(result, error.to_string());
         Ok(Json(match &error {
             Error::Taken(taken) => Self { holders: taken.holders.clone(), ..says(Ending::Taken) },
-            Error::NotMoved(_) => says(Ending::Failed),
             Error::Client(client::Error::Undecided { ticket }) => {
                 Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
             }
@@ -164,19 +193,5 @@ impl FreightAnswer {
             Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
             _ => return Err(error.into()),
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_move_that_may_have_written_cells_has_failed_and_gets_no_status_that_says_it_wrote_nothing() {
-        let answer = |error| FreightAnswer::of(Err(error), |()| unreachable!());
-        let conflict = Error::Conflict("it has been moved".into());
-        assert!(matches!(answer(conflict.clone()), Err(Refusal(StatusCode::CONFLICT, _))));
-        let failed = answer(Error::NotMoved(conflict.to_string()));
-        assert!(matches!(failed, Ok(Json(FreightAnswer { result: Ending::Failed, .. }))));
     }
 }
