@@ -25,4 +25,17 @@ With random keys the slower command could still announce last, so each write dep
 Two more holes were found by reading. A `rekey` that was run again after a `revoke` would have announced the root's own sealing key again, which the revoked peer has, so it now draws a random one.
 And a peer that joins between the grants and the announcement gets the old key, so the registry is read once more afterwards.
 
-**The cost.** A grant is one value, so a broker has 500 keys at most. The founders of a restored federation start with the first key, and need one `grant`.
+**The cost.** The founders of a restored federation start with the first key, and need one `grant`.
+
+## What was tried against it
+
+| what broke | the fix, and what was rejected |
+| --- | --- |
+| `enrol --replacing` left a stolen key able to open later loads | It replaces the sealing key. That needs rows that the old key may be the last to keep, so `--retire` leaves it out for a planned change |
+| A grant is one value, so the 501st key failed, and from then on no `revoke` or `rekey` could shut a thief out | A grant has the newest 500 keys, and a reader follows the grants to its oldest ones. Dropping old keys would lose loads and let request keys book again |
+| After a restore, a firm that had run `revoke` read its later loads as null | A peer that may write, and lacks the announced key, refuses. No step of a founding has both the root key and the rows, so the grant cannot be made there |
+| An `enrol` that was paused after its order wrote an old keyring over a newer one | Every grant depends on the root key's own. The rows are read before the order, which may replace their keepers, and the seats check that read |
+| An invitation of 882db9df was called mistyped | A code whose checksum holds is said to be of another kind or release |
+
+What held: a request key books nothing before `grant` after a restore, and gives its first result afterwards. By reading, a root key that is left enrolled gives rights only to whoever has the root key,
+and a `revoke` that cannot read the keyring has revoked the peer first, and exits with 6. The examples in 882db9df's first day, runbook, office guide and guide for programs all end as they say.

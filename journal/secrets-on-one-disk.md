@@ -7,7 +7,7 @@ A row is named by a hash of the token's digest, so no one can revoke by guessing
 `revoked.toml` is the queue, so revocations that the last release made, or that a recovery lost, are logged at the next start.
 
 Making `token revoke` wait for the log would keep a thief in during a stall. Taking tokens before the log is read would let one in at each start. So a revocation holds at once, and tokens from the disk wait,
-except where an operator watches a stall. A kiosk cannot write, so its revocations stay on its disk.
+except where an operator watches a stall.
 
 ## The console sent its token to whoever had the port
 
@@ -24,3 +24,14 @@ dropped by its next write, which would have turned the token into one for metric
 
 Short-lived voting keys that are never backed up were considered, but with two of four peers wiped the log could never resume. So a backup is encrypted to the root key, whose public half is in the log.
 The `age` library keeps X25519 recipients behind a legacy feature. So the file's key is sealed as a grant is, with HPKE, and `age` encrypts the body.
+
+## What was tried against it
+
+- **A kiosk's backup revived a token, and an old `sessions.toml` a session.** A kiosk cannot write the log, and logging sign-outs would let any token fill it. So those two files have a stamp of their contents,
+  inode and birth time. A copy ends every session, and on a kiosk every token and webhook. The stamp is removed while `revoked.toml` is written, so a crash costs a kiosk no token.
+- **In a stall, 8,192 later revocations pushed one out before it was logged.** Only logged ones now give way, and new tokens are refused instead.
+- **Each read's body was parsed twice** to be dated, and is now parsed once.
+
+What held: no booking, move, release or sheet writes under `.peers/`.
+
+What is left: anyone can make a backup that a root key opens. With no network, `restore` has no key to check a signature by, and the only secret that a peer shares with the root key is one that thieves have too.

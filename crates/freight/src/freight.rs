@@ -85,6 +85,10 @@ impl Freight {
         Ok(keyring)
     }
 
+    pub(crate) fn secret(&self) -> &Secret {
+        &self.shared.secret
+    }
+
     pub(crate) fn known(&self) -> &crate::known::Known {
         &self.shared.known
     }

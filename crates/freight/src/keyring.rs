@@ -5,11 +5,15 @@
 //! *grant*: a row in the broker's namespace that holds the whole keyring, sealed to a key that the peer has. Another
 //! row says which key loads are sealed to from now on. Only the root key can write those rows.
 
+use std::collections::BTreeSet;
+
 use client::{Client, Tx};
+use proofs::read::ProvenRow;
 use proofs::registry::Topic;
 use proofs::{BrokerId, Hash, Height, Key, PeerKey, SecretKey, Value};
 
 use crate::error::require;
+use crate::naming::LACKS_KEY;
 use crate::{Error, Freight, SealingKey, keys, sealing};
 
 /// What a program is given, from which it finds its broker's keyring.
@@ -40,8 +44,8 @@ impl Secret {
         let grants = client.get(&places, client.latest().await?.height).await?;
         let mut keyring = Keyring { keys: Vec::new(), height: grants.header.height };
         for (key, grant) in held.iter().zip(&grants.rows) {
-            let seeds = grant.value().and_then(|sealed| key.open(grant.key(), sealed)).unwrap_or_default();
-            seeds.as_chunks().0.iter().for_each(|seed| keyring.add(SealingKey::from_seed(*seed)));
+            let granted = Box::pin(with_older(client, broker, key.open_grant(grant), keyring.height)).await?;
+            granted.into_iter().for_each(|key| keyring.add(key));
         }
         self.sealing.iter().for_each(|key| keyring.add(key.clone()));
         if keyring.keys.is_empty() {
@@ -56,10 +60,57 @@ impl Secret {
         }
         Ok(keyring)
     }
+
+    /// Refuses a `keyring` that lacks the key which was announced at its height, if this is a peer that may write. Such a
+    /// peer is meant to open every load, and must not answer as if one were not there.
+    pub(crate) async fn check_granted(
+        &self,
+        client: &Client,
+        broker: &str,
+        keyring: &Keyring,
+    ) -> Result<(), Error> {
+        let (read, own) =
+            (client.get_at(&[keys::seal_to(broker)], keyring.height).await?, self.identity.public());
+        let announced = read.rows[0].value().and_then(|value| parse_recipient(&value.to_string()));
+        if announced.is_none_or(|key| keyring.find(key).is_some()) {
+            return Ok(());
+        }
+        match client.known_registry(Topic::Peer(own)).await {
+            Ok(registry) if registry.writer(&own).is_some() => Err(Error::Conflict(LACKS_KEY.into())),
+            Ok(_) | Err(client::Error::NotHeld) => Ok(()),
+            Err(trouble) => Err(trouble.into()),
+        }
+    }
+}
+
+/// `keys`, which are those of one grant, after all that the broker had before them. A full grant has only the newest, and
+/// the grants to its oldest keys have the rest.
+async fn with_older(
+    client: &Client,
+    broker: &str,
+    keys: Vec<SealingKey>,
+    height: Height,
+) -> Result<Vec<SealingKey>, Error> {
+    /// A `rekey` that was never finished leaves a key that has no grant, so one would not do.
+    const FOLLOWED: usize = 8;
+    let (mut is_full, mut keys, mut followed) = (keys.len() >= Keyring::KEYS_MAX, keys, BTreeSet::new());
+    while is_full && followed.insert(keys[0].public()) {
+        let places = Vec::from_iter(keys.iter().take(FOLLOWED).map(|key| keys::grant(broker, key.public())));
+        let grants = client.get(&places, height).await?.rows;
+        let mut older = Keyring { keys: Vec::new(), height };
+        keys.iter()
+            .zip(&grants)
+            .flat_map(|(key, grant)| key.open_grant(grant))
+            .for_each(|key| older.add(key));
+        is_full = older.keys.len() >= Keyring::KEYS_MAX;
+        keys.into_iter().for_each(|key| older.add(key));
+        keys = older.keys;
+    }
+    Ok(keys)
 }
 
 impl Keyring {
-    /// A grant must fit in a value.
+    /// A grant must fit in a value, so it has only this many of the newest keys.
     const KEYS_MAX: usize = 500;
 
     /// Adds the key of a new root.
@@ -72,8 +123,8 @@ impl Keyring {
     /// The row that gives this keyring, which is that of the broker named `broker`, to whoever holds `to`.
     pub fn grant(&self, broker: &str, to: PeerKey) -> Result<(Key, Value), Error> {
         require!(sealing::is_recipient(&to), "nothing can be sealed to the key {to}");
-        require!(self.keys.len() <= Self::KEYS_MAX, "a broker can have {} sealing keys", Self::KEYS_MAX);
-        let (place, seeds) = (keys::grant(broker, to), self.keys.iter().flat_map(SealingKey::seed));
+        let newest = &self.keys[self.keys.len().saturating_sub(Self::KEYS_MAX)..];
+        let (place, seeds) = (keys::grant(broker, to), newest.iter().flat_map(SealingKey::seed));
         let sealed = sealing::seal(&place, &Vec::from_iter(seeds), &[to]);
         Ok((place, sealed))
     }
@@ -97,6 +148,11 @@ impl Keyring {
 }
 
 impl SealingKey {
+    fn open_grant(&self, grant: &ProvenRow) -> Vec<Self> {
+        let seeds = grant.value().and_then(|sealed| self.open(grant.key(), sealed)).unwrap_or_default();
+        seeds.as_chunks().0.iter().copied().map(Self::from_seed).collect()
+    }
+
     /// A digest that only this key's holders can compute, so that no one else can test a guess at `text` against it.
     pub(crate) fn digest(&self, text: &str) -> Hash {
         Hash::of("sealed digest", &(self.seed(), text))

@@ -165,7 +165,9 @@ impl Freight {
         if loads.iter().flatten().count() == sealed.iter().flatten().count() {
             return Ok(loads);
         }
-        Ok(open_each(self.clone(), self.refresh_keyring().await?, &sealed).await)
+        let keyring = self.refresh_keyring().await?;
+        Box::pin(self.secret().check_granted(self.client(), self.broker_name(), &keyring)).await?;
+        Ok(open_each(self.clone(), keyring, &sealed).await)
     }
 
     /// Each sealed load, with the key that it is bound to. Version 1 gave a load a row of its own.

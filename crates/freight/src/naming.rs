@@ -17,7 +17,7 @@ use crate::write::Ask;
 use crate::{Error, Freight, SealingKey, keys};
 
 const FOLDERS_AT_ONCE: usize = 16;
-const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
+pub const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
 
 /// The markers that the broker had when one sealing key was announced. Every request with a key reads the announcement,
 /// so no marker under another key has been stored since.

@@ -26,7 +26,7 @@ const SETTINGS: &str = "settings.toml";
 
 /// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
 /// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
-const FILES: [&str; 12] = [
+const FILES: [&str; 13] = [
     "secrets.toml",
     "genesis",
     "pin",
@@ -34,6 +34,7 @@ const FILES: [&str; 12] = [
     "tokens.toml",
     "webhooks.toml",
     "revoked.toml",
+    "revoked.stamp",
     "https.toml",
     "https.crt",
     "https.key",

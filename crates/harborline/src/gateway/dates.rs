@@ -72,8 +72,11 @@ fn height_of(json: &str) -> Option<Height> {
 
 /// `json` with the field `block_time`, if it has a `height`. Its numbers and their order stay as they are.
 pub fn with_block_time(json: &str, time: u64) -> Option<String> {
-    let fields = height_of(json).and(json.strip_suffix('}'))?;
-    Some(format!("{fields},\"block_time\":{time}}}"))
+    height_of(json).and_then(|_| append_block_time(json, time))
+}
+
+fn append_block_time(json: &str, time: u64) -> Option<String> {
+    Some(format!("{},\"block_time\":{time}}}", json.strip_suffix('}')?))
 }
 
 pub async fn prove_and_date(
@@ -110,7 +113,8 @@ pub async fn prove_and_date(
     let bytes = to_bytes(body, usize::MAX).await.map_err(unread)?;
     let is_json = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     let json = str::from_utf8(&bytes).ok().filter(|_| is_json);
-    let height = match json.and_then(height_of) {
+    let named = json.and_then(height_of);
+    let height = match named {
         Some(height) => height,
         // An answer that names no block may be stale, so it gets the earliest date that it can be of.
         _ if names_height => floor.max(Height(wanted.min_height.unwrap_or(0)).min(client.tip().height)),
@@ -118,7 +122,7 @@ pub async fn prove_and_date(
     };
     let time = client.block_time(height).await?.0;
     parts.headers.insert(HEADER, time.into());
-    let Some(dated) = json.and_then(|json| with_block_time(json, time)) else {
+    let Some(dated) = named.and(json).and_then(|json| append_block_time(json, time)) else {
         return Ok(Response::from_parts(parts, bytes.into()));
     };
     parts.headers.remove(CONTENT_LENGTH);

@@ -27,6 +27,7 @@ pub mod sessions;
 pub mod shapes;
 mod shares;
 pub mod socket;
+mod stamp;
 mod stored;
 mod streams;
 pub mod tokens;
@@ -151,7 +152,8 @@ impl Gateway {
             .layer(middleware::from_fn(streams::keep_resumable))
             .with_state(gateway.clone());
         webhooks::resume(&gateway);
-        tokio::spawn(revocations::keep_logged(gateway.clone()));
+        let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
+        tokio::spawn(revocations::keep_logged(gateway.clone(), from_disk));
         if let Some(socket) = socket {
             tokio::spawn(door::serve(socket, None, router.clone()));
         }

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::door::Caller;
 use super::guard::{Body, Refusal, bearer};
+use super::stamp::Stamp;
 use super::stored::Stored;
 use super::tokens::{Grant, Tokens, digest, new_secret};
 use super::{Reply, Shared};
@@ -45,6 +46,7 @@ pub struct Sessions {
     /// Both are by the digest of the session's secret.
     on_loopback: Mutex<BTreeMap<String, Session>>,
     over_tls: Stored<Session>,
+    stamp: Mutex<Stamp>,
 }
 
 struct Code {
@@ -65,11 +67,15 @@ pub struct Session {
 }
 
 impl Sessions {
-    /// Reads `file` if it exists.
+    /// Reads `file` if it exists. A copy may have sessions that were signed out, so all of its sessions end.
     pub fn open(file: PathBuf) -> anyhow::Result<Self> {
         let (run, (codes, on_loopback)) =
             (format!("{SESSION_PREFIX}{:08x}.", rand::random::<u32>()), Default::default());
-        Ok(Self { run, codes, on_loopback, over_tls: Stored::open(file)? })
+        let (stamp, over_tls) = (Stamp::of(&file), Stored::open(file)?);
+        if stamp.matches() != Some(true) {
+            over_tls.change_in_memory(BTreeMap::clear);
+        }
+        Ok(Self { run, codes, on_loopback, over_tls, stamp: stamp.into() })
     }
 
     pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Session> {
@@ -110,11 +116,17 @@ impl Sessions {
         is_loopback: bool,
         change: impl FnOnce(&mut BTreeMap<String, Session>),
     ) -> Result<(), Refusal> {
-        let change = |all: &mut _| {
+        let change = |all: &mut BTreeMap<_, _>| {
             change(all);
             Ok(())
         };
-        if is_loopback { change(&mut self.on_loopback.lock()) } else { self.over_tls.change(change) }
+        if is_loopback {
+            return change(&mut self.on_loopback.lock());
+        }
+        tokio::task::block_in_place(|| {
+            let stamp = self.stamp.lock();
+            self.over_tls.change(change).inspect(|()| stamp.renew())
+        })
     }
 }
 
@@ -196,6 +208,19 @@ mod tests {
         assert_eq!([sessions.redeem(&early), sessions.redeem(&early)], [Some("ann".into()), None]);
         tokio::time::sleep(CODE_LIFE).await;
         assert_eq!(sessions.redeem(&late), None);
+    }
+
+    #[test]
+    fn a_session_outlasts_a_restart_and_no_old_copy_of_the_folder_revives_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = || Tokens::open(dir.path().join("tokens.toml"), "secret").unwrap();
+        let session = begin(&start(), digest("ann"), false).unwrap();
+        assert!(start().sessions.find(&session, false).is_some());
+        let paths = std::fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path());
+        let copies = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+        start().sessions.change(false, BTreeMap::clear).unwrap();
+        copies.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+        assert!(start().sessions.find(&session, false).is_none());
     }
 
     #[test]

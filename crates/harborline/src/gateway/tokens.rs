@@ -279,6 +279,7 @@ pub async fn create_token(
     Body(NewToken { name, scope }): Body<NewToken>,
 ) -> Reply<Issued> {
     check_name(&name)?;
+    gateway.tokens.revocations.check_room()?;
     let secret = new_secret(if scope == Scope::Calendar { CALENDAR_PREFIX } else { PREFIX });
     gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));

@@ -407,6 +407,7 @@ pub async fn add_webhook(
     Body(NewWebhook { name, url }): Body<NewWebhook>,
 ) -> Reply<Webhook> {
     check_name(&name)?;
+    gateway.tokens.revocations.check_room()?;
     let is_web = |url: Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.host().is_some();
     if url.len() > URL_BYTES_MAX || !url.parse().is_ok_and(is_web) {
         return Err(Refusal::bad("a webhook's URL starts with http:// or https://, and names a host"));

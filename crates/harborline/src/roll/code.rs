@@ -84,10 +84,11 @@ pub fn write(value: &impl BorshSerialize) -> String {
 /// Ignores what email adds when it wraps or quotes a line: white space, `>` and `=`. No code has any of those.
 pub fn read<T: BorshDeserialize>(text: &str) -> Result<T> {
     let text = text.replace(|each: char| each.is_whitespace() || ">=".contains(each), "");
-    let decode = || {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?;
-        let (bytes, sum) = bytes.split_last_chunk()?;
-        codec::decode(bytes).ok().filter(|_| checksum(bytes) == *sum)
-    };
-    decode().context("nothing changed: that code is cut short, mistyped or of another kind. Copy all of it")
+    let bytes = text.strip_prefix(PREFIX).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+    let whole =
+        bytes.as_ref().and_then(|all| all.split_last_chunk()).filter(|(bytes, sum)| checksum(bytes) == **sum);
+    let (bytes, _) = whole.context("nothing changed: that code is cut short or mistyped. Copy all of it")?;
+    codec::decode(bytes).ok().context(
+        "nothing changed: that code is of another kind, or another release made it. Ask for a new one from this release",
+    )
 }

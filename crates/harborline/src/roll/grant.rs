@@ -1,10 +1,10 @@
 //! The root key's grants of the broker's sealing keys to its peers.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, Secret};
 use proofs::registry::{Card, Order, Refusal, Topic};
-use proofs::transaction::{TRANSACTION_BYTES_MAX, WRITES_MAX};
+use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
@@ -24,15 +24,17 @@ impl Root {
     pub async fn enrol(&self, key: PeerKey, order: Option<Order>) -> Result<Option<Height>> {
         let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
         let work = async |writer: &Broker| {
-            // The order may replace the keepers that have the keyring, so that is read first.
-            let (name, keyring) = self.keyring(writer).await?;
-            let grant = keyring.grant(&name, key)?;
-            // The log keeps a grant for good, so only a key that is enrolled gets one.
-            if let Some(order) = &order {
-                // It is given only once, or a refusal could hide that an undecided one was saved.
-                ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
-            }
-            write(writer, &[grant]).await
+            let enrolled = async |_: &str| {
+                if let Some(order) = &order {
+                    // It is given only once, or a refusal could hide that an undecided one was saved.
+                    ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
+                }
+                // The log keeps a grant for good, so only a key that is enrolled gets one.
+                let own = self.client.registry(Topic::Broker(self.broker)).await?;
+                ensure!(own.find(&key).is_some(), "that peer has been revoked");
+                Ok(vec![key])
+            };
+            self.grant_to(writer, enrolled).await
         };
         let done = self.as_writer(work).await;
         match ordered.into_inner() {
@@ -48,20 +50,42 @@ impl Root {
     /// Grants the keyring to `peer`, which may be a kiosk, or else to every peer that is to read loads.
     pub async fn grant(&self, peer: Option<PeerId>) -> Result<()> {
         let work = async |writer: &Broker| {
-            // The keyring is read first, so a peer that is revoked meanwhile gets no key that replaces its own.
-            let (name, keyring) = self.keyring(writer).await?;
-            let mut readers = match peer {
-                None => self.readers(writer, &name).await?,
-                Some(id) => {
-                    let registry = self.client.registry(Topic::Broker(self.broker)).await?;
-                    vec![registry.peer(id).context("nothing changed: that peer has been revoked")?.key]
-                }
+            let readers = async |name: &str| {
+                let Some(id) = peer else { return self.readers(writer, name).await };
+                let registry = self.client.registry(Topic::Broker(self.broker)).await?;
+                Ok(vec![registry.peer(id).context("nothing changed: that peer has been revoked")?.key])
             };
-            readers.retain(|key| *key != self.keys.root().peer_key());
-            write(writer, &Vec::from_iter(readers.iter().filter_map(|key| keyring.grant(&name, *key).ok())))
-                .await
+            self.grant_to(writer, readers).await
         };
         self.as_writer(work).await
+    }
+
+    /// Grants the keyring to the keys that `choose` finds in a fresh registry, given the broker's name.
+    ///
+    /// Every row is read before that. So a peer that is revoked meanwhile gets no key that replaces its own, and `choose`
+    /// may replace the keepers. The grants depend on the root key's own, so they never take a newer key from a peer.
+    async fn grant_to(
+        &self,
+        writer: &Broker,
+        choose: impl AsyncFn(&str) -> Result<Vec<PeerKey>>,
+    ) -> Result<()> {
+        let (client, root) = (writer.client(), self.keys.root().peer_key());
+        'afresh: for _ in 0..RESTARTS_MAX {
+            let before = client.place(&client.latest().await?);
+            let (name, keyring) = self.keyring(writer).await?;
+            let own = [Read::Key(Keyring::place(&name, root))];
+            let readers = choose(&name).await?.into_iter().filter(|key| *key != root);
+            for rows in
+                in_transactions(&Vec::from_iter(readers.filter_map(|key| keyring.grant(&name, key).ok())))
+            {
+                match writer.request().submit(before, &own, &as_writes(rows)).await {
+                    Err(Error::Conflict { .. } | Error::TooOld { .. }) => continue 'afresh,
+                    done => done?,
+                };
+            }
+            return Ok(());
+        }
+        bail!("other commands keep replacing the sealing key")
     }
 
     pub(super) async fn keyring(&self, reader: &Broker) -> Result<(String, Keyring)> {
@@ -146,13 +170,14 @@ pub(super) fn in_transactions(rows: &[(Key, Value)]) -> impl Iterator<Item = &[(
     rows.chunks((TRANSACTION_BYTES_MAX / 2 / longest).min(GRANTS_AT_ONCE))
 }
 
+fn as_writes(rows: &[(Key, Value)]) -> Vec<(Key, Option<Value>)> {
+    rows.iter().cloned().map(|(key, value)| (key, Some(value))).collect()
+}
+
 /// Writes `rows` in order.
 pub(super) async fn write(writer: &Broker, rows: &[(Key, Value)]) -> Result<()> {
     for rows in in_transactions(rows) {
-        writer
-            .request()
-            .put(&Vec::from_iter(rows.iter().cloned().map(|(key, value)| (key, Some(value)))))
-            .await?;
+        writer.request().put(&as_writes(rows)).await?;
     }
     Ok(())
 }

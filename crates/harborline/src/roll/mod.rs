@@ -75,12 +75,15 @@ pub enum Command {
         /// As `harborline apply` printed it
         card: String,
         /// Give this peer the card's keys instead. It keeps its number, and fetches its shards anew. Leave the old
-        /// peer running until `harborline stop` no longer refuses
+        /// peer running until `harborline stop` no longer refuses. The sealing key is replaced, as by `revoke`
         #[arg(long, value_name = "PEER")]
         replacing: Option<String>,
         /// Replace it even if that may lose rows
         #[arg(long, requires = "replacing")]
         force: bool,
+        /// The old keys are still in your hands, so replace no sealing key, as with `retire`
+        #[arg(long, requires = "replacing")]
+        retire: bool,
         /// The peer may neither write nor open loads
         #[arg(long, conflicts_with = "replacing")]
         read_only: bool,
@@ -174,7 +177,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
-        Command::Enrol { card, replacing, force, read_only, signer } => {
+        Command::Enrol { card, replacing, force, retire, read_only, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let (name, key) = (card.name.clone(), card.key);
             ensure!(
@@ -189,6 +192,7 @@ pub async fn run(command: Command) -> Result<()> {
             // A run that was cut short leaves this, but so does a wrong name, or a card from the stolen folder itself.
             let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
             let mut may_write = own.find(&key).map_or(!read_only, |(_, peer)| peer.may_write);
+            let reseals = replacing.is_some() && !retire;
             let order = match replacing {
                 // A run that was cut short has given that peer the card's name.
                 Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => None,
@@ -203,7 +207,6 @@ pub async fn run(command: Command) -> Result<()> {
                 None if is_enrolled => None,
                 None => Some(Order::Enrol { card, may_write: !read_only }),
             };
-            let is_replacing = matches!(order, Some(Order::Rotate(..)));
             let height = match order {
                 order if may_write => root.enrol(key, order).await?,
                 Some(order) => Some(root.order(order).await?),
@@ -214,10 +217,8 @@ pub async fn run(command: Command) -> Result<()> {
                 None if may_write => say!("{name} is enrolled already, and has the sealing keys"),
                 None => say!("{name} is enrolled already"),
             }
-            if is_replacing {
-                warn!(
-                    "The old key can still open new loads. If it was stolen, run `harborline rekey --sealing-only`"
-                );
+            if reseals {
+                root.shut_out().await?;
             }
             ensure!(!replaces_no_key, NONE_REPLACED);
         }
@@ -229,11 +230,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke(removal) => {
             let root = removal.order().await?;
-            // Only its words are kept: an undecided write here must not make the revocation look undecided.
-            let resealed =
-                root.replace_sealing_key().await.map_err(|why| anyhow!("{why:#}")).context(NOT_RESEALED);
-            resealed.iter().for_each(|()| say!("{RESEALED}"));
-            resealed.and(root.check_none_is_named(&removal.peer).await)?;
+            root.shut_out().await.and(root.check_none_is_named(&removal.peer).await)?;
         }
         Command::Retire(removal) => removal.order().await?.check_none_is_named(&removal.peer).await?,
         Command::Peers { json, signer } => {
@@ -351,6 +348,14 @@ impl Removal {
 }
 
 impl Root {
+    /// Replaces the sealing key, once a key that had it is out of the registry.
+    async fn shut_out(&self) -> Result<()> {
+        // Only its words are kept: an undecided write here must not make the revocation look undecided.
+        self.replace_sealing_key().await.map_err(|why| anyhow!("{why:#}")).context(NOT_RESEALED)?;
+        say!("{RESEALED}");
+        Ok(())
+    }
+
     fn peers_named(&self, name: &str, registry: &Registry) -> Vec<PeerId> {
         // A peer chooses its own name, which may be another's number. So one form never means a name.
         let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {

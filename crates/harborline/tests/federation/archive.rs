@@ -340,7 +340,7 @@ pub fn replace_every_peer(federation: &Federation) -> Vec<Running> {
     let apply = |Peer { name, broker, .. }: &Peer| {
         let apply =
             format!("apply {broker} --genesis genesis --contact {contact} --dir new-{name} --name {name}");
-        format!("enrol {} --replacing {name} --broker {broker} --force", federation.out(&apply))
+        format!("enrol {} --replacing {name} --broker {broker} --force --retire", federation.out(&apply))
     };
     // Each does this at about the same time, and before the new peers have copied anything.
     let orders = Vec::from_iter(old.iter().map(apply));

@@ -6,16 +6,18 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::thread;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use client::Client;
 use freight::{SealingKey, Secret};
-use proofs::{BrokerId, SecretKey};
+use proofs::registry::{Card, Order};
+use proofs::{BrokerId, Hash, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, SLOT, eventually, has, signal};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, signal};
 
 const FACILITY: &str = "facility put F --time-zone UTC --doors 1 --hours mon=06:00-18:00";
 
@@ -53,11 +55,25 @@ impl Federation {
 
     /// Enrols a peer of b0's that never runs.
     fn enrol_idle(&self, name: &str, flags: &str) {
+        self.out(&format!("enrol {} {flags}", self.card_of(name)));
+    }
+
+    /// Enrols b0's root key, as a command does while it writes grants.
+    async fn root_as_writer(&self) -> (client::Broker, SecretKey) {
+        let seed: [u8; 32] = hex::FromHex::from_hex(&fs::read(self.path("roots")).unwrap()[..64]).unwrap();
+        let (root, client) =
+            (SecretKey::from_seed(Hash::of("root", &seed).0), Client::connect(self.client_config()).unwrap());
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(0)), &root, "grant".parse().unwrap(), None, None);
+        let writer = client.twin_reading_as(root.clone()).unwrap().broker(root.clone());
+        writer.order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+        (writer, root)
+    }
+
+    fn card_of(&self, name: &str) -> String {
         let contacts = fs::read_to_string(self.path("contacts")).unwrap();
         let contact = contacts.lines().next().unwrap();
-        let card =
-            self.out(&format!("apply b0 --genesis genesis --contact {contact} --dir {name} --name {name}"));
-        self.out(&format!("enrol {card} {flags}"));
+        self.out(&format!("apply b0 --genesis genesis --contact {contact} --dir {name} --name {name}"))
     }
 
     /// Does `work`, stops the federation, and puts p0's tokens and webhooks back as they were, with no revocations.
@@ -173,6 +189,122 @@ fn two_peers_that_are_revoked_at_once_both_lose_the_sealing_key() {
         }
     });
     assert_eq!(["ann", "bob", "p0"].map(|folder| federation.opens_new_loads(folder)), [false, false, true]);
+}
+
+#[test]
+fn a_replaced_key_opens_no_later_load_unless_it_is_only_retired() {
+    let federation = small();
+    federation.enrol_idle("ann", "");
+    federation.enrol_idle("bob", "--replacing ann");
+    federation.enrol_idle("cat", "--replacing bob --retire");
+    assert_eq!(["ann", "bob", "cat"].map(|folder| federation.opens_new_loads(folder)), [false, true, true]);
+}
+
+#[test]
+fn an_enrol_that_a_new_sealing_key_overtakes_does_not_take_that_key_from_its_peer() {
+    let federation = small();
+    let enrol = Running::start(&mut federation.command(&format!("enrol {}", federation.card_of("ann"))));
+    // It runs for less than a block at a time, and so is caught between its order and its grant.
+    eventually("its order is saved", || {
+        enrol.signal(Signal::CONT);
+        thread::sleep(Duration::from_millis(60));
+        enrol.signal(Signal::STOP);
+        federation.peers[0].put(json!({"@b0/clock/tick": "tock"}));
+        federation.out("peers").contains("\tann\t").then_some(())
+    });
+    federation.out("rekey --sealing-only");
+    tokio::runtime::Runtime::new().unwrap().block_on(federation.root_as_writer());
+    enrol.signal(Signal::CONT);
+    enrol.line_with("is enrolled");
+    assert!(federation.opens_new_loads("ann"));
+}
+
+#[test]
+fn a_broker_with_more_sealing_keys_than_a_grant_holds_revokes_and_keeps_its_first_loads_and_request_keys() {
+    let federation = small();
+    federation.out(FACILITY);
+    let book = |folder| federation.book_load(8, "L1 --request-key first", folder);
+    let first = book("p0");
+    federation.out("rekey --sealing-only");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (writer, root) = federation.root_as_writer().await;
+        let mut keyring = Secret::new(&root, None).keyring(writer.client(), "b0").await.unwrap();
+        let mut grants = Vec::new();
+        while keyring.keys().len() < 500 {
+            let key = SealingKey::from_seed(rand::random());
+            keyring.add(key.clone());
+            grants.extend((grants.len() < 8).then(|| keyring.grant("b0", key.public()).unwrap()));
+        }
+        grants.push(keyring.grant("b0", root.peer_key()).unwrap());
+        let rows = Vec::from_iter(grants.into_iter().map(|(place, grant)| (place, Some(grant))));
+        writer.request().put(&rows).await.unwrap();
+    });
+    for name in ["ann", "bob"] {
+        federation.enrol_idle(name, "");
+        federation.out(&format!("revoke {name}"));
+        assert!(!federation.opens_new_loads(name));
+    }
+    let _cat = federation.join("cat", "");
+    assert_eq!((federation.load_seen_by("cat", &first), book("cat")), (json!("L1"), first));
+}
+
+#[test]
+fn an_invitation_of_the_last_release_is_refused_as_such() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    let mut code = BASE64_URL_SAFE_NO_PAD.decode(&federation.out("invite")[3..]).unwrap();
+    // It had a sealing key where the last byte now is.
+    code.splice(code.len() - 5.., [1; 32]);
+    code.extend((Hash::of("code", &code[..]).number() as u32).to_le_bytes());
+    federation
+        .run(&format!("join hl1{} --dir ann", BASE64_URL_SAFE_NO_PAD.encode(code)))
+        .says(1, "another release");
+}
+
+#[test]
+fn a_kiosk_keeps_its_tokens_over_a_restart_and_its_backup_revives_none() {
+    let federation = small();
+    let mut running = federation.join("kiosk", "--kiosk");
+    let kiosk = federation.folder("kiosk");
+    let settings: toml::Table =
+        fs::read_to_string(federation.path("kiosk/settings.toml")).unwrap().parse().unwrap();
+    let [kept, stolen] = ["kept", "stolen"].map(|name| Peer {
+        token: federation.out(&format!("token create {name} --scope read --dir kiosk")),
+        http: format!("http://127.0.0.1:{}", settings["http_port"]),
+        ..kiosk.clone()
+    });
+    federation.out("backup save copy --dir kiosk");
+    federation.out("token revoke stolen --dir kiosk");
+    running.stop(Signal::TERM);
+    running = federation.serving("peer --dir kiosk --progress");
+    assert_eq!([&kept, &stolen].map(|peer| status(peer, "GET /v1/me")), [200, 401]);
+
+    running.stop(Signal::TERM);
+    fs::remove_dir_all(federation.path("kiosk")).unwrap();
+    federation.out("backup restore copy --root roots --dir kiosk");
+    for _ in 0..2 {
+        running = federation.serving("peer --dir kiosk --progress");
+        assert_eq!(status(&stolen, "GET /v1/me"), 401);
+        running.stop(Signal::TERM);
+    }
+}
+
+#[test]
+fn no_route_lets_a_token_write_the_peers_rows() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    let (owner, row) = (&federation.peers[0], "@b0/.peers/sealing/a");
+    let [held, own] = [row, SLOT].map(|key| json!({"keys": [key], "value": "x"}));
+    for (route, body) in [
+        ("bookings", json!({"any_of": [[SLOT], [row]], "value": "x"})),
+        ("bookings", json!({"any_of": [[SLOT]], "value": "x", "also": {row: "x"}})),
+        ("bookings", json!({"any_of": [[SLOT]], "value": "x", "replaces": held})),
+        ("moves", json!({"from": own, "any_of": [[row]]})),
+        ("releases", held),
+    ] {
+        owner.refuses(400, &format!("POST /v1/{route}"), body, "only peers write");
+    }
+    fs::write(federation.path("sheet.csv"), format!("key,value\n{row},x\n")).unwrap();
+    assert!(format!("{:?}", federation.run("book-csv sheet.csv")).contains("only peers write"));
+    assert_eq!(owner.get(&format!("/v1/keys/{row}"))["value"], Value::Null);
 }
 
 #[test]

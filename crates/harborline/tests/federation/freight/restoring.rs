@@ -756,6 +756,29 @@ fn a_request_key_books_once_though_its_firm_is_restored_and_takes_a_new_root_key
 }
 
 #[test]
+fn a_restored_firm_that_had_revoked_a_peer_hides_no_load_and_books_nothing_twice_before_or_after_grant() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    for words in ["keygen b1.root --name b1", "rekey b1.root --broker b1", "revoke b1-writer --root b1.root"]
+    {
+        old.out(words);
+    }
+    let book = format!("appointment book F {} --minutes 30 --load L7 --request-key L7 --json", at("09:00"));
+    let first = old.run(&format!("{book} --dir p1")).json(0)["appointment"].clone();
+    let (ran, _peers) = restore(&old, &["b0"]);
+    let show = format!("appointment show {}", first["id"].as_str().unwrap());
+    let asked = [show, format!("appointment list {DAY}"), format!("facility day F {DAY}"), book];
+    let ask = || asked.each_ref().map(|words| ran(&format!("{words} --dir b1")));
+    for answer in ask() {
+        assert!(answer.code != Some(0) && format!("{answer:?}").contains("harborline grant"), "{answer:?}");
+    }
+    ran("grant --root b1.root --dir b1").says(0, "has the sealing keys");
+    let answers = ask();
+    answers.iter().for_each(|answer| answer.says(0, "L7"));
+    has(&answers[3].json(0), json!({"repeat": true, "appointment": first}));
+}
+
+#[test]
 fn a_restore_under_a_new_root_key_that_would_let_a_request_key_book_again_is_refused() {
     let old = Federation::start("--peers 2 --shards 2");
     old.peers[1].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));

@@ -137,7 +137,7 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
     federation.out("keygen new.root --name b1");
     federation.out("rekey new.root --broker b1");
     let _invited = federation.join("bob", "--root new.root");
-    federation.out("grant --root new.root");
+    federation.out("grant bob --root new.root");
     opens("bob");
     let _enrolled = apply("cat", "--root new.root");
     opens("cat");
