@@ -196,6 +196,7 @@ fn a_replaced_key_opens_no_later_load_unless_it_is_only_retired() {
     let federation = small();
     federation.enrol_idle("ann", "");
     federation.enrol_idle("bob", "--replacing ann");
+    assert!(!federation.opens_new_loads("ann"));
     federation.enrol_idle("cat", "--replacing bob --retire");
     assert_eq!(["ann", "bob", "cat"].map(|folder| federation.opens_new_loads(folder)), [false, true, true]);
 }
