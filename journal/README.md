@@ -14,6 +14,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [claims](claims.md) | Reservations that seats decide without rows |
+| [one-trip](one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [range-reads](range-reads.md), [views-by-replay](views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |

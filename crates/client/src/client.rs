@@ -21,6 +21,7 @@ use crate::fresh::Freshness;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
+use crate::recent::Recency;
 use crate::registry::Known;
 use crate::remote::Rooms;
 use crate::scan::ScanCache;
@@ -75,6 +76,7 @@ pub struct Core {
     /// Why it has stopped for good: a fork, or a protocol version that it does not know.
     pub halt: OnceLock<Error>,
     pub freshness: Freshness,
+    pub recency: Recency,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
     pub rooms: Rooms,
@@ -162,6 +164,7 @@ impl Client {
             lead_ms: AtomicU64::new(0),
             halt: OnceLock::new(),
             freshness: Freshness::default(),
+            recency: Recency::new(seed.is_some()),
             stored,
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
@@ -193,6 +196,7 @@ impl Client {
         chores.spawn(core.clone().keep_storing());
         chores.spawn(core.clone().keep_keepers());
         chores.spawn(core.clone().keep_proving());
+        chores.spawn(core.clone().keep_renewing());
         Ok(Self { core, _chores: Arc::new(chores) })
     }
 

@@ -121,14 +121,17 @@ impl Core {
         let deadline = self.deadline();
         // A transaction that is too old gets a receipt too, but must find room among strangers'.
         let read_height = self.recent(deadline).await?.height;
+        let drawn = self.clocks();
         let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
         let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);
         let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
         let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
         let signed = offer.sign(self.config.genesis.id(), &secret)?;
         let doubt = Doubt::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
-        match self.see_through(&signed, doubt, true, deadline).await {
-            (Fate::Included(receipt), _) => Ok(receipt.header().height),
+        let (fate, _) = self.see_through(&signed, doubt, true, deadline).await;
+        self.renew_lease(drawn, &fate);
+        match fate {
+            Fate::Included(receipt) => Ok(receipt.header().height),
             _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
         }
     }

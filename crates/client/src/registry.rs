@@ -114,11 +114,13 @@ impl Broker {
     pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
         let (core, deadline) = (&self.client.core, self.client.core.deadline());
         let read_height = core.latest(deadline).await?.height;
+        let drawn = core.clocks();
         let offer = Offer::to_act(core.nonce(), read_height, action);
         let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
         let doubt = Doubt { ticket, absent_through: core.height() };
         let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
+        core.renew_lease(drawn, &fate);
         committed(fate, &offer, doubt.ticket)
     }
 

@@ -283,6 +283,7 @@ impl<'a> Request<'a> {
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
+        core.renew_lease(tx.began(), &fate);
         if let Fate::Included(receipt) = &fate {
             self.is_fresh = true;
             core.report_receipt(receipt).await;
@@ -340,6 +341,7 @@ impl<'a> Request<'a> {
             {
                 Ok(None)
             }
+            Err(Error::Stale { .. }) if staleness.is_unproved && tx.needs_fresh_reads() => Ok(None),
             prepared => prepared,
         }
     }

@@ -20,7 +20,8 @@ use proofs::{CertifiedHeader, Folder, Height, Key, Position, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
-use crate::{At, Attempt, Error};
+use crate::lease::Clocks;
+use crate::{At, Attempt, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
@@ -37,6 +38,10 @@ struct Shared {
     deadline: Instant,
     /// The client's height when the attempt began, or a higher one that the request asked for.
     floor: Height,
+    /// The clocks before its nonce was drawn.
+    began: Clocks,
+    /// The client's lease when the attempt began. A later one may be of a height above the reads.
+    lease: Option<Lease>,
     draft: Mutex<Draft>,
 }
 
@@ -137,10 +142,34 @@ impl Tx {
         self.0.draft.lock().needs_fresh_reads = true;
     }
 
+    /// Fails unless [`Self::is_fresh`]. A body that passes the error on is run again after a proof of freshness.
+    pub fn require_fresh(&self) -> Result<(), Error> {
+        self.send_only_if_fresh();
+        if self.is_fresh() { Ok(()) } else { Err(Error::Stale { height: self.0.floor }) }
+    }
+
+    /// Like [`Self::require_fresh`], but a [`Lease`] that still holds will do too.
+    pub fn require_recent(&self) -> Result<(), Error> {
+        if self.lease().is_some_and(|lease| self.0.core.holds(&lease)) {
+            Ok(())
+        } else {
+            self.require_fresh()
+        }
+    }
+
+    /// The lease that its reads are made under, which may have ended since.
+    pub fn lease(&self) -> Option<Lease> {
+        self.0.lease
+    }
+
     /// Says that nothing that goes with the best free choice rests on what [`Self::choose`] has told of worse ones. If
     /// those keep changing, the best is then offered alone.
     pub fn may_drop_fallbacks(&self) {
         self.0.draft.lock().may_drop_fallbacks = true;
+    }
+
+    pub(crate) fn began(&self) -> Clocks {
+        self.0.began
     }
 
     pub(crate) fn note_fresh(&self) {
@@ -166,8 +195,9 @@ impl Tx {
     }
 
     pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
-        let (started, floor) = (Instant::now(), core.height().max(min_height));
-        Self(Arc::new(Shared { floor, core, started, deadline, draft: Mutex::default() }))
+        let (started, began, lease) = (Instant::now(), core.clocks(), core.lease());
+        let floor = core.height().max(min_height).max(lease.map_or(Height(0), |lease| lease.height));
+        Self(Arc::new(Shared { floor, began, lease, core, started, deadline, draft: Mutex::default() }))
     }
 
     pub(crate) fn write(&self, key: Key, value: Option<Value>) {

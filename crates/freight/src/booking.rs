@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use client::Tx;
-use futures::TryFutureExt;
 use futures::future::try_join;
 use proofs::Hash;
+use proofs::claims::{Against, Guard};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,11 +18,13 @@ use crate::repeat::{self, PLACED};
 use crate::site::no_facility;
 use crate::story::Placed;
 use crate::survey::Survey;
+use crate::taking::list;
 use crate::write::{Ask, Decision, Written};
 use crate::{Appointment, Details, Error, Freight, Saved, SealingKey, keys};
 
 /// How many of a request's ids are looked up before it takes a random one.
 const IDS_TRIED_MAX: usize = 8;
+const LEASE_MINUTES: u32 = client::Lease::TERM.as_secs().div_ceil(60) as u32;
 
 /// What a broker asks for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -117,15 +119,19 @@ impl Freight {
         load: &Load,
     ) -> Result<Decision<Booking>, Error> {
         let snapshot = &tx.snapshot();
-        let (secret, title) = try_join(self.present_key(tx), self.title(snapshot, facility, None)).await?;
-        let owner = self.name_of(title.ok_or_else(|| no_facility(facility))?.resource.owner).await?;
+        let title = self.title(snapshot, facility, None).await?.ok_or_else(|| no_facility(facility))?;
+        // Under a lease, the log's clock may be that much further on than the client knows.
+        if wanted.span().start.minus(LEASE_MINUTES + 1) <= self.now() {
+            tx.require_fresh()?;
+        }
+        let likely_id = self.likely_key().and_then(|key| ids(ask, &key).next());
+        let secret = self.prepare_record(tx, ask, &title, likely_id);
+        let (secret, survey) = try_join(secret, self.survey(snapshot, facility, wanted.span())).await?;
         let mut id = ids(ask, &secret).next().expect("there is no last id");
-        let rest = [keys::record(self.broker_name(), id), keys::seal_to(&owner)];
-        let (survey, ()) =
-            try_join(self.survey(snapshot, facility, wanted.span()), tx.prefetch(&rest).err_into()).await?;
 
         if ask.key.is_none() {
             if let Some(placed) = Box::pin(self.identical(tx, &survey, wanted, load)).await? {
+                tx.require_fresh()?;
                 return Ok(Decision::storing(Booking::Found(placed.into()), &()));
             }
             id = self.unused_id(tx, &survey, ask, &secret).await?;
@@ -133,7 +139,14 @@ impl Freight {
         let published = self.bookable(tx, &survey).await?;
         let candidates = Candidates::new(&survey, &published, wanted, self.now())?;
         let space = self.space_at(&survey, &candidates, &[]).await?;
-        let claims = Arc::new(self.take_door(tx, &survey, space, &candidates, id).await?);
+        let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
+        if ask.key.is_none() && !tx.is_fresh() {
+            // An identical appointment may have been booked, or moved here, since the read.
+            let against = Against::RowsOf(self.broker_id());
+            let guard = |(page, _)| Guard { resource: title.resource.clone(), page, against };
+            claims.guards = list(claims.guards.into_iter().chain(candidates.span.pages().map(guard)))?;
+        }
+        let claims = Arc::new(claims);
         tx.claim(claims.clone());
         let stored = self.record(tx, ask, id, load, (&survey.site.title, &claims)).await?;
         let placing = Placing::new(id, &candidates, claims, 0);

@@ -83,6 +83,11 @@ impl Keyring {
         keys::grant(broker, to)
     }
 
+    /// The write that has every broker prove freshness before it seals a load to `broker`, or lets them use leases again.
+    pub fn demand_fresh_proofs(broker: &str, is_demanded: bool) -> (Key, Option<Value>) {
+        (keys::seal_fresh(broker), is_demanded.then(|| Value::new("true").expect("it is short")))
+    }
+
     pub fn keys(&self) -> &[SealingKey] {
         &self.keys
     }
@@ -119,12 +124,18 @@ pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
 }
 
 impl Freight {
-    /// The present keys of this broker and of `owner`. The transaction depends on both, so nothing that commits
-    /// after an announcement is sealed to an earlier key.
-    pub(crate) async fn recipients(&self, tx: &Tx, owner: BrokerId) -> Result<[PeerKey; 2], Error> {
-        Ok([self.recipient(tx, self.broker_id()).await?, self.recipient(tx, owner).await?])
+    /// Has the attempt made again after a proof of freshness, unless its reads are recent enough to seal to `broker`.
+    pub(crate) async fn check_recent(&self, tx: &Tx, broker: &str) -> Result<(), Error> {
+        Ok(if self.allows_leases(tx, broker).await? { tx.require_recent() } else { tx.require_fresh() }?)
     }
 
+    /// The transaction need not depend on this, since whoever changes it waits for all leases to end.
+    pub(crate) async fn allows_leases(&self, tx: &Tx, broker: &str) -> Result<bool, Error> {
+        Ok(tx.snapshot().rows(&keys::sealing_terms(broker)).await?[1].is_none())
+    }
+
+    /// The present key of `broker`. The transaction depends on it, so nothing that commits after an announcement is
+    /// sealed to an earlier key.
     pub(crate) async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
         let name = self.client().broker_name(broker).await?;
         let key = match tx.get(&keys::seal_to(&name)).await? {

@@ -65,6 +65,16 @@ pub fn seal_to(broker: &str) -> Key {
     key(format!("@{broker}/.keys/seal-to"))
 }
 
+/// While this row has a value, whoever seals to the broker first proves freshness, and relies on no lease.
+pub fn seal_fresh(broker: &str) -> Key {
+    key(format!("@{broker}/.keys/seal-fresh"))
+}
+
+/// What is read before anything is sealed to the broker. One proof covers both.
+pub fn sealing_terms(broker: &str) -> [Key; 2] {
+    [seal_to(broker), seal_fresh(broker)]
+}
+
 pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
     key(format!("@{broker}/.keys/grants/{to}"))
 }

@@ -7,12 +7,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofs::claims::{self, Page};
 
+use crate::SealingKey;
 use crate::frozen::Cells;
 use crate::owner::Title;
 use crate::site::Site;
 
 #[derive(Default)]
 pub struct Known {
+    /// The broker's announced sealing key, and the lease that it was last read under.
+    pub present_key: Mutex<Option<(SealingKey, client::Lease)>>,
     /// By name, and for a trailer by the page of its run. A deed is permanent.
     pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
     /// Version 1's deeds whose writer is the first that they had.

@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 
 use crate::name::Id;
 use crate::write::Ask;
-use crate::{Error, Freight, SealingKey, keys};
+use crate::{Error, Freight, Keyring, SealingKey, keys};
 
 const FOLDERS_AT_ONCE: usize = 16;
 const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
@@ -48,7 +48,10 @@ impl SealingKey {
 
 impl Freight {
     /// The broker's announced sealing key. The transaction depends on the announcement.
-    pub(crate) async fn present_key(&self, tx: &Tx) -> Result<SealingKey, Error> {
+    pub(crate) async fn present_key(&self, tx: &Tx, ask: &Ask<'_>) -> Result<SealingKey, Error> {
+        if ask.seals {
+            self.check_recent(tx, self.broker_name()).await?;
+        }
         let announced = self.recipient(tx, self.broker_id()).await?;
         let since = self.announcement(tx).await?.map(|position| position.height);
         // To have the announced key is not enough, since another may have been announced meanwhile.
@@ -56,11 +59,26 @@ impl Freight {
         if keyring.find(announced).is_none() || since > Some(keyring.height) {
             keyring = self.refresh_keyring().await?;
         }
-        match keyring.find(announced) {
+        let present = keyring.find(announced);
+        if ask.seals {
+            let allows_leases = self.allows_leases(tx, self.broker_name()).await?;
+            *self.known().present_key.lock() = present.clone().zip(tx.lease().filter(|_| allows_leases));
+            if present.is_none() {
+                tx.require_fresh()?;
+            }
+        }
+        match present {
             Some(present) => Ok(present),
             None if Box::pin(self.broker().may_write()).await? => Err(Error::Conflict(LACKS_KEY.into())),
             None => Err(client::Error::SignerDenied.into()),
         }
+    }
+
+    /// What [`Self::present_key`] is likely to give, so that rows named under it can be fetched with the announcement.
+    /// A keeper sees those names, so the key must be as recent as one that a load is sealed to.
+    pub(crate) fn likely_key(&self) -> Option<SealingKey> {
+        let (key, lease) = self.known().present_key.lock().clone()?;
+        self.client().holds(&lease).then_some(key)
     }
 
     async fn announcement(&self, tx: &Tx) -> Result<Option<Position>, Error> {
@@ -74,8 +92,7 @@ impl Freight {
         request_key: &RequestKey<'_>,
         ask: &Ask<'_>,
     ) -> Result<Vec<MarkerPlace>, Error> {
-        let (present, keyring) = (self.present_key(tx).await?, self.keyring());
-        let under = |key: &SealingKey| {
+        let under = |key: &SealingKey, keyring: &Keyring| {
             let record = keys::record(self.broker_name(), key.id_for(request_key));
             let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(&ask.parsed)] }];
             // Some of version 1's markers are named by the first key, and digested under the one that was announced.
@@ -89,11 +106,16 @@ impl Freight {
             }
             Ok::<_, Error>(places)
         };
-        let mut places = under(&present)?;
+        if let Some(likely) = self.likely_key() {
+            let markers = under(&likely, &self.keyring())?.into_iter().map(|place| place.key);
+            tx.prefetch(&Vec::from_iter(markers.chain(keys::sealing_terms(self.broker_name())))).await?;
+        }
+        let (present, keyring) = (self.present_key(tx, ask).await?, self.keyring());
+        let mut places = under(&present, &keyring)?;
         if keyring.keys().len() > 1 {
             let earlier = Box::pin(self.earlier_markers(tx)).await?;
             for key in keyring.keys().iter().filter(|key| key.seed() != present.seed()) {
-                places.extend(under(key)?.into_iter().filter(|place| earlier.contains(&place.key)));
+                places.extend(under(key, &keyring)?.into_iter().filter(|place| earlier.contains(&place.key)));
             }
         }
         Ok(places)

@@ -1,7 +1,7 @@
 //! Answering a request whose key has been used. No row of a resource ever changes, so a marker stores only enough to
 //! replay the first answer from the claims. A result that a stolen key has planted is then found to be false.
 
-use client::{Evidence, Snapshot, Tx};
+use client::{Evidence, Tx};
 use proofs::claims::{self, Entry, Moment, Sheet};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
@@ -80,11 +80,6 @@ impl Freight {
         Dated { generation, read: header.height.0, time: header.time.0 }
     }
 
-    /// The store as it has been at some time since `ask` began.
-    pub(crate) async fn snapshot_for_repeat(&self, ask: &Ask<'_>) -> Result<Snapshot, Error> {
-        self.at_least(if ask.is_fresh { self.client().tip().height } else { Height(0) }).snapshot().await
-    }
-
     /// The answer to a booking or a move that was saved at `height`, with what has become of the appointment since.
     pub(crate) async fn placed_earlier(
         &self,
@@ -99,7 +94,7 @@ impl Freight {
             Placement::Recorded(old) => old.id,
         };
         let look_up = async {
-            let snapshot = &self.snapshot_for_repeat(ask).await?;
+            let snapshot = &self.snapshot().await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
             let load = match load {
                 None => {

@@ -18,7 +18,7 @@ use crate::load::Load;
 use crate::name::Id;
 use crate::owner::Title;
 use crate::write::Ask;
-use crate::{Error, Freight, Taken, frozen, keys};
+use crate::{Error, Freight, SealingKey, Taken, frozen, keys};
 
 /// What is free to one transaction, once that has ended the claims that it means to.
 pub struct FreeSpace {
@@ -133,6 +133,22 @@ impl Freight {
         Ok(FreeSpace { resource: resource.clone(), views, evictions, grounds: Vec::new() })
     }
 
+    /// Fetches all that [`Self::record`] reads, and gives the broker's sealing key. The client fetches the record of a
+    /// request that has a key. Any other names its `likely_id`, if it can.
+    pub(crate) async fn prepare_record(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        title: &Title,
+        likely_id: Option<Id>,
+    ) -> Result<SealingKey, Error> {
+        let (own, owner) = (self.broker_name(), self.name_of(title.resource.owner).await?);
+        let mut rows = [own, &owner].map(keys::sealing_terms).concat();
+        rows.extend(likely_id.filter(|_| ask.key.is_none()).map(|id| keys::record(own, id)));
+        tx.prefetch(&rows).await?;
+        self.present_key(tx, ask).await
+    }
+
     /// Seals the load of the new booking `id`, which makes one take. Returns its record, which the client stores as the
     /// marker of a request that has a key.
     pub(crate) async fn record(
@@ -145,11 +161,12 @@ impl Freight {
     ) -> Result<Vec<u8>, Error> {
         let (Take { resource, wishes, .. }, place) = (&claims.takes[0], keys::record(self.broker_name(), id));
         let owner = self.client().broker_name(resource.owner).await?;
-        tx.prefetch(&[place.clone(), keys::seal_to(&owner)]).await?;
         if title.is_old {
             Box::pin(self.check_old_deed(tx, title, Page::of(wishes[0].span().start()))).await?;
         }
-        let sealed = load.seal(&place, self.recipients(tx, resource.owner).await?);
+        let own = self.present_key(tx, ask).await?;
+        self.check_recent(tx, &owner).await?;
+        let sealed = load.seal(&place, [own.public(), self.recipient(tx, resource.owner).await?]);
         let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
         let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
         if ask.key.is_none() {

@@ -242,7 +242,7 @@ impl Freight {
                     of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
                 let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
                 let id = id.ok_or_else(|| ask.planted())?;
-                let survey = async { self.offered(&self.snapshot_for_repeat(ask).await?, which).await };
+                let survey = async { self.offered(&self.snapshot().await?, which).await };
                 let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
                 let view = survey.view.without(|claim| !self.is_own(claim, id));
                 if old.is_none()
@@ -266,8 +266,13 @@ impl Freight {
         pallets: u16,
         load: &Load,
     ) -> Result<Decision<Id>, Error> {
-        let (secret, survey) = try_join(self.present_key(tx), self.offered(&tx.snapshot(), which)).await?;
-        let id = ask.key.as_ref().map_or_else(Id::random, |request_key| secret.id_for(request_key));
+        let (snapshot, random) = (&tx.snapshot(), Id::random());
+        let title = self.title(snapshot, &which.trailer, Some(which.page)).await?;
+        let title = title.ok_or_else(|| which.not_offered())?;
+        let secret = self.prepare_record(tx, ask, &title, Some(random));
+        let (secret, survey) =
+            try_join(secret, self.run_survey_under(snapshot, which, title.clone())).await?;
+        let id = ask.key.as_ref().map_or(random, |request_key| secret.id_for(request_key));
         let (run, resource, span) =
             (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
         self.check_to_come(which)?;

@@ -35,7 +35,7 @@ pub struct Ask<'a> {
     pub parsed: String,
     /// What protocol version 1 digested.
     pub as_typed: String,
-    pub is_fresh: bool,
+    pub seals: bool,
 }
 
 /// What a body has decided.
@@ -75,18 +75,13 @@ impl<'a> Ask<'a> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
         let key = request_key.map(RequestKey::parse).transpose()?;
-        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), is_fresh: false })
-    }
-
-    /// Has freshness proved before anything is read.
-    pub fn fresh(self) -> Self {
-        Self { is_fresh: true, ..self }
+        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), seals: false })
     }
 
     /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
-    /// is seen. So this is the one place that says how recent the sealing keys must be.
+    /// is seen. So the sealing keys must be read under a [`client::Lease`], or else be proved fresh.
     pub fn sealing(self) -> Self {
-        self.fresh()
+        Self { seals: true, ..self }
     }
 
     pub fn key(&self) -> Option<&str> {
@@ -146,14 +141,19 @@ impl Freight {
             if !is_upgraded {
                 return Err(client::Error::unsettled(NOT_UPGRADED));
             }
-            match body(tx).await {
+            match body(tx.clone()).await {
                 Ok(Decision { value, stored }) => {
                     *decided.lock() = Some(value);
                     Ok(vec![stored])
                 }
                 Err(Error::Client(trouble)) => Err(trouble),
                 Err(refusal) if ask.key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
-                Err(refusal) => Err(client::Error::Declined(json(&refusal))),
+                Err(refusal) => {
+                    if ask.seals {
+                        tx.require_fresh()?;
+                    }
+                    Err(client::Error::Declined(json(&refusal)))
+                }
             }
         };
         let namer = |tx: Tx| -> BoxFuture<Result<Vec<MarkerPlace>, client::Error>> {
@@ -168,7 +168,8 @@ impl Freight {
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
         let request =
             ask.key.iter().filter_map(|key| key.spellings().next()).fold(request, client::Request::key);
-        let request = if ask.is_fresh && is_upgraded { request.fresh() } else { request };
+        let needs_proof = ask.seals && !self.client().keep_lease();
+        let request = if needs_proof && is_upgraded { request.fresh() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
                 Ok(Written::Earlier(value, position))

@@ -128,6 +128,12 @@ pub enum Command {
         /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
         #[arg(long, conflicts_with = "file")]
         sealing_only: bool,
+        /// Whether every booking that is sealed to your broker must first prove that it has your newest key. That
+        /// doubles its wait. Otherwise a proof lasts a minute. The choice stays until you give this flag again
+        // Off by default, since it costs each booking a second trip through the log. Turn it on if a partner's frozen
+        // machine must never seal to a stolen key: see journal/one-trip.md.
+        #[arg(long, conflicts_with = "file", value_name = "BOOL")]
+        fresh_proofs: Option<bool>,
         #[command(flatten)]
         signer: Signer,
     },
@@ -261,8 +267,12 @@ pub async fn run(command: Command) -> Result<()> {
             let keys = root::Keys::create(&file)?;
             say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));
         }
-        Command::Rekey { file: None, signer, .. } => {
-            signer.open().await?.replace_sealing_key().await?;
+        Command::Rekey { file: None, fresh_proofs, signer, .. } => {
+            let root = signer.open().await?;
+            if let Some(is_demanded) = fresh_proofs {
+                root.demand_fresh_proofs(is_demanded).await?;
+            }
+            root.replace_sealing_key().await?;
             say!("{RESEALED}");
         }
         Command::Rekey { file: Some(file), signer, .. } => {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Broker, Tx};
+use client::{Broker, Lease, Tx};
 use freight::{Keyring, SealingKey};
 use proofs::registry::{NewRoot, Order, Topic};
 use proofs::{Height, Key, PeerKey, Value};
@@ -18,8 +18,17 @@ use crate::Unfinished;
 
 /// A command that another has overtaken lets that one finish, by waiting up to this long.
 const YIELD_MAX: Duration = Duration::from_secs(10);
+/// Other machines' clocks may run a little slower than this one's.
+const LEASE_SLACK: Duration = Duration::from_secs(1);
 
 impl Root {
+    /// Has every broker prove freshness for each load that it seals to this one, or lets them use leases again. Replace
+    /// the sealing key afterwards, which waits until that binds them.
+    pub async fn demand_fresh_proofs(&self, is_demanded: bool) -> Result<()> {
+        let row = [Keyring::demand_fresh_proofs(&self.client.broker_name(self.broker).await?, is_demanded)];
+        self.as_writer(async |writer: &Broker| Ok(writer.request().put(&row).await.map(drop)?)).await
+    }
+
     /// Has loads sealed to a random new key, which only peers that are enrolled now are granted.
     pub async fn replace_sealing_key(&self) -> Result<()> {
         self.seal_to(None).await
@@ -64,7 +73,16 @@ impl Root {
             }
             bail!("other commands keep replacing the sealing key")
         };
-        self.as_writer(work).await
+        self.as_writer(work).await?;
+        // A lease that misses the announcement began before its receipt came. Tokio's clock is monotonic.
+        let wait = Lease::TERM + LEASE_SLACK;
+        warn!(
+            "Waiting {} seconds, until no gateway can still seal a load to the old key. If this is cut short, run \
+             `harborline rekey --sealing-only`",
+            wait.as_secs()
+        );
+        tokio::time::sleep(wait).await;
+        Ok(())
     }
 
     /// Announces a new key, and returns false if another command has overtaken this one. A root key that has just

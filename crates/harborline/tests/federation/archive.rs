@@ -213,7 +213,7 @@ fn whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it() {
     });
     // Nothing is handed on until the dead heir has lapsed.
     federation.join("heir", "--broker b3").stop(rustix::process::Signal::KILL);
-    federation.run("revoke p3 --broker b3").says(0, "the archive's vaults");
+    assert!(federation.until_it_waits("revoke p3 --broker b3").contains("the archive's vaults"));
     federation.run("stop --dir p3").says(1, "vaults still need its pieces");
     eventually("it has handed them on", || {
         (0..8).for_each(|_| _ = peers[0].put(json!({"@b0/busy/key": "work"})));
@@ -238,7 +238,7 @@ fn a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_ha
         while ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(goal) {}
     };
     work(8);
-    federation.run("revoke p3 --broker b3").says(0, "is revoked");
+    assert!(federation.until_it_waits("revoke p3 --broker b3").contains("is revoked"));
     eventually("it knows that it is revoked", || {
         work(8);
         (federation.peers[3].get("/v1/status")["revoked"] == true).then_some(())
@@ -253,7 +253,7 @@ fn a_revoked_peer_is_not_stopped_while_it_has_seats_in_the_open_epoch() {
     let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 10000");
     let _heirs = [2, 3].map(|nth| federation.join(&format!("heir{nth}"), &format!("--broker b{nth}")));
     for nth in [2, 3] {
-        federation.out(&format!("revoke p{nth} --broker b{nth}"));
+        federation.until_it_waits(&format!("revoke p{nth} --broker b{nth}"));
         eventually("it knows that it is revoked", || {
             (federation.peers[nth].get("/v1/status")["revoked"] == true).then_some(())
         });
@@ -288,8 +288,8 @@ fn an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_k
     eventually("it has noted its enrolment", || federation.path("kiosk/enrolled").exists().then_some(()));
     let secrets = |name: &str| fs::read(federation.path(name).join("secrets.toml")).unwrap();
     let (seated, unseated) = (secrets("p3"), secrets("kiosk"));
-    federation.out("revoke p3 --broker b3");
-    federation.out("revoke kiosk --broker b0");
+    federation.until_it_waits("revoke p3 --broker b3");
+    federation.until_it_waits("revoke kiosk --broker b0");
     let work = || ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap();
     let revoked = ann.height();
     while work() < revoked + 200 {}
@@ -310,7 +310,7 @@ fn a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys(
     eventually("it has noted its enrolment", || federation.path("kiosk/enrolled").exists().then_some(()));
     let secrets = || fs::read(federation.path("kiosk/secrets.toml")).unwrap();
     let (keys, work) = (secrets(), || ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap());
-    federation.out("revoke kiosk --broker b0");
+    federation.until_it_waits("revoke kiosk --broker b0");
     let revoked = work();
     while work() < revoked + 100 {}
 

@@ -165,7 +165,7 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
     assert_eq!(refused, Some(client::Error::NotEnrolled));
 
     federation.run(&format!("get {SLOT} --dir ann")).says(0, LOAD);
-    federation.out("revoke ann");
+    federation.until_it_waits("revoke ann");
     let revoked = federation.peers[0].height();
     // The links that were let in before are still open.
     for link in &anns_links {
@@ -192,7 +192,7 @@ fn a_revoked_key_stops_reading_outside_the_pool_within_128_blocks_however_long_a
     link.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), link.links.key())));
     eventually("an enrolled key reads the load", || (link.ask(&read) == Ok(true)).then_some(()));
 
-    federation.out("revoke ann");
+    federation.until_it_waits("revoke ann");
     let last = federation.peers[0].height() + 128 + 8;
     while federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap() <= last {}
     assert_ne!(link.ask(&read), Ok(true), "it still reads");
@@ -203,7 +203,7 @@ fn a_peer_answers_strangers_if_its_owner_says_so() {
     let mut federation = Federation::start("--peers 1");
     let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
     // `dev` reads as this key to see that it is ready, and must then find another.
-    federation.out("revoke b0-writer");
+    federation.until_it_waits("revoke b0-writer");
     federation.stop(rustix::process::Signal::TERM);
     federation.resume();
     federation.stop(rustix::process::Signal::TERM);

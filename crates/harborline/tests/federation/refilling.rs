@@ -537,7 +537,7 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
     let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
     federation.out(&format!("enrol {card} --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
-    federation.out("revoke p3 --broker b3 --force");
+    federation.until_it_waits("revoke p3 --broker b3 --force");
     let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
     let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
         it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
@@ -572,7 +572,7 @@ fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u
     let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
     federation.out(&format!("enrol {card} --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
-    federation.out("revoke p3 --broker b3 --force");
+    federation.until_it_waits("revoke p3 --broker b3 --force");
     let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
     let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
         it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
@@ -586,7 +586,7 @@ fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u
     let running = federation.serving("peer --dir p4 --progress");
     let keys = || fs::read(federation.path("p4/secrets.toml")).ok();
     let (first_keys, peer) = (keys(), &federation.peers[0]);
-    federation.out("revoke p4 --broker b3 --force");
+    federation.until_it_waits("revoke p4 --broker b3 --force");
     wait_for_vault(&federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
     eventually("it knows that it is revoked", || {
         hurry(peer);

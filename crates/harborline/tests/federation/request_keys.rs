@@ -57,7 +57,7 @@ fn a_saved_request_is_not_disowned_because_its_peer_or_its_token_has_been_revoke
     let (status, again) = book(ann, &[KEYED, ("authorization", "Bearer revoked")]);
     assert_eq!((status, &again["result"]), (401, &json!("unknown")), "{again}");
 
-    federation.run("revoke p4 --broker b0").says(0, "");
+    federation.until_it_waits("revoke p4 --broker b0");
     let again = eventually("it can no longer read", || {
         Some(book(anns_other, &[KEYED]).1).filter(|answer| answer["result"] != "booked")
     });

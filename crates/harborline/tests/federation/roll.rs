@@ -22,6 +22,21 @@ impl Federation {
         ran.out.trim().to_owned()
     }
 
+    /// Runs `revoke` or `rekey` until all its writes are saved and it only waits for leases to end. This is for a test of
+    /// the very next blocks. Returns all that the command said.
+    pub fn until_it_waits(&self, words: &str) -> String {
+        use std::io::{BufRead, BufReader};
+        let piped = std::process::Stdio::piped;
+        let mut child = self.command(words).stdout(piped()).stderr(piped()).spawn().unwrap();
+        let (mut errors, mut said) = (BufReader::new(child.stderr.take().unwrap()), String::new());
+        let waits = |said: &str| said.contains("until no gateway can still seal");
+        while !waits(&said) && errors.read_line(&mut said).unwrap() > 0 {}
+        child.kill().unwrap();
+        said += &String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
+        assert!(waits(&said), "{said}");
+        said
+    }
+
     /// Runs the peer that `words` start, until it serves.
     pub fn serving(&self, words: &str) -> Running {
         let peer = Running::start(&mut self.command(words));
@@ -60,7 +75,7 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
         json!({"name": "ann", "present": true, "shards": 64}),
     );
     federation.run("revoke ann --broker b2").says(1, "no peer named ann");
-    federation.out("revoke ann --broker b1");
+    federation.until_it_waits("revoke ann --broker b1");
     federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
 
     let _kiosk = federation.join("kiosk", "--kiosk");
@@ -72,7 +87,7 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
 fn a_revoked_peer_refuses_to_read_freight_without_speaking_of_saving() {
     let federation = Federation::start("--peers 4 --shards 2");
     let _ann = federation.join("ann", "--kiosk");
-    federation.out("revoke ann");
+    federation.until_it_waits("revoke ann");
     // This receipt takes its client past the revocation.
     federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
     federation
@@ -153,7 +168,7 @@ fn one_machine_signs_a_brokers_landmarks_and_neither_an_invitation_nor_a_retired
         )
     };
     assert_eq!(holders(), ["p0"]);
-    federation.out("revoke p0 --broker b0");
+    federation.until_it_waits("revoke p0 --broker b0");
     eventually("the newest voter takes over", || (holders() == ["ann"]).then_some(()));
 }
 
@@ -334,7 +349,7 @@ fn every_founder_is_replaced_under_load_and_every_booking_reads_back() {
 fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
     let federation = Federation::start("--epoch-blocks 6 --shards 2");
     let asked = &federation.peers[3];
-    federation.out("revoke p0 --broker b0");
+    federation.until_it_waits("revoke p0 --broker b0");
     federation.run("revoke p1 --broker b1").says(1, "would stop the log");
     eventually("the revoked peer has no seat", || (!is_seated(asked, "p0")).then_some(()));
     federation.peers[0].kill();
@@ -345,7 +360,7 @@ fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
     let _successor = federation.join("heir", "--broker b0");
     let is_present = || federation.run("peers --broker b0 --json").json(0)["present"] == true;
     eventually("the successor has the seats", || (is_seated(asked, "heir") && is_present()).then_some(()));
-    federation.out("revoke p1 --broker b1");
+    federation.until_it_waits("revoke p1 --broker b1");
     federation.run("revoke p2 --broker b2").says(1, "--force");
     // That stops the log, perhaps before `revoke` could replace the sealing key.
     federation.out("retire p2 --broker b2 --force");
@@ -388,7 +403,7 @@ fn a_retired_peer_erases_its_keys_and_one_that_is_yet_to_be_enrolled_does_not() 
     let seeds = ["identity", "voting"].map(|name| retired.secret(name));
     eventually("it has noted its enrolment", || federation.path("p4/enrolled").exists().then_some(()));
     federation.out("stop --dir p4");
-    federation.out("revoke p4 --broker b0");
+    federation.until_it_waits("revoke p4 --broker b0");
     let (revoked, _retired) = (asked.height(), retired.restart());
     let is_held = |seed| holds(&federation.path("p4"), seed);
     assert!(seeds.iter().all(is_held));
@@ -413,7 +428,7 @@ fn a_revoked_peer_keeps_its_keys_while_its_pool_has_no_successor() {
     let (last, invite) = (&federation.peers[0], |words| federation.out(words));
     let _kiosk = federation.serving(&format!("join {} --dir kiosk --name kiosk", invite("invite --kiosk")));
     let key = last.secret("voting");
-    federation.out("revoke p0 --force");
+    federation.until_it_waits("revoke p0 --force");
     let revoked = last.height();
     while last.height() < revoked + 200 {
         federation.out("peers");

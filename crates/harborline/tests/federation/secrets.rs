@@ -150,7 +150,7 @@ fn revoke_shuts_a_peer_out_of_later_loads_however_often_it_is_run_and_retire_rep
     for name in (0..9).map(|nth| format!("stolen{nth}")) {
         federation.enrol_idle(&name, "");
         assert!(federation.opens_new_loads(&name));
-        federation.out(&format!("revoke {name}"));
+        federation.until_it_waits(&format!("revoke {name}"));
         assert!(!federation.opens_new_loads(&name), "a revoked peer opens later loads");
     }
     let after = federation.book_load(9, "L2", "p0");

@@ -225,7 +225,7 @@ fn revoke_does_not_stop_the_log_on_the_word_of_a_peer_that_is_behind() {
     let federation = Federation::start("--shards 2 --epoch-blocks 10000");
     let (behind, others) = federation.peers.split_last().unwrap();
     behind.kill();
-    federation.out("revoke p0 --broker b0");
+    federation.until_it_waits("revoke p0 --broker b0");
     others.iter().for_each(Peer::kill);
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));
@@ -293,7 +293,7 @@ fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_
     federation.out(&format!("enrol {card} --broker b0"));
     let bob = federation.serving("peer --progress --dir bob");
     eventually("it has noted its enrolment", || federation.path("bob/enrolled").exists().then_some(()));
-    federation.out("revoke bob --broker b0 --force");
+    federation.until_it_waits("revoke bob --broker b0 --force");
     eventually("it knows that it is revoked", || {
         others[0].put(json!({"@b0/busy/key": "work"}));
         let status = serde_json::from_str::<Value>(&federation.run("status --json --dir bob").out).ok()?;
@@ -330,7 +330,7 @@ fn paused_and_enrolled_by_another_broker(federation: &Federation) -> Running {
     enrol("b0");
     let bob = federation.serving("peer --progress --dir bob");
     eventually("it has noted its enrolment", || federation.path("bob/enrolled").exists().then_some(()));
-    federation.out("revoke bob --broker b0 --force");
+    federation.until_it_waits("revoke bob --broker b0 --force");
     eventually("it knows that it is revoked", || {
         federation.peers[0].put(json!({"@b0/busy/key": "work"}));
         let status = serde_json::from_str::<Value>(&federation.run("status --json --dir bob").out).ok()?;

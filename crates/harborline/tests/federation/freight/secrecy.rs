@@ -304,7 +304,7 @@ async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
     let booking = tokio::spawn(async move { freight.book(&request, Some("in")).await });
     let offer =
         eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).cloned());
-    federation.out("rekey new.root --broker b1");
+    federation.until_it_waits("rekey new.root --broker b1");
     *withheld.lock() = None;
     booking.await.unwrap().unwrap();
     let opened = opened_by_a_thief(&broker, sealing, &offer).await;
@@ -316,7 +316,8 @@ async fn a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_thoug
     let (federation, sealing) = before_a_rekey();
     federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 1}));
     federation.peers[0].appoint(wish("F", "12:00", 60, "L0"));
-    let programs = futures::future::join_all((0..4).map(|_| federation.lagging_program(1))).await;
+    let programs =
+        futures::future::join_all((0..4).map(|_| federation.program_lagging_through_rekey(1))).await;
     federation.out("rekey new.root --broker b1");
 
     let door = |clock| AppointmentRequest::new("F", &at(clock), 60, LOAD);

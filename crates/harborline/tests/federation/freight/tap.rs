@@ -93,6 +93,14 @@ impl Transport for Lag {
 impl Federation {
     /// Broker number `broker`'s program, which lags from now on, and the list of what it has sent since.
     pub(super) async fn lagging_program(&self, broker: usize) -> (Freight, Sent) {
+        self.program_lagging_for(broker, LAG_MAX).await
+    }
+
+    pub(super) async fn program_lagging_through_rekey(&self, broker: usize) -> (Freight, Sent) {
+        self.program_lagging_for(broker, client::Lease::TERM + LAG_MAX).await
+    }
+
+    async fn program_lagging_for(&self, broker: usize, longest: Duration) -> (Freight, Sent) {
         let (sent, stuck) = (Sent::default(), Arc::new(Mutex::new(None)));
         let lag = |network| Lag(Tap { network, sent: sent.clone(), delay: Duration::ZERO }, stuck.clone());
         let client = Client::connect_through(self.client_config(), lag).unwrap();
@@ -101,7 +109,7 @@ impl Federation {
         *stuck.lock() = Some(height.max(client.tip().height));
         sent.lock().clear();
         tokio::spawn(async move {
-            tokio::time::sleep(LAG_MAX).await;
+            tokio::time::sleep(longest).await;
             *stuck.lock() = None;
         });
         (freight, sent)

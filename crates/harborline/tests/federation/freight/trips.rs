@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use client::Booking;
-use freight::AppointmentRequest;
+use freight::{AppointmentRequest, MoveRequest};
 use proofs::codec::encode;
 use protocol::keeper;
 use protocol::message::{Message, Question};
 
 use super::tap::Sent;
-use super::{at, plan};
+use super::{at, plan, wish};
 use crate::harness::Federation;
 
 /// Each message is held this long, so one that waited for another's answer is sent at least this much later.
@@ -82,7 +82,7 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
         "open key {open}, held key {held}, new facility {at_new_facility}, known facility {at_known_facility}"
     );
     assert!(open >= 2, "a key takes a read and a submission");
-    assert!(at_new_facility <= held + 1 && at_known_facility <= open + 1);
+    assert!(at_new_facility <= held + 1 && at_known_facility <= open);
 
     let sent = sent.lock();
     let submitted = sent.iter().flat_map(|(_, message)| match message {
@@ -97,4 +97,73 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
         (1, 1, 0)
     );
     assert!(bytes < 1000, "{bytes}");
+}
+
+/// Whether `work` sends a proof of freshness.
+async fn proves_freshness<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> bool {
+    sent.lock().clear();
+    Box::pin(work).await.unwrap();
+    sent.lock().iter().any(|(_, message)| match message {
+        Message::Submit { transactions, .. } => {
+            let mut offers = transactions.iter().map(|each| each.transaction.offer());
+            offers.any(|offer| offer.names().count() == 0 && offer.claims.is_none())
+        }
+        _ => false,
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_first_booking_proves_freshness_unless_either_broker_demands_it() {
+    let federation = Federation::start("--peers 2");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F0", plan(&["1-9"]));
+    federation.peers[1].expect(200, "PUT /v1/facilities/F1", plan(&["1-9"]));
+    let (client, sent) = federation.tapped_client(Duration::ZERO);
+    let programs = [federation.program(&client, 0).await.1, federation.program(&client, 1).await.1];
+    let book = async |broker: usize, facility, key: Option<&str>| {
+        let request = AppointmentRequest::new(facility, &at("08:00"), 60, &rand::random::<u64>().to_string());
+        programs[broker].book(&request, key).await
+    };
+    assert!(proves_freshness(&sent, book(1, "F0", Some("first"))).await);
+    assert!(!proves_freshness(&sent, book(1, "F0", Some("second"))).await);
+    assert!(!proves_freshness(&sent, book(1, "F0", None)).await);
+    let id = book(1, "F0", None).await.unwrap().value.id;
+    let to = MoveRequest { start: at("11:00"), door: None, minutes: None, replaces: None };
+    assert!(!proves_freshness(&sent, programs[1].move_to(&id, &to, Some("move"))).await);
+    assert!(!proves_freshness(&sent, programs[1].cancel(&id, None, Some("cancel"))).await);
+
+    // The choice outlasts a later change of key.
+    for (flag, is_demanded) in [("--fresh-proofs true", true), ("", true), ("--fresh-proofs false", false)] {
+        federation.until_it_waits(format!("rekey --sealing-only --broker b0 {flag}").trim());
+        client.fresh_height().await.unwrap();
+        assert_eq!(proves_freshness(&sent, book(1, "F0", None)).await, is_demanded);
+        assert_eq!(proves_freshness(&sent, book(0, "F1", Some(&format!("own{flag}")))).await, is_demanded);
+        assert!(!proves_freshness(&sent, book(1, "F1", None)).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_rests_on_the_lease_of_a_program_that_lags() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for (facility, is_keyed) in [("F", false), ("G", true)] {
+        let request = |clock| AppointmentRequest::new(facility, &at(clock), 60, "L");
+        let (lagging, _) = federation.lagging_program(1).await;
+        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A"]));
+        lagging.book(&request("06:00"), is_keyed.then_some("new")).await.expect("the facility exists");
+
+        let id = owner.appoint(wish(facility, "08:00", 60, "L0"));
+        let (lagging, _) = federation.lagging_program(1).await;
+        owner.expect(200, &format!("DELETE /v1/appointments/{id}"), serde_json::Value::Null);
+        lagging.book(&request("08:00"), is_keyed.then_some("freed")).await.expect("the door is free");
+    }
+
+    owner.expect(200, "PUT /v1/facilities/H", plan(&["A", "B"]));
+    let (lagging, _) = federation.lagging_program(1).await;
+    acme.ask(
+        "POST /v1/appointments",
+        &[("idempotency-key", "twin")],
+        &wish("H", "08:00", 60, "L").to_string(),
+    );
+    let again = lagging.book(&AppointmentRequest::new("H", &at("08:00"), 60, "L"), None).await;
+    assert!(again.unwrap().is_repeat, "a twin was booked");
 }

@@ -1,0 +1,32 @@
+# One trip through the log for a booking
+
+**The problem.** On claims, an appointment's median wait at a light load was still 3.3 times a plain booking's. Each booking first sent an empty transaction to prove
+its reads fresh, only so that no load is sealed to a key that `rekey` has replaced. Even a transaction that conflicts is seen, so the seats' check comes too late.
+A booking also read its own sealing key a round early, since a keeper must not be asked for a marker's name under a stolen key.
+
+| option | trips | why not |
+| --- | --- | --- |
+| A proof for each booking | over 2 | The wait. It stays, for brokers that run `rekey --sealing-only --fresh-proofs true` |
+| No proof | 1 | Liars could hold a gateway at an old key for ever |
+| Seal the load in a second transaction | 1 to the answer | A confirmed booking could lose its load |
+| **A lease of a minute, which `rekey` waits out** | 1 | Chosen. It rests on clocks, but only secrecy does, and no answer |
+
+Any receipt renews the lease, so a busy gateway sends no proofs. An idle one sends one every 45 to 50 s, for an hour.
+
+**What the proof had also been doing.** Each of these needed a rule of its own once it went.
+
+- A request with no key finds an identical appointment by reading. On an old read it would book a twin of one that was just made under a request key.
+  Its first attempt now conflicts with any new row of its own broker's in those pages. That receipt is a proof, so the second attempt has no such guard.
+- "In the past" is judged by the newest header, which may be a minute old. A booking that starts within two minutes still proves freshness.
+- A repeat's `current` was read at the proof's height. It now gets a proof of its own.
+
+**Details that matter.**
+
+- An attempt keeps the lease that it began with. On a busy gateway the newest lease is often above the attempt's reads, and would send it back for a proof.
+- Headers' dates are compared with the receipt's date, and not with the wall clock. Otherwise a laptop whose clock is a minute slow would never have a lease.
+- The broker's own key is remembered with its lease, but only as a hint of which rows to fetch. The transaction still reads the announcement and depends on it.
+  A gateway that has not booked for a minute reads in two rounds.
+- The opt-out is a row beside the announcement, and not a word in it. So it outlasts `revoke`, and 882db9df still parses the announcement.
+- A proof made within the request always counts, as before, so that a wild clock costs a trip and cannot stop bookings.
+
+**The price.** `revoke` and `rekey` take 61 s longer. The revocation itself still holds from the next block. [threats.md](../docs/threats.md#sealed-loads) has the frozen machine.
