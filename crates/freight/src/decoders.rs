@@ -7,6 +7,7 @@ use crate::booked::{Booked, MovedTo};
 use crate::frozen::{self, Recorded};
 use crate::load::Load;
 use crate::name::{Id, Name};
+use crate::pair::PairKeys;
 use crate::plan::Schedule;
 use crate::run::Run;
 use crate::site::Published;
@@ -37,7 +38,9 @@ pub fn row(row: &Row, start: &str) -> bool {
     _ = keys::confers_ownership(&row.key);
     _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
     _ = crate::notice::Notice::parse(value.as_bytes());
-    let seal = |recipient| sealing::seal(&row.key, b"load", &[recipient]);
+    let seal = |to| {
+        (sealing::seal(&row.key, b"grant", &[to]), PairKeys::default().seal(&row.key, b"load", &key, to))
+    };
     let plan = Published::parse(&facility(), row.clone());
     let at = Minute::stored(start).unwrap_or(Minute::HORIZON);
     _ = plan.as_ref().map(|plan| plan.earlier_clocks.shift(&plan.schedule, at, proofs::Time(0)));
@@ -50,6 +53,7 @@ pub fn row(row: &Row, start: &str) -> bool {
         | Id::held_in(value).is_some()
         | keyring::parse_recipient(&text).map(seal).is_some()
         | key.open(&row.key, value).is_some()
+        | PairKeys::default().open(&row.key, value, std::slice::from_ref(&key)).is_some()
         | Load::parse(value.as_bytes()).is_some()
 }
 
@@ -58,9 +62,12 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     let plan = from_slice(plan).ok().and_then(|plan: crate::Plan| plan.tidied(&[]).ok());
     let schedule = plan.and_then(|plan| Schedule::new(facility(), plan).ok());
     let book = |start: &str, minutes| schedule.as_ref().is_some_and(|it| try_to_book(it, start, minutes));
-    let (place, own) = (frozen::plan_key(&facility()), || SealingKey::from_seed([1; 32]).public());
-    let seal =
-        |load: &str, details| Load::new(load, details).map(|load| load.seal(&place, [own(); 2])).is_ok();
+    let (place, own) = (frozen::plan_key(&facility()), SealingKey::from_seed([1; 32]));
+    let seal = |load: &str, details| {
+        Load::new(load, details)
+            .map(|load| load.seal(&place, &PairKeys::default(), &own, own.public()))
+            .is_ok()
+    };
     let (appointment, space) = (from_slice::<AppointmentRequest>(bytes), from_slice::<SpaceRequest>(bytes));
     let text = String::from_utf8_lossy(bytes);
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))

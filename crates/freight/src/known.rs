@@ -10,6 +10,7 @@ use proofs::claims::{self, Page};
 use crate::SealingKey;
 use crate::frozen::Cells;
 use crate::owner::Title;
+use crate::pair::PairKeys;
 use crate::site::Site;
 
 #[derive(Default)]
@@ -24,7 +25,8 @@ pub struct Known {
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them.
     pub cells: Cache<(claims::Name, [Page; 2]), Arc<[Cells]>, 2048>,
-    /// The text of small loads, by a hash of their keys and ciphertexts.
+    pub pairs: PairKeys,
+    /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
 }
 

@@ -50,6 +50,7 @@ mod notice;
 mod number;
 mod old_receipt;
 mod owner;
+mod pair;
 mod plan;
 mod receipt;
 mod repeat;

@@ -11,7 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::booked::Booked;
 use crate::error::require;
 use crate::name::Id;
-use crate::{Error, Freight, Keyring, keys, sealing};
+use crate::pair::PairKeys;
+use crate::{Error, Freight, Keyring, SealingKey, keys};
 
 /// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
 pub type Details = serde_json::Map<String, serde_json::Value>;
@@ -83,10 +84,10 @@ impl Load {
         Self::within_limits(&load, Some(&details)).ok()
     }
 
-    pub fn seal(&self, place: &Key, recipients: [PeerKey; 2]) -> Value {
+    pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {
         let mut text = crate::freight::json(self).into_bytes();
         text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
-        sealing::seal(place, &text, &recipients)
+        pairs.seal(place, &text, own, owner)
     }
 
     /// The fields of an answer, which are null for a load that this broker cannot open.
@@ -95,8 +96,8 @@ impl Load {
     }
 }
 
-/// Each load takes a key exchange. So small ones are remembered, and many are opened on a few other threads, where they
-/// hold up no booking.
+/// Each of version 1's loads takes a key exchange, so small ones are remembered. A rival can make any load take one, so many
+/// are opened on a few other threads, where they hold up no booking.
 async fn open_each(
     freight: Freight,
     keyring: Arc<Keyring>,
@@ -107,6 +108,9 @@ async fn open_each(
     const THREADS: usize = 4;
     let open = move |each: &Option<(Key, Value)>| {
         let (place, sealed) = each.as_ref()?;
+        if let Some(text) = freight.known().pairs.open(place, sealed, keyring.keys()) {
+            return Load::parse(&text);
+        }
         let (known, digest) = (&freight.known().loads, proofs::Hash::of("opened load", &(place, sealed)));
         if let Some(text) = known.get(&digest) {
             return Load::parse(&text);

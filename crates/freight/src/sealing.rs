@@ -1,4 +1,5 @@
 //! Encryption to a few recipients: ChaCha20-Poly1305 under a fresh key, which HPKE (RFC 9180) wraps for each.
+//! Grants are sealed so, as were the loads of protocol version 1. [`crate::pair`] seals loads now.
 //!
 //! A recipient is an Ed25519 key in its X25519 form, so a peer can be sent a secret knowing only its enrolled key.
 //! Every ciphertext is bound to the store's key that it is written under, and opens nowhere else.
@@ -54,6 +55,12 @@ impl SealingKey {
     /// What others seal to.
     pub fn public(&self) -> PeerKey {
         self.key.peer_key()
+    }
+
+    /// The X25519 secret that this key shares with `other`, unless that is no recipient.
+    pub(crate) fn exchange_with(&self, other: PeerKey) -> Option<[u8; 32]> {
+        let other = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        Some(other.to_montgomery().mul_clamped(self.exchange).to_bytes())
     }
 
     /// What `sealed` holds, if it was sealed to this key to be stored under `place`.

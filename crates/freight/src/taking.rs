@@ -166,7 +166,7 @@ impl Freight {
         }
         let own = self.present_key(tx, ask).await?;
         self.check_recent(tx, &owner).await?;
-        let sealed = load.seal(&place, [own.public(), self.recipient(tx, resource.owner).await?]);
+        let sealed = load.seal(&place, &self.known().pairs, &own, self.recipient(tx, resource.owner).await?);
         let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
         let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
         if ask.key.is_none() {
