@@ -4,10 +4,10 @@
 //! what is held: only the claims do.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::Value;
 use proofs::claims::{self, Page};
 use proofs::codec::{self, List};
 use proofs::row::Row;
-use proofs::{Value, registry};
 
 /// The first byte of a record. Any other result that a marker stores is JSON, which never starts so.
 const FORMAT: u8 = 2;
@@ -17,8 +17,6 @@ const FORMAT: u8 = 2;
 pub struct Booked {
     pub tag: claims::Tag,
     pub name: claims::Name,
-    /// By name, since a restore may number the brokers otherwise.
-    pub owner: registry::Name,
     pub pages: List<Page, 2>,
     /// The load, sealed for the record's key.
     pub sealed: Value,

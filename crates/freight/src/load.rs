@@ -21,7 +21,7 @@ const LOAD_BYTES_MAX: usize = 200;
 const DETAILS_BYTES_MAX: usize = 8 << 10;
 /// JSON parsers give up at about 128 levels, and details lie a few levels down in an answer.
 const DETAILS_DEPTH_MAX: usize = 32;
-/// A sealed load's length shows only how many of these it fills.
+/// A sealed load's length shows only how many of these it fills, or that it fits in half of one, as most do.
 const PADDING_BYTES: usize = 256;
 /// A rival decides how many loads a day has and how large they are, so no one deadline covers more than these.
 const READ_AT_ONCE: usize = 256;
@@ -86,7 +86,8 @@ impl Load {
 
     pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {
         let mut text = crate::freight::json(self).into_bytes();
-        text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
+        let step = if text.len() <= PADDING_BYTES / 2 { PADDING_BYTES / 2 } else { PADDING_BYTES };
+        text.resize(text.len().next_multiple_of(step), b' ');
         pairs.seal(place, &text, own, owner)
     }
 

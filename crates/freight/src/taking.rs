@@ -168,7 +168,7 @@ impl Freight {
         self.check_recent(tx, &owner).await?;
         let sealed = load.seal(&place, &self.known().pairs, &own, self.recipient(tx, resource.owner).await?);
         let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
-        let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
+        let record = Booked { tag: id.tag(), name: resource.name.clone(), pages, sealed }.to_result();
         if ask.key.is_none() {
             if tx.was_written(&place).await? {
                 return Err(Error::Conflict(format!(

@@ -68,7 +68,10 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     let appointment = async |attempt: usize| {
         freight
             .book(
-                &AppointmentRequest::new(&format!("F{attempt}"), &at("08:00"), 90, "L"),
+                &AppointmentRequest {
+                    details: serde_json::json!({"notes": "n".repeat(58)}).as_object().cloned(),
+                    ..AppointmentRequest::new(&format!("F{attempt}"), &at("08:00"), 90, "L1234567")
+                },
                 Some(&rand::random::<u64>().to_string()),
             )
             .await
@@ -91,12 +94,12 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     });
     let booking = submitted.map(|each| &each.transaction).find(|it| it.name_count() > 0).unwrap();
     let (offer, bytes) = (booking.offer(), encode(booking).len());
-    println!("any of 60 doors takes {bytes} bytes");
+    println!("any of 60 doors, with 70 bytes of details, takes {bytes} bytes");
     assert_eq!(
         (offer.claims.as_ref().unwrap().takes.len(), offer.common.writes.len(), offer.holders.len()),
         (1, 1, 0)
     );
-    assert!(bytes < 1000, "{bytes}");
+    assert!(bytes <= 550, "{bytes}");
 }
 
 /// Whether `work` sends a proof of freshness.
