@@ -15,6 +15,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [claims](claims.md) | Reservations that seats decide without rows |
 | [one-trip](one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
+| [pair-keys](pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [range-reads](range-reads.md), [views-by-replay](views-by-replay.md) | A page of claims in one round trip, and lists, feeds and receipts that replay it |
