@@ -21,3 +21,6 @@ repeat. A random one adds 12 to 24 bytes. AES-SIV needs none, and shows only tha
 
 **Padding.** Text is padded to 128 bytes if it fits, and else to a multiple of 256 as before. Rivals learn one more bit of a short load's length. With 256 the budget cannot be met.
 The record also lost its owner's name, which no reader used.
+
+**What it gained.** A signed booking of any of 60 doors, with 70 bytes of details and two-letter names, is 529 bytes. Longer names of brokers and facilities add to that. `scripts/appointments` gave 397 bytes of a block's body
+for each booking, against 677. By arithmetic the pair's key saves 130 and the padding 128. The machine was too busy to show a change in CPU time.
