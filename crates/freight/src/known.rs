@@ -7,12 +7,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofs::claims::{self, Page};
 
+use crate::SealingKey;
 use crate::frozen::Cells;
 use crate::owner::Title;
+use crate::pair::PairKeys;
 use crate::site::Site;
 
 #[derive(Default)]
 pub struct Known {
+    /// The broker's announced sealing key, and the lease that it was last read under.
+    pub present_key: Mutex<Option<(SealingKey, client::Lease)>>,
     /// By name, and for a trailer by the page of its run. A deed is permanent.
     pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
     /// Version 1's deeds whose writer is the first that they had.
@@ -21,7 +25,8 @@ pub struct Known {
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them.
     pub cells: Cache<(claims::Name, [Page; 2]), Arc<[Cells]>, 2048>,
-    /// The text of small loads, by a hash of their keys and ciphertexts.
+    pub pairs: PairKeys,
+    /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
 }
 
