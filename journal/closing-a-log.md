@@ -37,7 +37,7 @@ only if its registry then hashes to its header's. Skipping the check would have 
 - **A restore gave a rival's late deed the loads.** Version 2 does not go by rows alone: it books nothing where a frozen deed is later than another broker's plan, and an import put both at
   one position. Giving the deed back to the plan's holder, as for version 1, would orphan the releases in the rival's folder. So a frozen row's old height becomes its index.
 - **Left:** a rival that wrote both plan and deed anew, after a thief had deleted them, is known only by the deed's first writer. An export has that write's height and not its writer, and refusing every
-  rewritten deed would shut honest owners out.
+  rewritten deed would shut honest owners out. [A narrower refusal](freight-on-claims.md#what-was-tried-against-it) now covers it.
 - **A recovery that accepted `unproved` still took bare read heights,** though a liar may have hidden blocks. The flag now clears `keeps_heights`.
 - Held: keyed appointments that raced the close, each sent by two callers, were restored exactly if they were confirmed. Claims, moves, a cancellation, a bar and an expulsion outlasted two restores.
 - `dev --import` loses no documented use: 882db9df also refused rows of brokers with other names than b0, b1 and so on.

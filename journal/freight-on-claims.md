@@ -45,8 +45,29 @@ So the plan keeps its last eight earlier clocks, each with the time until which 
 Three nested loops retried a write: for conflicts, for storing a refusal, and for a marker whose name had changed. The marker is now named inside each attempt, and one loop does the rest.
 A booking proves freshness before it reads, where it used to read, seal and sign, and then throw that away.
 
+## What was tried against it
+
+| attack | what happened | the rule now |
+| --- | --- | --- |
+| A facility of version 1 is deleted with its deed, and made again | a door was booked twice, and a cancellation made meanwhile was forgotten | cells count under any owner, at one cached listing for each name; that cancellation is refused |
+| A thief deletes plan and deed. A rival writes only the plan, or has a late deed, or makes the name after the switch | loads were sealed to the rival, which 882db9df refused | the maker is the first writer of either key, deleted or not |
+| The same, and then a restore | the same | an import marks a deed that was written after the first write of a plan that was itself replaced. Marking every rewritten deed would shut out an owner whose plan proves it. An honest owner that remade both does lose the name |
+| A key that version 1 stored in quotes is retried bare | a second door was booked | a log that may have old rows also reads the quoted name, which is one more key in the same round |
+| A repeat has a range, a contradictory zone or a huge number | 422, though it was saved | such text is parsed as version 1 did, and refused once the key is shown unused |
+| A liar claims a lane beyond a run's size | the run showed 6 pallets of 4 | a run's lanes are those held when it was saved, and the lowest others. Ranking claims by age or by lane would let the liar displace an honest booking |
+| A thief writes another valid record over one, or deletes the list of pages | the appointment left every list | a row that no transaction of the appointment wrote sends the reader to the broker's copies of its claims |
+| A liar claims the lane that an old door borrows | it got a receipt for that door | only cells can be on a borrowed lane |
+| A rival left 1,000 cells at invented doors | every booking and search read 1,000 records | they read only cells at doors that have lanes |
+| A move overtakes a stranding note | the feed ended on `stranded` | the owner reads those pages again, and retracts |
+
+These held, by reading. A receipt's `before` only ends its tenure earlier, and `skips_evicted` refuses any time before the page's last eviction, so two receipts cannot overlap on a named lane.
+A snapshot drops later rows only from ranges whose rows never change, and the scan cache dies with its client, which has one genesis. Two edits of a plan conflict, and the later is decided again.
+A trailer's deed takes no old run from its owner, however far off that run is.
+
 ## What is left
 
-- The search for owners is gone, but for one check: a deed of version 1 that was written twice costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.
+- An import keeps no position for a run's row, so a liar's claim beyond the size shows as a booking after a restore. It also drops a list of pages that a thief had deleted, which hides that moved appointment from its holder's lists.
+- A rival's old cell of the other length, with a false record, makes an honest appointment `disputed` until the rival leaves. 882db9df settled that by fetching old plans.
+- The search for owners is gone, but for one check: a deed of version 1 that was written twice, or a plan that is older than its deed, costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.
 - Version 1 gave a trailer no owner, so a new deed looks only at old runs within 31 days of today and of the new run.
 - A booking reads its own sealing key one round before its record. See [repeats](repeated-requests.md).

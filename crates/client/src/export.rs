@@ -162,7 +162,8 @@ pub fn read<E: From<BadProof> + From<io::Error>>(
 }
 
 /// Reads what follows the [`Front`], with the rows as a new federation is to have them: only markers that were tampered
-/// with differ. Each comes with the height of its key's first write. `table` is the root in the front's header.
+/// with differ, and a deleted key is given with no value. Each comes with the height of its key's first write.
+/// `table` is the root in the front's header.
 pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
     input: impl Read,
     table: proofs::Hash,
@@ -170,8 +171,7 @@ pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
 ) -> Result<(), E> {
     read_shards(input, table, |row: Row, first| {
         let was_rewritten = first < row.position.height;
-        let row = crate::once::restored(row, was_rewritten);
-        if row.value.is_some() { found(row, first) } else { Ok(()) }
+        found(crate::once::restored(row, was_rewritten), first)
     })
 }
 

@@ -154,12 +154,9 @@ impl Request<'_> {
                         )
                     })),
                     None => {
-                        let marker = |spelling| Ok(Marker::new(marker_key(broker_name, spelling)?, forms));
-                        Vec::from_iter(name.spellings())
-                            .into_iter()
-                            .rev()
-                            .map(marker)
-                            .collect::<Result<_, Error>>()?
+                        let spellings = name.spellings(broker.client.may_have_old_rows()).into_iter().rev();
+                        let places = spellings.map(|spelling| marker_key(broker_name, &spelling));
+                        places.map(|place| Ok(Marker::new(place?, forms))).collect::<Result<_, Error>>()?
                     }
                 };
                 let places = Vec::from_iter(markers.iter().map(|marker| marker.key.clone()));
@@ -221,6 +218,11 @@ impl Request<'_> {
 }
 
 impl Client {
+    /// Whether the store may have rows that protocol version 1 wrote.
+    pub fn may_have_old_rows(&self) -> bool {
+        self.genesis().may_have_old_rows(&self.tip())
+    }
+
     /// The row that first gave a value to the key whose row is now `newest`. Unless that is `newest` itself, it takes a block.
     pub async fn first_row(&self, newest: &Row) -> Result<Option<Row>, Error> {
         let history = self.history(&newest.key, newest.position.height).await?;

@@ -17,7 +17,8 @@ impl<'a> RequestKey<'a> {
         let canonical = unquote(typed.trim()).map_or(Cow::Borrowed(typed.trim()), Cow::Owned);
         if canonical.is_empty() {
             return Err(Error::BadRequest(
-                "the request key is empty, as an unset variable would leave it. Give a key that is unique to this request",
+                "the request key is empty, as an unset variable would leave it. Give a key that is unique to this request. \
+                 If it was sent so before the upgrade it may have been saved, so look for it first",
             ));
         }
         Ok(Self { typed, canonical })
@@ -28,10 +29,17 @@ impl<'a> RequestKey<'a> {
         &self.canonical
     }
 
-    /// The spellings under which a result may be stored already, in the order to look for one. The last is
-    /// [`Self::as_str`]. The first release stored each key as it was typed.
-    pub fn spellings(&self) -> impl Iterator<Item = &str> {
-        (self.typed != self.canonical).then_some(self.typed).into_iter().chain([self.as_str()])
+    pub fn as_typed(&self) -> &'a str {
+        self.typed
+    }
+
+    /// The spellings under which a result may be stored already. The last is [`Self::as_str`]. The first release stored
+    /// each key as it was typed, so a log that `may_have_old_rows` may have the key in quotes.
+    pub fn spellings(&self, may_have_old_rows: bool) -> Vec<Cow<'_, str>> {
+        let quoted = || format!("\"{}\"", self.canonical.replace('\\', r"\\").replace('"', "\\\""));
+        let quoted = may_have_old_rows.then(quoted).filter(|quoted| quoted != self.typed);
+        let typed = (self.typed != self.canonical).then_some(self.typed.into());
+        typed.into_iter().chain(quoted.map(Cow::Owned)).chain([self.as_str().into()]).collect()
     }
 }
 
@@ -54,8 +62,12 @@ mod tests {
 
     #[test]
     fn quotes_and_outer_spaces_make_no_new_request_key_and_an_empty_one_is_refused() {
-        let spellings =
-            |typed| Vec::from_iter(RequestKey::parse(typed).unwrap().spellings().map(String::from));
+        let spellings = |typed| {
+            Vec::from_iter(RequestKey::parse(typed).unwrap().spellings(false).into_iter().map(String::from))
+        };
+        for typed in [r#"53" a\b"#, r#""53\" a\\b""#] {
+            assert_eq!(RequestKey::parse(typed).unwrap().spellings(true), [r#""53\" a\\b""#, r#"53" a\b"#]);
+        }
         assert_eq!(spellings("L1 in"), ["L1 in"]);
         assert_eq!(spellings(r#""L1 in""#), [r#""L1 in""#, "L1 in"]);
         assert_eq!(spellings(" L1 in\n"), [" L1 in\n", "L1 in"]);

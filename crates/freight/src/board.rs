@@ -15,7 +15,7 @@ use crate::holding::Stretch;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::site::Published;
-use crate::survey::Survey;
+use crate::survey::{Doors, Survey};
 use crate::time::{DAY_MINUTES, Span, parse_day};
 use crate::{Error, Facility, Freight, Holding, State, frozen};
 
@@ -99,10 +99,11 @@ impl Freight {
         facility: &str,
         day: Date,
         [before, after]: [u32; 2],
+        doors: Doors,
     ) -> Result<(Survey, Published, BTreeSet<BrokerId>), Error> {
         let (id, utc) = (Name::new("facility", facility)?, Span::of_day(day, &TimeZone::UTC));
         let span = Span { start: utc.start.minus(before + 14 * 60), end: utc.end.plus(after + 12 * 60) };
-        let survey = self.survey(&self.snapshot().await?, &id, span).await?;
+        let survey = self.survey(&self.snapshot().await?, &id, span, doors).await?;
         let holders = survey.views.iter().flat_map(View::live).map(|claim| claim.holder);
         let brokers = BTreeSet::from_iter(holders.chain([survey.site.resource().owner]));
         let (published, expelled) =
@@ -115,7 +116,8 @@ impl Freight {
     pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
         let day = parse_day(day)?;
         // An appointment that crosses midnight is shown whole.
-        let (survey, published, expelled) = self.survey_day(facility, day, [DAY_MINUTES; 2]).await?;
+        let (survey, published, expelled) =
+            self.survey_day(facility, day, [DAY_MINUTES; 2], Doors::All).await?;
         let (schedule, owner, height) =
             (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
@@ -197,7 +199,7 @@ impl Freight {
             (parse_day(day)?, moving.and_then(Id::parse).map(|id| (self.broker_id(), id.tag())));
         let reach = minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES);
         let (survey, Published { schedule, .. }, expelled) =
-            self.survey_day(facility, day, [0, reach]).await?;
+            self.survey_day(facility, day, [0, reach], Doors::Named).await?;
         let (whole, minutes) =
             (Span::of_day(day, &schedule.zone), minutes.unwrap_or(schedule.plan.slot_minutes));
         schedule.check_length(minutes)?;

@@ -17,7 +17,7 @@ use crate::name::{Id, Name};
 use crate::repeat::{self, PLACED};
 use crate::site::no_facility;
 use crate::story::Placed;
-use crate::survey::Survey;
+use crate::survey::{Doors, Survey};
 use crate::write::{Ask, Decision, Written};
 use crate::{Appointment, Details, Error, Freight, Saved, SealingKey, keys};
 
@@ -85,10 +85,12 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Appointment>, Error> {
         let facility = &Name::new("facility", &request.facility)?;
-        let load = &Load::new(&request.load, request.details.as_ref())?;
-        let wanted = &Wanted::parse(&request.start, Some(request.minutes), request.door.as_deref())?;
+        let mut parsing = self.parsing(request_key);
+        let load = &parsing.load(&request.load, request.details.as_ref())?;
+        let wanted =
+            &Wanted::parse(&mut parsing, &request.start, Some(request.minutes), request.door.as_deref())?;
         let parsed = ("book", facility.folded(), wanted.canonical(), load);
-        let ask = &Ask::new(request_key, &parsed, &("book", request))?.sealing();
+        let ask = &Ask::new(request_key, &parsed, &("book", request))?.after(parsing).sealing();
 
         let body =
             |tx: Tx| Box::pin(async move { self.decide_booking(&tx, ask, facility, wanted, load).await });
@@ -121,8 +123,11 @@ impl Freight {
         let owner = self.name_of(title.ok_or_else(|| no_facility(facility))?.resource.owner).await?;
         let mut id = ids(ask, &secret).next().expect("there is no last id");
         let rest = [keys::record(self.broker_name(), id), keys::seal_to(&owner)];
-        let (survey, ()) =
-            try_join(self.survey(snapshot, facility, wanted.span()), tx.prefetch(&rest).err_into()).await?;
+        let (survey, ()) = try_join(
+            self.survey(snapshot, facility, wanted.span(), Doors::Named),
+            tx.prefetch(&rest).err_into(),
+        )
+        .await?;
 
         if ask.key.is_none() {
             if let Some(placed) = Box::pin(self.identical(tx, &survey, wanted, load)).await? {

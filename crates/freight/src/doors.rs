@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::load::Load;
 use crate::name::{Id, Name};
+use crate::outdated::Parsing;
 use crate::plan::Schedule;
 use crate::site::Published;
 use crate::survey::Survey;
@@ -41,9 +42,14 @@ pub struct Placing {
 }
 
 impl Wanted {
-    pub fn parse(start: &str, minutes: Option<u32>, door: Option<&str>) -> Result<Self, Error> {
+    pub fn parse(
+        parsing: &mut Parsing,
+        start: &str,
+        minutes: Option<u32>,
+        door: Option<&str>,
+    ) -> Result<Self, Error> {
         Ok(Self {
-            start: Minute::parse(start)?,
+            start: parsing.or(Minute::parse(start), || Minute::stored(start))?,
             minutes,
             door: door.map(|door| Name::new("door", door)).transpose()?,
         })

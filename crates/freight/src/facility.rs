@@ -135,18 +135,13 @@ impl Freight {
     ) -> Result<Saved<Facility>, Error> {
         let (name, verb) = (&Name::new("facility", id)?, replaces.qualify("put facility"));
         let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
-        let tidied = match self.tidy_plan(id, plan, request_key).await.and_then(check) {
-            // Version 1 took some plans that are now refused, and this may repeat one that it saved.
-            Err(refusal @ Error::Invalid(_)) if request_key.is_some() && check(plan.clone()).is_ok() => {
-                Err(refusal)
-            }
-            tidied => Ok(tidied?),
-        };
-        let parsed = (&verb, name.folded(), tidied.as_ref().unwrap_or(plan), stranding);
-        let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?;
+        let (tidied, mut parsing) = (self.tidy_plan(id, plan, request_key).await, self.parsing(request_key));
+        let tidied = parsing.or(tidied.and_then(check), || check(plan.clone()).ok())?;
+        let parsed = (&verb, name.folded(), &tidied, stranding);
+        let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?.after(parsing);
         let edit = Edit {
             id: name,
-            plan: &|_| tidied.clone(),
+            plan: &|_| Ok(tidied.clone()),
             replaces,
             stranding,
             is_blind: replaces == Replaces::Any,
@@ -267,6 +262,7 @@ impl Freight {
             has_told_all = notes.len() <= NOTES_AT_ONCE && (excludes_races || !may_strand);
             claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
+            self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
             claims.deeds = List::first_of([resource.name.clone()]);
         }
 

@@ -12,14 +12,14 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::claims::{Area, Label, Lane, LaneNames, Old, Page, Resource, Tag};
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Height, Key, Protocol};
+use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::freight::from_row;
 use crate::keys::{folder, key};
 use crate::name::{Id, Name};
 use crate::owner::Title;
-use crate::site::Published;
+use crate::site::{Published, Site};
 use crate::time::{DAY_MINUTES, Minute, Span};
 use crate::{Error, Freight, State};
 
@@ -161,6 +161,16 @@ pub fn is_record(key: &Key) -> bool {
         && ["/.freight/appointments/", "/.freight/days/"].iter().any(|folder| own.starts_with(folder))
 }
 
+impl Era {
+    pub fn of(genesis: &Genesis, header: &Header) -> Self {
+        match header.protocol {
+            Protocol::V1 => Self::Unfrozen,
+            _ if genesis.may_have_old_rows(header) => Self::Frozen,
+            _ => Self::OnlyClaims,
+        }
+    }
+}
+
 impl Recorded {
     /// Any program of the broker's own could write anything in its namespace, so even these rows are checked.
     pub fn parse(row: &Row) -> Option<Self> {
@@ -276,25 +286,46 @@ pub fn claims_of<'a>(
 
 impl Freight {
     pub(crate) fn era(&self, snapshot: &Snapshot) -> Era {
-        let header = snapshot.header().unwrap_or_else(|| self.client().tip());
-        match header.protocol {
-            Protocol::V1 => Era::Unfrozen,
-            _ if header.protocol_since == Height(0) && self.client().genesis().began_empty() => {
-                Era::OnlyClaims
-            }
-            _ => Era::Frozen,
-        }
+        Era::of(self.client().genesis(), &snapshot.header().unwrap_or_else(|| self.client().tip()))
     }
 
-    /// The cells of a facility, in the pages from one to another.
+    /// Whether version 1 may have left cells or pallets of `title` in their `folder`. They outlast a facility or a run that
+    /// was deleted with its deed.
+    async fn may_have_old(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        folder: impl FnOnce() -> Folder,
+    ) -> Result<bool, Error> {
+        if title.is_old || self.era(snapshot) != Era::Frozen {
+            return Ok(title.is_old);
+        }
+        let (folder, known) = (folder(), &self.known().old_folders);
+        if let Some(has_rows) = known.get(&folder.hash()) {
+            return Ok(has_rows);
+        }
+        let first =
+            Box::pin(self.client().page(&folder, None, At::AtLeast(self.client().tip().height), 1)).await?;
+        let has_rows = !first.rows.is_empty() || first.next.is_some();
+        known.put(folder.hash(), has_rows);
+        Ok(has_rows)
+    }
+
+    /// The cells of a facility, in the pages from one to another. With `named_by`, other brokers' cells at doors that have
+    /// no lane there are left out.
     pub(crate) async fn cells(
         &self,
         snapshot: &Snapshot,
         title: &Title,
         pages: [Page; 2],
+        named_by: Option<&Site>,
     ) -> Result<Arc<[Cells]>, Error> {
+        if !self.may_have_old(snapshot, title, || facility(&title.id)).await? {
+            return Ok(Arc::default());
+        }
         let is_frozen = self.era(snapshot) == Era::Frozen;
-        let place = is_frozen.then(|| (title.resource.name.clone(), pages));
+        let place =
+            is_frozen.then(|| (title.resource.name.clone(), pages, named_by.map(|site| site.namings)));
         if let Some(known) = place.as_ref().and_then(|place| self.known().cells.get(place)) {
             return Ok(known);
         }
@@ -303,13 +334,23 @@ impl Freight {
             None => At::AtLeast(self.client().tip().height),
         };
         let ([after, before], folder) = (around_cells(&title.id, pages), facility(&title.id));
-        let cells =
-            self.client().sift(&folder, Some((&after, &before)), at, |row| parse_cell(&title.id, &row));
+        let is_wanted = |((_, holder, _, door), _): &(Whose, Minute)| {
+            *holder == self.broker_id() || named_by.is_none_or(|site| site.lanes.lane(door).is_some())
+        };
+        let parse = |row| parse_cell(&title.id, &row).filter(is_wanted);
+        let cells = self.client().sift(&folder, Some((&after, &before)), at, parse);
         let (cells, mut records) = (Unmeasured::new(title, Box::pin(cells).await?.0), Vec::new());
         for (holder, id) in cells.in_doubt() {
             records.push(record_key(&self.client().broker_name(holder).await?, id));
         }
-        let cells = Arc::<[_]>::from(cells.measure(snapshot.rows(&records).await?.iter().flatten()));
+        // A rival decides how many records there are, so they do not share a transaction's one deadline.
+        let records = match at {
+            At::AtLeast(height) if !records.is_empty() => {
+                self.client().snapshot(height).await?.rows(&records).await?
+            }
+            _ => snapshot.rows(&records).await?,
+        };
+        let cells = Arc::<[_]>::from(cells.measure(records.iter().flatten()));
         place.into_iter().for_each(|place| self.known().cells.put(place, cells.clone()));
         Ok(cells)
     }
@@ -325,28 +366,22 @@ impl Freight {
             Name::of_label(&resource.name.label).filter(|_| self.era(snapshot) == Era::Frozen),
         );
         let title = self.titles(snapshot, &ids, None).await?.pop().flatten();
-        let Some(title) = title.filter(|title| title.is_old && title.resource == *resource) else {
+        let Some(title) = title.filter(|title| title.resource == *resource) else {
             return Ok(Vec::new());
         };
-        let cells = self.cells(snapshot, &title, [page; 2]).await?;
+        let cells = self.cells(snapshot, &title, [page; 2], None).await?;
         Ok(cells.iter().filter(|cells| cells.holder == self.broker_id()).map(|cells| cells.tag).collect())
     }
 
-    /// The pallets of a run as claims, one for each booking. Position 1 is lane 0. They outlast a run that was deleted
-    /// with its deed.
+    /// The pallets of a run as claims, one for each booking. Position 1 is lane 0.
     pub(crate) async fn pallets(
         &self,
         snapshot: &Snapshot,
         title: &Title,
         page: Page,
     ) -> Result<Vec<Old>, Error> {
-        let has_any = async {
-            let pallets = folder(format!("{}/", run_key(&title.id, page)));
-            let first =
-                self.client().page(&pallets, None, At::AtLeast(self.client().tip().height), 1).await?;
-            Ok::<_, Error>(!first.rows.is_empty() || first.next.is_some())
-        };
-        let is_old = title.is_old || self.era(snapshot) == Era::Frozen && Box::pin(has_any).await?;
+        let pallets = || folder(format!("{}/", run_key(&title.id, page)));
+        let is_old = self.may_have_old(snapshot, title, pallets).await?;
         let keys = if is_old { pallet_keys(&title.id, page) } else { Vec::new() };
         let mut bookings = BTreeMap::<_, Vec<_>>::new();
         for (row, lane) in snapshot.rows(&keys).await?.into_iter().zip(Lane::all()) {

@@ -160,6 +160,8 @@ impl Survey {
         for (key, state, claim, area) in areas {
             // Claims that hold nothing may overlap without bound, and a modified client's may each name every door.
             let lanes = area.lanes.iter().take(if state.holds_door() { usize::MAX } else { 1 });
+            // Only version 1's cells can be at a door that has a borrowed lane.
+            let lanes = lanes.filter(|lane| claim.time.is_none() || self.site.lanes.label(*lane).is_some());
             pieces.extend(
                 lanes.map(|lane| {
                     ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), claim)

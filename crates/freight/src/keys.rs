@@ -21,7 +21,8 @@ pub fn plan_key(id: &str) -> Result<Key, Error> {
     Ok(frozen::plan_key(&Name::new("facility", id)?))
 }
 
-fn is_deed(key: &Key) -> bool {
+/// Whether version 1 kept the deed of a facility or a run under `key`.
+pub fn is_deed(key: &Key) -> bool {
     key.as_str()
         .strip_suffix("/deed")
         .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| frozen::has_deed(&owned)))

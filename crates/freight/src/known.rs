@@ -8,19 +8,24 @@ use parking_lot::Mutex;
 use proofs::claims::{self, Page};
 
 use crate::frozen::Cells;
+use crate::maker::Maker;
 use crate::owner::Title;
 use crate::site::Site;
+
+type CellsRead = (claims::Name, [Page; 2], Option<usize>);
 
 #[derive(Default)]
 pub struct Known {
     /// By name, and for a trailer by the page of its run. A deed is permanent.
     pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
-    /// Version 1's deeds whose writer is the first that they had.
-    pub first_deeds: Cache<proofs::Key, (), 8192>,
+    /// By the key of version 1's plan or run.
+    pub makers: Cache<proofs::Key, Maker, 8192>,
+    /// Whether each of these frozen folders has any row.
+    pub old_folders: Cache<proofs::Hash, bool, 8192>,
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
-    /// Only cells that were read after the switch froze them.
-    pub cells: Cache<(claims::Name, [Page; 2]), Arc<[Cells]>, 2048>,
+    /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
+    pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
     /// The text of small loads, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
 }

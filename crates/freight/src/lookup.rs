@@ -1,20 +1,24 @@
 //! Finding this broker's appointments by their ids. A record names the facility and the pages, and those have the rest.
+//!
+//! A stolen key can write over those rows. The broker's copies of its claims, which only seats write, then stand in.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use proofs::claims::{self, Area, Claim, Copies, Entry, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag};
-use proofs::read::Sieve;
+use proofs::claims::{
+    self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag,
+};
+use proofs::read::{ProvenRow, Sieve};
 use proofs::row::Row;
-use proofs::{BrokerId, Key};
+use proofs::{BrokerId, Height, Key};
 
 use crate::booked::{Booked, MovedTo};
 use crate::frozen::{self, Era, Recorded};
 use crate::name::{Id, Name};
 use crate::owner::Title;
 use crate::story::{Placed, Story};
-use crate::survey::Survey;
+use crate::survey::{Doors, Survey};
 use crate::{Error, Freight, State, keys};
 
 /// What a broker's own rows say of one of its appointments.
@@ -27,8 +31,10 @@ struct Filed {
 }
 
 impl Filed {
-    fn new(booked: Option<Booked>, moved: Option<&Row>, old: Option<&Row>) -> Option<Self> {
-        let (facility, pages, booked, old) = match old.and_then(Recorded::parse) {
+    /// `rows` are an appointment's record, the pages that it was moved to, and perhaps its record of version 1.
+    fn new(rows: &[ProvenRow]) -> Option<Self> {
+        let (booked, moved) = (rows[0].row().and_then(Booked::parse), rows[1].row());
+        let (facility, pages, booked, old) = match old_record(rows) {
             Some(old) => (old.facility.clone(), old.span.pages().to_vec(), None, Some(old)),
             None => {
                 let booked = booked.filter(|booked| booked.name.kind == Kind::Facility)?;
@@ -46,6 +52,19 @@ impl Filed {
             survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
         Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
     }
+}
+
+fn old_record(rows: &[ProvenRow]) -> Option<Recorded> {
+    Recorded::parse(rows.get(2)?.row()?)
+}
+
+/// Whether each of an appointment's own `rows` was last written by a transaction in the `story` that they lead to.
+fn is_borne_out(rows: &[ProvenRow], story: Option<&Story>) -> bool {
+    rows.iter().filter_map(ProvenRow::row).all(|Row { position, .. }| {
+        let wrote_it = |at: claims::Position| (at.height, at.index) == (position.height, position.index);
+        let tells = |story: &Story| story.moments().filter_map(|moment| moment.position).any(wrote_it);
+        story.is_some_and(|story| position.height == Height(0) || tells(story))
+    })
 }
 
 /// All of a range of this broker's own copies.
@@ -70,15 +89,64 @@ impl Freight {
         let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
         let keys =
             ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
-        let (rows, mut facilities) =
-            (snapshot.get(&Vec::from_iter(keys)).await?, BTreeMap::<_, Vec<_>>::new());
-        for (id, rows) in ids.iter().zip(rows.chunks(each)) {
-            let (booked, old) = (self.booked(&rows[0]).await?, rows.get(2).and_then(|old| old.row()));
-            if let Some(filed) = Filed::new(booked, rows[1].row(), old) {
-                facilities.entry(filed.facility.label()).or_default().push((*id, filed));
+        let rows = snapshot.get(&Vec::from_iter(keys)).await?;
+        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows.chunks(each)));
+        let filed = rows.iter().filter_map(|(id, rows)| Some((*id, Filed::new(rows)?)));
+        let mut stories = self.replay(snapshot, Vec::from_iter(filed)).await?;
+        let mut spoilt = rows;
+        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(id)));
+        if !spoilt.is_empty() {
+            let filed = Box::pin(self.refile(snapshot, &spoilt)).await?;
+            stories.extend(Box::pin(self.replay(snapshot, filed)).await?);
+        }
+        Ok(stories.into_values().collect())
+    }
+
+    /// Finds the appointments whose own rows are `spoilt` among all of this broker's copies of its claims.
+    async fn refile(
+        &self,
+        snapshot: &Snapshot,
+        spoilt: &BTreeMap<Id, &[ProvenRow]>,
+    ) -> Result<Vec<(Id, Filed)>, Error> {
+        let all = Copies(self.broker_id()).own(Page::of(claims::Minute(0))..=Page::LAST);
+        let (mut taken, mut filed) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
+        for (resource, entry) in
+            snapshot.scan(&[unsieved(all)]).await?[0].iter().filter_map(Entry::parse_copy)
+        {
+            if let Fact::Claim { tag, .. } = entry.fact
+                && resource.name.kind == Kind::Facility
+                && spoilt.contains_key(&Id::of_tag(tag))
+                && let Some(facility) = Name::of_label(&resource.name.label)
+            {
+                taken.entry(Id::of_tag(tag)).or_default().insert(entry.position, (facility, entry.page));
             }
         }
+        for (id, claims) in taken {
+            // An import keeps no first value, and the appointment then has no load.
+            let booked = match spoilt[&id][0].row() {
+                Some(newest) => self.client().first_row(newest).await.ok().flatten(),
+                None => None,
+            };
+            let (booked, old) = (booked.as_ref().and_then(Booked::parse), old_record(spoilt[&id]));
+            let (first, _) = claims.values().next().expect("it has a claim");
+            let facility = old.as_ref().map_or(first, |old| &old.facility).clone();
+            let pages = claims.values().filter(|(at, _)| *at == facility).map(|(_, page)| *page);
+            let pages = pages.chain(old.iter().flat_map(|old| old.span.pages())).collect();
+            filed.push((id, Filed { facility, pages, booked, old }));
+        }
+        Ok(filed)
+    }
 
+    /// The stories of the appointments that are `filed` so.
+    async fn replay(
+        &self,
+        snapshot: &Snapshot,
+        filed: Vec<(Id, Filed)>,
+    ) -> Result<BTreeMap<Id, Story>, Error> {
+        let mut facilities = BTreeMap::<_, Vec<_>>::new();
+        for (id, filed) in filed {
+            facilities.entry(filed.facility.label()).or_default().push((id, filed));
+        }
         let names = Vec::from_iter(facilities.values().map(|all| all[0].1.facility.clone()));
         let mut wanted = Vec::new();
         for ((title, id), all) in
@@ -92,8 +160,9 @@ impl Freight {
             wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), Vec::from_iter(pages)));
         }
 
-        let (mut stories, generation) = (Vec::new(), self.client().genesis().federation().generation.0);
-        for (survey, all) in self.surveys(snapshot, &wanted).await?.into_iter().zip(facilities.into_values())
+        let (mut stories, generation) = (BTreeMap::new(), self.client().genesis().federation().generation.0);
+        for (survey, all) in
+            self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
         {
             let old = Vec::from_iter(
                 all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)),
@@ -102,7 +171,8 @@ impl Freight {
             for (id, Filed { pages, booked, old, .. }) in all {
                 let mut claims = claims.remove(&id.tag()).unwrap_or_default();
                 claims.retain(|claim| pages.contains(&crate::holding::page_of(claim)));
-                stories.extend(Story::new(id, survey.clone(), (booked, old), claims, generation));
+                let story = Story::new(id, survey.clone(), (booked, old), claims, generation);
+                stories.extend(story.map(|story| (id, story)));
             }
         }
         Ok(stories)

@@ -17,6 +17,7 @@ use crate::load::Load;
 use crate::name::Id;
 use crate::repeat::{self, BY_CLAIMS, PLACED};
 use crate::story::Placed;
+use crate::survey::Doors;
 use crate::taking::{FreeSpace, amend, list};
 use crate::write::{Ask, Decision, Written};
 use crate::{Appointment, Error, Freight, Replaces, Saved, State, frozen, keys};
@@ -93,13 +94,16 @@ impl Freight {
         to: &MoveRequest,
         request_key: Option<&str>,
     ) -> Result<Saved<Appointment>, Error> {
-        let (id, wanted) = (self.parse_id(id)?, &Wanted::parse(&to.start, to.minutes, to.door.as_deref())?);
+        let mut parsing = self.parsing(request_key);
+        let (id, wanted) =
+            (self.parse_id(id)?, &Wanted::parse(&mut parsing, &to.start, to.minutes, to.door.as_deref())?);
         let parsed = ("move", id.to_string(), wanted.canonical(), to.replaces);
         let ask = &Ask::new(
             request_key,
             &parsed,
             &("move", frozen::record_key(self.broker_name(), id).as_str(), to),
-        )?;
+        )?
+        .after(parsing);
         let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to.replaces).await });
         match self.write(ask, &PLACED, body).await? {
             Written::Now((placing, load), receipt) => placing.saved(receipt, load),
@@ -132,7 +136,8 @@ impl Freight {
         // The load is read now, so that nothing can fail once the move is saved.
         let (wanted, own) = (&wanted.lasting(old.span.minutes()), [Some((self.broker_id(), id))]);
         let load = self.loads(&own, story.survey.header.height);
-        let (survey, mut loads) = try_join(self.survey(snapshot, old.site.id(), wanted.span()), load).await?;
+        let (survey, mut loads) =
+            try_join(self.survey(snapshot, old.site.id(), wanted.span(), Doors::Named), load).await?;
         let published = self.bookable(tx, &survey).await?;
         let candidates = Candidates::new(&survey, &published, wanted, self.now())?.preferring(&old.door);
         let (span, (best, lane)) = (candidates.span, &candidates.doors[0]);
@@ -194,6 +199,13 @@ impl Freight {
             let old = Box::pin(self.find(&tx.snapshot(), id)).await?;
             if !old.claims.is_empty() {
                 self.check_changeable(&old, replaces)?;
+                // A release goes in the owner's folder, so the next owner's readers would not see one that is made now.
+                if self.title(&tx.snapshot(), old.site.id(), None).await?.is_none() {
+                    return Err(Error::Conflict(format!(
+                        "facility {} has been deleted. Cancel appointment {id} if it is made again",
+                        old.site.id()
+                    )));
+                }
                 tx.claim(Claims { amendments: list(old.giving_up(None))?, ..Claims::default() });
             }
             Ok(Decision::storing((), &()))

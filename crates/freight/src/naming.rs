@@ -81,9 +81,9 @@ impl Freight {
             // Some of version 1's markers are named by the first key, and digested under the one that was announced.
             let is_first = key.seed() == keyring.keys()[0].seed();
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
-            for spelling in request_key.spellings() {
+            for spelling in request_key.spellings(self.client().may_have_old_rows()) {
                 places.push(MarkerPlace {
-                    key: client::marker_key(self.broker_name(), &key.marker_name(spelling))?,
+                    key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
                     forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),
                 });
             }

@@ -17,7 +17,7 @@ use crate::{Error, Freight};
 pub struct Title {
     pub id: Name,
     pub resource: Resource,
-    /// Whether version 1 gave the facility or the run to this owner. Only then do its old cells count.
+    /// Whether version 1 gave the facility or the run to this owner.
     pub is_old: bool,
     /// The plan or the run that this owner had under version 1.
     pub old_plan: Option<Row>,
@@ -63,10 +63,11 @@ fn name_of(id: &Name, run: Option<Page>) -> proofs::claims::Name {
     id.of_kind(if run.is_some() { Kind::Trailer } else { Kind::Facility })
 }
 
-/// The deed that is due to the holder of the imported `row`, if that is a plan or a run of version 1.
+/// The deed that is due to the holder of the imported `row`, if that is a plan or a run of version 1. It has no value if
+/// `row` has none.
 pub fn deed_for(row: &Row) -> Option<Row> {
-    let is_owned = row.value.is_some() && frozen::has_deed(&row.key);
-    is_owned.then(|| Row { key: frozen::deed_key(&row.key), value: Value::new("{}").ok(), ..row.clone() })
+    let value = || row.value.as_ref().and(Value::new("{}").ok());
+    frozen::has_deed(&row.key).then(|| Row { key: frozen::deed_key(&row.key), value: value(), ..row.clone() })
 }
 
 impl Freight {

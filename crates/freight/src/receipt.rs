@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use client::{KeyRange, Snapshot};
 use futures::future::try_join_all;
 use jiff::tz::TimeZone;
-use proofs::claims::{Entry, Fact, Label, Limits, Moment, Page, Position, Shown, Tag, Tenure, View};
+use proofs::claims::{Entry, Fact, Label, Limits, Moment, Page, Position, Shown, Tag, Target, Tenure, View};
 use proofs::codec::{self, List};
 use proofs::provenance::{Provenance, ReceiptFile, Vouched, Witnesses};
 use proofs::read::{Scan, ScanProof, Sieve};
@@ -132,7 +132,9 @@ impl Evidence {
         let (mut cells, mut rows) = (Vec::new(), Vec::new());
         for page in subject.pages.iter().copied().collect::<std::collections::BTreeSet<_>>() {
             let [after, before] = frozen::around_cells(&id, [page; 2]);
-            let old = self.ranges(title.is_old.then(|| KeyRange::strictly_between(&after, &before)))?;
+            let old = self.ranges(
+                genesis.may_have_old_rows(header).then(|| KeyRange::strictly_between(&after, &before)),
+            )?;
             let old = old.iter().flat_map(|rows| rows.iter()).filter_map(|row| frozen::parse_cell(&id, row));
             let old = Unmeasured::new(&title, old);
             let records = old.in_doubt().into_iter().map(|(holder, id)| self.record_key(genesis, holder, id));
@@ -171,7 +173,7 @@ impl Evidence {
         let end = subject.before.map(|position| end(position).ok_or(NEVER_STOOD)).transpose()?;
         let shown = if subject.skips_evicted { Shown::SinceEvictions } else { Shown::All };
 
-        let mut tenures = Vec::<Tenure>::new();
+        let (mut tenures, mut are_cells) = (Vec::<Tenure>::new(), true);
         for sheet in &survey.sheets {
             let earlier = end.map_or_else(|| sheet.clone(), |end| sheet.before(end));
             let mut later = sheet.counted()[earlier.counted().len()..].iter();
@@ -185,13 +187,16 @@ impl Evidence {
                 .into_iter()
                 .take(CLAIMS_MAX)
             {
+                are_cells &= matches!(target, Target::Old(_));
                 tenures.push(earlier.tenure(holder, target, now, shown).ok_or(NEVER_STOOD)?);
             }
         }
         let from = tenures.iter().map(|tenure| tenure.from).max().ok_or(NEVER_STOOD)?;
         let areas = tenures.into_iter().flat_map(|tenure| tenure.areas).collect();
         let (lane, span): (_, Span) = crate::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
-        let door = survey.door(lane).ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
+        // A borrowed lane stands for its door only in these pages, and only until the owner names that door again.
+        let door = survey.door(lane).filter(|_| are_cells || survey.site.lanes.label(lane).is_some());
+        let door = door.ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
         let zone =
             survey.site.published.as_ref().map_or(TimeZone::UTC, |published| published.schedule.zone.clone());
         Ok(DoorHeld {

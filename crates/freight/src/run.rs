@@ -6,10 +6,10 @@ use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
 use jiff::civil::Date;
-use proofs::claims::{Page, Sheet, State, View};
+use proofs::claims::{Claim, Lane, Page, Sheet, State, Target, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
-use proofs::{BrokerId, CertifiedHeader, Height};
+use proofs::{BrokerId, CertifiedHeader, Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -91,7 +91,7 @@ struct OldRun {
 pub struct Run {
     pub trailer: Name,
     pub pallets: u16,
-    pub written: Height,
+    pub written: Position,
 }
 
 /// Which run a request is about.
@@ -137,13 +137,17 @@ impl Run {
         };
         let StoredRun { trailer, pallets } = old().or_else(|| from_row(row))?;
         let trailer = Name::new("trailer", &trailer).ok().filter(|_| pallets <= PALLETS_MAX)?;
-        Some(Self { trailer, pallets, written: row.position.height })
+        Some(Self { trailer, pallets, written: row.position })
     }
+}
+
+fn lanes_of(claim: &Claim) -> impl Iterator<Item = Lane> {
+    claim.live.iter().flat_map(|area| area.lanes.iter())
 }
 
 /// How many lanes the live claims of a run's page cover.
 pub fn sold(view: &View) -> usize {
-    BTreeSet::from_iter(view.live().flat_map(|claim| &claim.live).flat_map(|area| area.lanes.iter())).len()
+    BTreeSet::from_iter(view.live().flat_map(lanes_of)).len()
 }
 
 impl Freight {
@@ -167,9 +171,8 @@ impl Freight {
         height: Height,
     ) -> Result<TrailerRun, Error> {
         let mut lanes = BTreeMap::<_, BTreeSet<_>>::new();
-        for claim in view.live().filter(|claim| claim.state != State::Queued) {
-            let booking = lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default();
-            booking.extend(claim.live.iter().flat_map(|area| area.lanes.iter()));
+        for claim in self.aboard(run, view) {
+            lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default().extend(lanes_of(claim));
         }
         let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
         let mut bookings = Vec::new();
@@ -191,8 +194,25 @@ impl Freight {
             pallets: run.pallets,
             free: run.pallets.saturating_sub(sold(view) as u16),
             bookings,
-            version: self.version_of(run.written, &run.pallets),
+            version: self.version_of(run.written.height, &run.pallets),
         })
+    }
+
+    /// The claims that have space on `run`. Its lanes are those still held by claims from before it was saved, and then the
+    /// lowest others up to its size. Honest clients take no other lane, and no release takes a held lane from that set.
+    fn aboard<'a>(&self, run: &Run, view: &'a View) -> Vec<&'a Claim> {
+        let first = self.client().genesis().founding().v2.first_generation.0;
+        let is_earlier = |claim: &&Claim| match claim.target {
+            Target::Claim(at) => {
+                at.generation < first || (at.height, at.index) < (run.written.height, run.written.index)
+            }
+            Target::Old(_) => true,
+        };
+        let mut lanes = BTreeSet::from_iter(view.live().filter(is_earlier).flat_map(lanes_of));
+        let room = usize::from(run.pallets).saturating_sub(lanes.len());
+        lanes.extend(Vec::from_iter(Lane::all().filter(|lane| !lanes.contains(lane)).take(room)));
+        let fits = |claim: &&Claim| lanes_of(claim).all(|lane| lanes.contains(&lane));
+        view.live().filter(|claim| claim.state != State::Queued).filter(fits).collect()
     }
 
     /// Which load to open for a booking, if this broker is its holder or the `owner` of its resource.

@@ -104,7 +104,7 @@ pub struct Site {
     pub plan: Option<Row>,
     pub published: Option<Published>,
     /// How many rows name lanes. None is ever changed.
-    namings: usize,
+    pub namings: usize,
 }
 
 impl StoredPlan {

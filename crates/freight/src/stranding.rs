@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{Snapshot, Tx};
-use proofs::claims::{Amendment, Claims, Edit, Entry, Page, Party};
+use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Page, Party};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BrokerId, Height, Time};
 
@@ -18,10 +18,10 @@ use crate::notice::Notice;
 use crate::plan::Schedule;
 use crate::repeat::{BY_CLAIMS, Dated};
 use crate::site::{Site, no_facility};
-use crate::survey::{Survey, header_of};
+use crate::survey::{Doors, Survey, header_of};
 use crate::taking::{amend, list};
 use crate::time::{DAY_MINUTES, Minute, Span};
-use crate::write::{Ask, Decision};
+use crate::write::{Ask, Decision, Written};
 use crate::{Error, Freight, Holding, Plan};
 
 /// How many notes go in one transaction. The first so many commit with the plan itself.
@@ -111,7 +111,7 @@ impl Freight {
         {
             return Ok(Suspects(None));
         }
-        let (now, survey) = (self.now(), self.survey(snapshot, id, ahead(self.now())).await?);
+        let (now, survey) = (self.now(), self.survey(snapshot, id, ahead(self.now()), Doors::All).await?);
         let (height, time) = (survey.header.height, survey.header.time);
         let is_slow = self.client().latest().await?.height.since(height) > QUICK_BLOCKS_MAX;
         let Some(terms) = is_slow.then(|| terms(&survey.site, time).ok()).flatten() else {
@@ -135,7 +135,7 @@ impl Freight {
         now: Minute,
     ) -> Result<Survey, Error> {
         let Some((_, followed)) = suspects.0.as_ref().filter(|(plan, _)| *plan == terms.schedule.plan) else {
-            return self.survey(snapshot, id, ahead(now)).await;
+            return self.survey(snapshot, id, ahead(now), Doors::All).await;
         };
         let site = self.site(snapshot, id).await?.ok_or_else(|| no_facility(id))?;
         let (followed, client) = (&mut *followed.lock().await, self.client());
@@ -148,7 +148,7 @@ impl Freight {
             followed.height = changes.to();
         }
         let pages = followed.pages.iter().map(|page| [*page; 2]).collect();
-        Ok(self.surveys(snapshot, &[(site.title.clone(), pages)]).await?.remove(0))
+        Ok(self.surveys(snapshot, &[(site.title.clone(), pages)], Doors::All).await?.remove(0))
     }
 
     /// The same for an edit that has been saved.
@@ -224,19 +224,47 @@ impl Freight {
     /// Writes the notes that are due under the surveyed plan: those that did not fit in its transaction, and those for
     /// appointments that were booked while it was on its way. Once that plan is replaced, the later edit does so.
     pub(crate) async fn tell_holders(&self, survey: &Survey) -> Result<(), Error> {
-        let place = &[survey.site.resource().plan_key(None)];
+        let told = self.write_notes(survey, |_| true).await?;
+        // Notes are unguarded, so one may have landed on a claim that its holder had just moved to an allowed time.
+        if let Some(height) = told.values().max().copied() {
+            let near = |page: Page| (page.day().saturating_sub(1)..=page.day() + 1).filter_map(Page::new);
+            let pages = BTreeSet::from_iter(told.keys().copied().flat_map(near));
+            let wanted = [(survey.site.title.clone(), pages.into_iter().map(|page| [page; 2]).collect())];
+            let later = self.surveys(&self.at_least(height).snapshot().await?, &wanted, Doors::All).await?;
+            let restored = Edit::Note(Notice::Restored.encode());
+            let retracts = |note: &Amendment| {
+                told.contains_key(&note.page)
+                    && matches!(&note.change, Change::Of(_, edit) if *edit == restored)
+            };
+            self.write_notes(&later[0], retracts).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes those of the notes due that are wanted. Returns their pages, each with the height of its last note.
+    async fn write_notes(
+        &self,
+        survey: &Survey,
+        is_wanted: impl Fn(&Amendment) -> bool,
+    ) -> Result<BTreeMap<Page, Height>, Error> {
+        let (place, mut told) = (&[survey.site.resource().plan_key(None)], BTreeMap::new());
         let Some(published) = survey.site.published.as_ref().filter(|it| it.row.key == place[0]) else {
-            return Ok(());
+            return Ok(told);
         };
-        for notes in self.notes_due(survey, &published.terms()).await?.chunks(NOTES_AT_ONCE) {
+        let mut due = self.notes_due(survey, &published.terms()).await?;
+        due.retain(is_wanted);
+        for notes in due.chunks(NOTES_AT_ONCE) {
             let body = |tx: Tx| async move {
                 if tx.rows(place).await?[0].as_ref() == Some(&published.row) {
                     tx.claim(Claims { amendments: list(notes.iter().cloned())?, ..Claims::default() });
                 }
                 Ok(Decision::storing((), &()))
             };
-            Box::pin(self.write(&Ask::new(None, &(), &())?, &BY_CLAIMS, body)).await?;
+            let written = Box::pin(self.write(&Ask::new(None, &(), &())?, &BY_CLAIMS, body)).await?;
+            if let Written::Now((), Some(receipt)) = written {
+                told.extend(notes.iter().map(|note| (note.page, receipt.position().height)));
+            }
         }
-        Ok(())
+        Ok(told)
     }
 }

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::claims::{Entry, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader};
 
-use crate::frozen::{self, Cells};
+use crate::frozen::{self, Cells, Era};
 use crate::name::Name;
 use crate::owner::Title;
 use crate::site::{Site, no_facility};
@@ -24,6 +24,15 @@ use crate::{Error, Freight};
 /// Up to this many pages are read each as a range of its own, which a later read of the same page can build on.
 const PAGES_APART_MAX: u32 = 5;
 const OLD_PAGES_AT_ONCE: usize = 16;
+
+/// At which doors a survey has other brokers' cells of version 1.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Doors {
+    /// Those that have a lane, which is enough to tell what is free. A rival could write cells at any number of others, and
+    /// each may cost a read of its record.
+    Named,
+    All,
+}
 
 /// Some pages of a facility.
 pub struct Survey {
@@ -113,7 +122,13 @@ impl Survey {
 
 impl Freight {
     /// The facility `id`, and the pages that `span` touches. The plan need not be usable.
-    pub(crate) async fn survey(&self, snapshot: &Snapshot, id: &Name, span: Span) -> Result<Survey, Error> {
+    pub(crate) async fn survey(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        span: Span,
+        doors: Doors,
+    ) -> Result<Survey, Error> {
         let title = self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?;
         let ranges = match span.pages() {
             [first, last] if last.day() - first.day() < PAGES_APART_MAX => {
@@ -121,7 +136,7 @@ impl Freight {
             }
             all => vec![all],
         };
-        Ok(self.surveys(snapshot, &[(title, ranges)]).await?.remove(0))
+        Ok(self.surveys(snapshot, &[(title, ranges)], doors).await?.remove(0))
     }
 
     /// Several facilities, each with the pages from one to another of some ranges.
@@ -129,22 +144,35 @@ impl Freight {
         &self,
         snapshot: &Snapshot,
         wanted: &[(Title, Vec<[Page; 2]>)],
+        doors: Doors,
     ) -> Result<Vec<Survey>, Error> {
-        let (mut titles, mut ranges, mut cells) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut titles, mut ranges) = (Vec::new(), Vec::new());
         for (title, some) in wanted {
             titles.push(title.clone());
             ranges.extend(some.iter().map(|pages| counted(&title.resource, *pages, 0, Sieve::counted)));
-            for pages in some.iter().filter(|_| title.is_old) {
-                cells.push(Box::pin(self.cells(snapshot, title, *pages)));
+        }
+        let (sites, rows) = self.sites_and(snapshot, &titles, ranges).await?;
+        let (mut unmatched, mut cells) = (rows.iter(), Vec::new());
+        if self.era(snapshot) != Era::OnlyClaims {
+            for (site, (title, some)) in sites.iter().zip(wanted) {
+                for (pages, rows) in some.iter().zip(&mut unmatched) {
+                    // In a flood, every cell bears on how many rows count.
+                    let needs_all = doors == Doors::All || rows.len() > Limits::PROTOCOL.counted_rows;
+                    cells.push(Box::pin(self.cells(
+                        snapshot,
+                        title,
+                        *pages,
+                        (!needs_all).then_some(&**site),
+                    )));
+                }
             }
         }
-        let cells = stream::iter(cells).buffered(OLD_PAGES_AT_ONCE).try_collect::<Vec<_>>();
-        let ((sites, rows), cells) = try_join(self.sites_and(snapshot, &titles, ranges), cells).await?;
+        let cells = stream::iter(cells).buffered(OLD_PAGES_AT_ONCE).try_collect::<Vec<_>>().await?;
         let (mut rows, mut cells, mut surveys) = (rows.into_iter(), cells.into_iter(), Vec::new());
         for (site, (title, some)) in sites.into_iter().zip(wanted) {
             let (mut its_rows, mut its_cells) = (Vec::new(), Vec::new());
             for (pages, rows) in some.iter().zip(&mut rows) {
-                let old = title.is_old.then(|| cells.next()).flatten().unwrap_or_default();
+                let old = cells.next().unwrap_or_default();
                 its_rows.push(self.recount(snapshot, &title.resource, *pages, rows, old.len()).await?);
                 its_cells.push(old);
             }

@@ -8,7 +8,6 @@ use proofs::claims::{
     Span, Take, View, Wish,
 };
 use proofs::codec::List;
-use proofs::registry::Sharing;
 use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, CertifiedHeader};
 
@@ -18,7 +17,7 @@ use crate::load::Load;
 use crate::name::Id;
 use crate::owner::Title;
 use crate::write::Ask;
-use crate::{Error, Freight, Taken, frozen, keys};
+use crate::{Error, Freight, Taken, keys};
 
 /// What is free to one transaction, once that has ended the claims that it means to.
 pub struct FreeSpace {
@@ -146,9 +145,8 @@ impl Freight {
         let (Take { resource, wishes, .. }, place) = (&claims.takes[0], keys::record(self.broker_name(), id));
         let owner = self.client().broker_name(resource.owner).await?;
         tx.prefetch(&[place.clone(), keys::seal_to(&owner)]).await?;
-        if title.is_old {
-            Box::pin(self.check_old_deed(tx, title, Page::of(wishes[0].span().start()))).await?;
-        }
+        let run = (resource.name.kind == Kind::Trailer).then(|| Page::of(wishes[0].span().start()));
+        self.check_made_by_owner(&tx.snapshot(), title, run).await?;
         let sealed = load.seal(&place, self.recipients(tx, resource.owner).await?);
         let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
         let record = Booked { tag: id.tag(), name: resource.name.clone(), owner, pages, sealed }.to_result();
@@ -161,31 +159,6 @@ impl Freight {
             tx.put(place, client::unnamed_result(&record)?);
         }
         Ok(record)
-    }
-
-    /// Version 1 let a stolen key delete a deed, and a rival then write it again. No load is sealed to such a rival. Only a
-    /// test federation has a steward, which could hand a name on.
-    async fn check_old_deed(&self, tx: &Tx, title: &Title, page: Page) -> Result<(), Error> {
-        let Resource { name, owner } = &title.resource;
-        let place = frozen::deed_key(&match name.kind {
-            Kind::Facility => frozen::plan_key(&title.id),
-            Kind::Trailer => frozen::run_key(&title.id, page),
-        });
-        let has_steward = matches!(self.client().sharing(&place), Some(Sharing::Held { steward: Some(_) }));
-        if has_steward || self.known().first_deeds.get(&place).is_some() {
-            return Ok(());
-        }
-        if let Some(deed) = tx.snapshot().rows(std::slice::from_ref(&place)).await?.remove(0)
-            && let Some(first) =
-                self.client().first_row(&deed).await?.filter(|first| first.writer.broker != *owner)
-        {
-            let (maker, holder) = (self.name_of(first.writer.broker).await?, self.name_of(*owner).await?);
-            return Err(Error::Conflict(format!(
-                "{name} was made by {maker} and deleted, and {holder} has taken its name. Ask {maker} where to book"
-            )));
-        }
-        self.known().first_deeds.put(place, ());
-        Ok(())
     }
 
     pub(crate) async fn taken(&self, why: String, holders: Vec<BrokerId>) -> Result<Taken, Error> {

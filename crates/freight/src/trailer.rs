@@ -126,6 +126,9 @@ impl Freight {
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
+        if title.as_ref().is_none_or(|title| !title.is_old) {
+            self.check_no_other_maker(snapshot, &which.trailer, Some(which.page), which.title()).await?;
+        }
         self.check_to_come(which)?;
         let title = title.unwrap_or_else(|| Title::unrecorded(which.trailer.clone(), resource.clone()));
         let survey = self.run_survey_under(snapshot, which, title).await?;
@@ -140,10 +143,9 @@ impl Freight {
                 "{count} pallets are sold on {title}. Have some given back first"
             )));
         }
-        if old.is_none_or(|old| pallets < old.pallets) {
-            claims.guards =
-                list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
-        }
+        // Views show every claim that is earlier than the run's row, so none may slip in uncounted.
+        claims.guards =
+            list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
         let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
         let (page, listing) = (Some(which.page), Some(plan.clone()));
@@ -181,10 +183,10 @@ impl Freight {
     ) -> Result<TrailerRun, Error> {
         let survey = self.offered(&self.snapshot().await?, which).await?;
         let present = self.run(which, &survey).await?;
-        let is_unchanged = present.written == position.height;
+        let is_unchanged = present.written.height == position.height;
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
         let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
-        let run = Run { pallets, written: position.height, ..present };
+        let run = Run { pallets, written: position, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
             return if resized.dated.is_some() || is_unchanged {
@@ -212,10 +214,13 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Space>, Error> {
         let (which, pallets) = (&Which::new(trailer, day)?, request.pallets);
-        let load = &Load::new(&request.load, request.details.as_ref())?;
+        let mut parsing = self.parsing(request_key);
+        let load = &parsing.load(&request.load, request.details.as_ref())?;
         require!(pallets > 0, "book at least one pallet");
         let parsed = ("book space", which.canonical(), pallets, load);
-        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?.sealing();
+        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?
+            .after(parsing)
+            .sealing();
 
         let of_version_1 = |stored: &[u8]| serde_json::from_slice::<Result<String, Taken>>(stored).ok();
         let old_id = |stored: &[u8]| of_version_1(stored)?.ok();

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::freight::json;
+use crate::outdated::Parsing;
 use crate::{Error, Freight};
 
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
@@ -36,6 +37,8 @@ pub struct Ask<'a> {
     /// What protocol version 1 digested.
     pub as_typed: String,
     pub is_fresh: bool,
+    /// The answer, unless the request turns out to be a repeat.
+    refusal: Option<Error>,
 }
 
 /// What a body has decided.
@@ -75,7 +78,12 @@ impl<'a> Ask<'a> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
         let key = request_key.map(RequestKey::parse).transpose()?;
-        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), is_fresh: false })
+        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), is_fresh: false, refusal: None })
+    }
+
+    /// With whatever the `parsing` of its fields has found outdated.
+    pub fn after(self, parsing: Parsing) -> Self {
+        Self { refusal: parsing.refusal, ..self }
     }
 
     /// Has freshness proved before anything is read.
@@ -140,11 +148,13 @@ impl Freight {
         F: Future<Output = Result<Decision<T>, Error>>,
     {
         let is_upgraded = self.is_upgraded().await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let refusal =
+            &ask.refusal.clone().or_else(|| (!is_upgraded).then(|| Error::Conflict(NOT_UPGRADED.into())));
         let (body, decided) = (&body, &Mutex::new(None));
         let attempt = |tx: Tx| async move {
             // A request key that version 1 stored is still answered, and this refusal is never stored.
-            if !is_upgraded {
-                return Err(client::Error::unsettled(NOT_UPGRADED));
+            if let Some(refusal) = refusal {
+                return Err(client::Error::unsettled(refusal));
             }
             match body(tx).await {
                 Ok(Decision { value, stored }) => {
@@ -166,8 +176,7 @@ impl Freight {
             })
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
-        let request =
-            ask.key.iter().filter_map(|key| key.spellings().next()).fold(request, client::Request::key);
+        let request = ask.key.iter().map(RequestKey::as_typed).fold(request, client::Request::key);
         let request = if ask.is_fresh && is_upgraded { request.fresh() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
@@ -180,10 +189,10 @@ impl Freight {
             Err(client::Error::Declined(stored)) => {
                 Err(serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into()))
             }
-            Err(trouble) if trouble == client::Error::unsettled(NOT_UPGRADED) => {
-                Err(Error::Conflict(NOT_UPGRADED.into()))
+            Err(trouble) => {
+                let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));
+                Err(refusal.unwrap_or(trouble.into()))
             }
-            Err(trouble) => Err(trouble.into()),
         }
     }
 

@@ -148,6 +148,11 @@ impl Genesis {
         self.federation().settings.shards.all().all(|shard| self.beginning(shard).was_empty)
     }
 
+    /// Whether the store under `header` may have rows that protocol version 1 wrote, in this log or in one that it imported.
+    pub fn may_have_old_rows(&self, header: &crate::Header) -> bool {
+        header.protocol == crate::Protocol::V1 || header.protocol_since > Height(0) || !self.began_empty()
+    }
+
     /// Whether no log can have come before that of `federation`. An import may be a restore, even if it has no rows.
     pub fn is_first(&self, federation: FederationId) -> bool {
         federation == self.id_at(Height(0)) && self.began_empty() && self.founding().imported.is_empty()

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use freight::{
@@ -17,13 +17,14 @@ use proofs::claims::{
 };
 use proofs::codec::List;
 use proofs::{BrokerId, Height};
-use protocol::Message;
+use protocol::message::Question;
+use protocol::{Message, keeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Federation, broker_of, put, root_of, value};
+use crate::harness::{Federation, broker_of, key, put, root_of, value};
 
 pub const DAY: &str = "1970-01-05";
 const DAY_BEGINS: u64 = 4 * 24 * 60;
@@ -77,7 +78,10 @@ pub async fn desk_of(client: &Client, number: u32) -> Freight {
 
 impl Dock {
     pub async fn open() -> Self {
-        let federation = Federation::for_freight().await;
+        Self::of(Federation::for_freight().await).await
+    }
+
+    async fn of(federation: Federation) -> Self {
         let (brokers, mut desks) =
             (Vec::from_iter((0..3).map(|number| federation.broker(number).0)), Vec::new());
         for (broker, root) in brokers.iter().zip((0..).map(root_of)) {
@@ -512,4 +516,76 @@ async fn a_no_show_cannot_erase_itself() {
     dock.wait_until(36 * 60).await;
     assert!(matches!(dock.desks[1].release_space("T", DAY, &space, None).await, Err(Error::Invalid(_))));
     assert_eq!((dock.shown().await, dock.desks[0].trailer("T", DAY).await.unwrap().free), (shown, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from_a_slow_link() {
+    const CELLS: usize = 1000;
+    let dock = Dock::of(Federation::for_freight_on_version_1().await).await;
+    let plan = r#"{"id": "F", "plan": {
+        "name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": ["A"], "hours": {"mon": ["00:00", "24:00"]}
+    }}"#;
+    put(&dock.brokers[0], "facility/f/plan", plan).await;
+    let cell = |n| (key(&format!("facility/f/{DAY}T01:00Z x{n}")), Some(value(&format!("{n:020}"))));
+    for cells in Vec::from_iter((1..=CELLS).map(cell)).chunks(100) {
+        dock.brokers[2].request().put(cells).await.unwrap();
+    }
+
+    // Each of the rival's rows takes as long as one of 16 KiB does at 2.6 Mbit/s.
+    let (asked, mut delays) = (Arc::new(AtomicUsize::new(0)), BTreeMap::new());
+    let counted = asked.clone();
+    let client = dock.federation.slow_client(move |peer, message| match message {
+        Message::Ask { id, question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
+            let rows = keys.iter().filter(|key| key.as_str().starts_with("@b2/")).count();
+            counted.fetch_add(rows, Relaxed);
+            delays.insert((peer, *id), Duration::from_millis(50) * rows as u32);
+            Duration::ZERO
+        }
+        Message::Answer { id, .. } => delays.remove(&(peer, *id)).unwrap_or_default(),
+        _ => Duration::ZERO,
+    });
+    let owner = desk_of(&client, 0).await;
+    let free = owner.free("F", DAY, None).await.map(|doors| doors.free.len());
+    assert_eq!((free.ok(), asked.load(Relaxed)), (Some(47), 0), "what is free rests on no record");
+    assert_eq!(owner.day("F", DAY).await.unwrap().holdings.len(), CELLS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_that_a_move_overtakes_does_not_leave_its_appointment_stranded_in_the_feed() {
+    let dock = Dock::open().await;
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    // The owner's first transaction has the plan, and its second a note for the booking that raced the plan.
+    let ((client, wire), [sent, passed]) =
+        (dock.federation.client(), [(); 2].map(|()| Arc::new(AtomicUsize::new(0))));
+    let (noted, gate) = (sent.clone(), passed.clone());
+    wire.tamper(move |_, message| {
+        let Message::Submit { transactions, .. } = &message else { return vec![message] };
+        let claims = transactions.iter().filter_map(|it| it.transaction.claims());
+        let nth = claims.map(|claims| 1 + usize::from(claims.plans.is_empty())).max().unwrap_or(0);
+        noted.fetch_max(nth, Relaxed);
+        Vec::from_iter((nth <= gate.load(Relaxed)).then_some(message))
+    });
+    let until_sent = async |nth| {
+        while sent.load(Relaxed) < nth {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let holder = timeout(Duration::from_secs(60), async {
+        until_sent(1).await;
+        let id = dock.book(1, ("A".into(), 60, 60)).await.unwrap().id;
+        passed.store(1, Relaxed);
+        until_sent(2).await;
+        let to = MoveRequest { start: time(90), door: None, minutes: Some(30), replaces: None };
+        dock.desks[1].move_to(&id, &to, None).await.unwrap();
+        passed.store(2, Relaxed);
+        id
+    });
+    let close = vec![freight::Closure { start: time(60), end: time(90), door: None }];
+    let (owner, changes) = (desk_of(&client, 0).await, freight::PlanChanges { close, ..Default::default() });
+    let (edited, id) =
+        tokio::join!(owner.change_facility("F", &changes, Replaces::Any, Stranding::Allow, None), holder);
+    edited.unwrap();
+    let revisions = dock.desks[1].history(&id.unwrap()).await.unwrap().revisions;
+    let changes = Vec::from_iter(revisions.iter().map(|it| it.appointment.change.to_string()));
+    assert_eq!(changes, ["booked", "moved", "stranded", "restored"]);
 }

@@ -130,6 +130,12 @@ impl Federation {
         Self::of(genesis(1000, &freight::NAMESPACES, 0)).await
     }
 
+    pub async fn for_freight_on_version_1() -> Self {
+        let founding = genesis(1000, &freight::NAMESPACES, 0).founding().clone();
+        let registry = Arc::new(Registry::clone(&founding.registry).starting_on(proofs::Protocol::V1));
+        Self::of(Genesis::new(Founding { registry, ..founding }).unwrap()).await
+    }
+
     pub async fn with_ghosts(count: u32) -> Self {
         Self::of(genesis(1000, &["held"], count)).await
     }

@@ -33,13 +33,33 @@ enum Entry {
     Row(Row, Option<Height>),
     /// The deed that the holder of a plan or a run gets, unless the import has one from no later than this height.
     Due(Row, Option<Height>),
+    /// The deed due for a plan or a run that was written again or deleted after this height, at which it was first written.
+    Replaced(Row, Height),
+    /// When a deed was last written or deleted. If that is after a replaced plan was first written, a thief may have
+    /// deleted both and a rival taken the name. No export says who wrote first, so the deed is [`freight::doubted`].
+    Deeded(Key, Height),
 }
 
 impl Entry {
     /// `written` has the heights of the first and last writes to the key in the old log.
     fn with_deed(row: Row, written: Option<(Height, Height)>) -> [Option<Self>; 2] {
         let (first, last) = written.unzip();
-        [freight::deed_for(&row).map(|deed| Self::Due(deed, first)), Some(Self::Row(row, last))]
+        let deed = freight::deed_for(&row).filter(|deed| deed.value.is_some());
+        [deed.map(|deed| Self::Due(deed, first)), Some(Self::Row(row, last))]
+    }
+
+    /// What the heights of the `first` and `last` writes to the key of `row` say about a deed.
+    fn of_history(row: &Row, first: Height, last: Height) -> [Option<Self>; 2] {
+        let replaced =
+            freight::deed_for(row).filter(|_| first < last).map(|deed| Self::Replaced(deed, first));
+        [replaced, freight::is_deed(&row.key).then(|| Self::Deeded(row.key.clone(), last))]
+    }
+
+    fn key(&self) -> &Key {
+        match self {
+            Self::Row(row, _) | Self::Due(row, _) | Self::Replaced(row, _) => &row.key,
+            Self::Deeded(key, _) => key,
+        }
     }
 }
 
@@ -78,11 +98,16 @@ impl Listed {
         let unimported = || format!("cannot import {}", path.display());
         owners.check_same_firms(&old).with_context(unimported)?;
         let add = |Row { key, value, writer, position }, first| {
+            if value.is_none() {
+                let deleted = first_row(key, None, writer.broker);
+                return listed.add(Entry::of_history(&deleted, first, position.height), shards);
+            }
             let was =
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             if owners.keeps(&key, broker)? {
                 let row = first_row(key, value, broker);
+                listed.add(Entry::of_history(&row, first, position.height), shards)?;
                 let entries = match old.leaf.header.protocol {
                     Protocol::V1 => Entry::with_deed(row, Some((first, position.height))),
                     _ => [None, Some(Entry::Row(keeping_order(row, position), None))],
@@ -96,8 +121,8 @@ impl Listed {
     }
 
     fn add(&mut self, entries: [Option<Entry>; 2], shards: Shards) -> Result<()> {
-        for entry @ (Entry::Row(row, _) | Entry::Due(row, _)) in entries.iter().flatten() {
-            if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
+        for entry in entries.iter().flatten() {
+            if let Some(scratch) = &mut self.0[usize::from(shards.of(&entry.key().folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
                 file.write_all(&encode(entry)).context("cannot write a scratch file")?;
                 *count += 1;
@@ -113,9 +138,12 @@ impl ByShard for Listed {
         let mut bytes = encode(count);
         file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
         let (mut rows, mut due, mut keys) = (Vec::new(), HashMap::new(), HashSet::new());
+        let (mut replaced, mut deeded) = (HashMap::new(), HashMap::new());
         for entry in decode::<Vec<Entry>>(&bytes)? {
             match entry {
                 Entry::Due(deed, made) => _ = due.insert(deed.key.clone(), (deed, made)),
+                Entry::Replaced(deed, made) => _ = replaced.insert(deed.key.clone(), (deed, made)),
+                Entry::Deeded(key, written) => _ = deeded.insert(key, written),
                 Entry::Row(row, written) => rows.push((row, written)),
             }
         }
@@ -130,7 +158,13 @@ impl ByShard for Listed {
                 *row = deed;
             }
         }
-        let rows = rows.into_iter().chain(due.into_values()).map(|(row, _)| row).collect();
+        replaced.retain(|key, (_, made)| deeded.get(key).is_some_and(|written| written > made));
+        let settled = |(row, _): (Row, _)| {
+            if replaced.remove(&row.key).is_some() { freight::doubted(row) } else { row }
+        };
+        let mut rows = Vec::from_iter(rows.into_iter().chain(due.into_values()).map(settled));
+        let lacking = replaced.into_values().map(|(deed, _)| deed).filter(|deed| deed.value.is_some());
+        rows.extend(lacking.map(freight::doubted));
         Ok(Box::new(in_order(rows).into_iter()))
     }
 }

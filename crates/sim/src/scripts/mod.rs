@@ -2,6 +2,7 @@
 
 mod claims;
 mod couriers;
+mod deeds;
 mod false_folds;
 mod hogs;
 mod markers;

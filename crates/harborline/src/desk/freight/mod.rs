@@ -134,6 +134,8 @@ impl HowOnce {
     /// That a time is unclear today is no refusal of a request that has a key.
     fn start(&self, today: Date, typed: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
         match when::start(today, typed, zone) {
+            // Release 882db9df took this, so only the gateway can tell a repeat from a mistake.
+            Err(_) if self.request_key.is_some() && typed.parse::<jiff::Timestamp>().is_ok() => Ok(typed.into()),
             Err(unclear) if unclear.is::<when::Unclear>() && self.request_key.is_some() => Err(Unsettled(format!(
                 "Not confirmed: {unclear}. This run sent nothing, but an earlier run under this request key may have \
                  been saved."

@@ -142,7 +142,6 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the load is sealed to the rival")]
 fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_restore() {
     let old = Version1::open();
     let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
@@ -150,7 +149,28 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
     owner.put(rows.clone());
     owner.put(json!({"facility/f/plan": null, "facility/f/plan/deed": null}));
     rogue.put(rows);
+    // G gets only a plan from the rival. H had no deed until the rival's, and I is left deleted.
+    let place = |id: &str| format!("facility/{id}/plan");
+    let deed = |id: &str| format!("facility/{id}/plan/deed");
+    owner.put(json!({place("g"): old_plan("G"), deed("g"): "{}", place("h"): old_plan("H"), place("i"): old_plan("I"), deed("i"): "{}"}));
+    rogue.put(json!({deed("h"): "{}"}));
+    owner
+        .put(json!({place("g"): null, deed("g"): null, place("h"): null, place("i"): null, deed("i"): null}));
+    rogue.put(json!({place("g"): old_plan("G"), place("h"): old_plan("H")}));
     old.federation.switch();
+    let refuses_each = |federation: &Federation, words| {
+        for facility in ["F", "G", "H"] {
+            federation.peers[1].refuses(
+                409,
+                "POST /v1/appointments",
+                wish(facility, "09:00", 30, "L"),
+                words,
+            );
+        }
+    };
+    refuses_each(&old.federation, "b2 has taken its name");
+    rogue.refuses(403, "PUT /v1/facilities/I", plan(&["A"]), "belongs to b0");
+    owner.expect(200, "PUT /v1/facilities/I", plan(&["A"]));
     assert_ne!(book_once(&old.federation.peers[1], "08:00", "L1")["result"], "booked");
     let heir = heir_of(old.federation.close());
     assert_ne!(
@@ -158,4 +178,8 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
         "booked",
         "the load is sealed to the rival"
     );
+    refuses_each(&heir, "its maker is not known");
+    for facility in ["I", "ORD-17"] {
+        heir.peers[1].appoint(wish(facility, "17:00", 30, "L"));
+    }
 }

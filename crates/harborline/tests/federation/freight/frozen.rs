@@ -202,3 +202,21 @@ fn one_feed_and_one_history_go_across_the_switch() {
         federation.run(&format!("verify at-{height} --genesis genesis")).says(0, &super::at(clock));
     }
 }
+
+#[test]
+fn a_facility_that_was_deleted_with_its_deed_and_is_made_again_gives_no_door_twice() {
+    let rows = [("b1", old_appointment("b1", '1', "A", &utc("08:00"), 4, 15))];
+    let federation = Federation::with_rows("--peers 3 --shards 2", &rows);
+    let ([owner, acme, rival], id) = (&federation.peers.as_chunks().0[0], "1".repeat(20));
+    let (path, book) =
+        (format!("/v1/appointments/{id}"), || rival.post("/v1/appointments", request("A", "08:50", 5)));
+    let (status, cancelled) = acme.ask(&format!("DELETE {path}"), &[], "");
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 5), json!({"doors": ["B", "A"]})));
+    has(&book(), json!({"result": "taken", "holders": ["b1"]}));
+    has(&acme.get(&path), json!({"state": "booked", "door": "A", "stranded": null}));
+    assert_eq!(status, 409, "a confirmed cancellation is undone: {cancelled}");
+    federation.out(&format!("appointment receipt {id} held --broker b1"));
+    federation.run("verify held --genesis genesis").says(0, "for 60 minutes.");
+    acme.expect(200, &format!("DELETE {path}"), Value::Null);
+    has(&book(), json!({"result": "booked"}));
+}
