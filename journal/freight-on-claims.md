@@ -66,6 +66,7 @@ A trailer's deed takes no old run from its owner, however far off that run is.
 
 ## What is left
 
+- A rival's frozen deed keeps the name from its maker, since seats see no history and deny the maker a new deed. 882db9df let the maker go on.
 - An import keeps no position for a run's row, so a liar's claim beyond the size shows as a booking after a restore. It also drops a list of pages that a thief had deleted, which hides that moved appointment from its holder's lists.
 - A rival's old cell of the other length, with a false record, makes an honest appointment `disputed` until the rival leaves. 882db9df settled that by fetching old plans.
 - The search for owners is gone, but for one check: a deed of version 1 that was written twice, or a plan that is older than its deed, costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.

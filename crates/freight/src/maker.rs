@@ -5,16 +5,18 @@
 
 use client::Snapshot;
 use proofs::claims::Page;
-use proofs::read::ProvenRow;
+use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::{BrokerId, Key, Value};
+use proofs::{BrokerId, Height, Key, Value};
 
 use crate::frozen::Era;
 use crate::name::Name;
 use crate::owner::Title;
 use crate::{Error, Freight};
 
+/// Any broker could delete a free key. Version 1 made nothing under a name that had been deleted in this many blocks.
+const BLOCKS_SEARCHED_MAX: usize = 32;
 /// The value of an imported deed whose export could not show who first wrote it.
 const DOUBTED: &[u8] = br#"{"doubted":true}"#;
 
@@ -29,6 +31,12 @@ pub enum Maker {
 /// `deed` as an import keeps it, if a rival may have written both it and its plan anew.
 pub fn doubted(deed: Row) -> Row {
     Row { value: Value::new(DOUBTED).ok(), ..deed }
+}
+
+fn too_often(what: impl std::fmt::Display) -> String {
+    format!(
+        "{what} was deleted or written anew under protocol version 1, and its maker is not known. It needs another name"
+    )
 }
 
 impl Freight {
@@ -47,10 +55,7 @@ impl Freight {
                     "{name} was made by {maker} and deleted, and {holder} has taken its name. Ask {maker} where to book"
                 )
             }
-            Maker::Unknown => format!(
-                "the plan and the deed of {name} were written anew before a restore, so its maker is not known. It needs \
-                 another name"
-            ),
+            Maker::Unknown => too_often(name),
             _ => return Ok(()),
         }))
     }
@@ -65,7 +70,8 @@ impl Freight {
     ) -> Result<(), Error> {
         match self.maker(snapshot, id, run).await? {
             Maker::Broker(maker) => self.check_owner(what, maker).await,
-            Maker::NoOne | Maker::Unknown => Ok(()),
+            Maker::Unknown => Err(Error::Conflict(too_often(what))),
+            Maker::NoOne => Ok(()),
         }
     }
 
@@ -85,24 +91,52 @@ impl Freight {
         Ok(maker)
     }
 
-    /// `places` are those of a plan and its deed. A deed that was written once, with the first plan, costs no block.
+    /// `places` are those of a plan and its deed. Whichever had a value first decides, and in a tie that is the deed.
     async fn find_maker(&self, snapshot: &Snapshot, places: &[Key; 2]) -> Result<Maker, Error> {
-        let (client, rows) = (self.client(), snapshot.get(places).await?);
-        let [plan, deed] = [&rows[0], &rows[1]].map(ProvenRow::row);
+        let rows = snapshot.get(places).await?;
         if rows[1].value().is_some_and(|value| value.as_bytes() == DOUBTED) {
             return Ok(Maker::Unknown);
         }
-        let mut first = match deed {
-            Some(deed) => client.first_row(deed).await?,
-            None => None,
-        };
-        if let Some(plan) = plan {
-            let written = client.history(&plan.key, plan.position.height).await?.heights().first().copied();
-            if first.as_ref().is_none_or(|deed| written < Some(deed.position.height)) {
-                let plan = client.first_row(plan).await?;
-                first = first.into_iter().chain(plan).min_by_key(|row| row.position.height);
+        let mut written = Vec::new();
+        for row in rows.iter().rev().filter_map(ProvenRow::row) {
+            written.push((row, self.client().history(&row.key, row.position.height).await?));
+        }
+        // One broker wrote both of a pair that began in one block, so a row that is still its first spares that block.
+        written.sort_by_key(|(row, history)| {
+            let first = history.heights().first().copied();
+            (first, first > Some(Height(0)) && first != Some(row.position.height))
+        });
+        let mut first = None;
+        for (row, history) in written {
+            if first.is_none_or(|(made, _)| history.heights().first() < Some(&made)) {
+                let its = self.first_holder(row, &history).await?;
+                first = first.into_iter().chain(its).min_by_key(|(made, _)| *made);
             }
         }
-        Ok(first.map_or(Maker::NoOne, |row| Maker::Broker(row.writer.broker)))
+        Ok(first.map_or(Maker::NoOne, |(_, maker)| maker))
+    }
+
+    /// Who first held the key whose row is now `newest`, and from which height.
+    async fn first_holder(
+        &self,
+        newest: &Row,
+        history: &ProvenHistory,
+    ) -> Result<Option<(Height, Maker)>, Error> {
+        let (heights, unknown) = (history.heights(), Some((Height(0), Maker::Unknown)));
+        if !history.is_whole() {
+            return Ok(unknown);
+        }
+        if newest.value.is_some() && heights.first() == Some(&newest.position.height) {
+            return Ok(Some((newest.position.height, Maker::Broker(newest.writer.broker))));
+        }
+        // An imported row is in no block, but only its holder can have been the next to write its key.
+        let imported = heights.first().filter(|first| **first == Height(0));
+        for height in heights.iter().filter(|height| **height > Height(0)).take(BLOCKS_SEARCHED_MAX) {
+            let is_holders = |row: &Row| row.key == newest.key && (imported.is_some() || row.value.is_some());
+            if let Some(row) = self.client().any_body(*height).await?.rows(*height).find(is_holders) {
+                return Ok(Some((*imported.unwrap_or(height), Maker::Broker(row.writer.broker))));
+            }
+        }
+        Ok(unknown.filter(|_| heights.len() > BLOCKS_SEARCHED_MAX))
     }
 }

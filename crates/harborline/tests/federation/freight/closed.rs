@@ -183,3 +183,32 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
         heir.peers[1].appoint(wish(facility, "17:00", 30, "L"));
     }
 }
+
+#[test]
+fn neither_a_rivals_earlier_deletions_nor_a_token_that_books_takes_a_facility_before_the_switch() {
+    let old = Version1::open();
+    let [owner, acme, rogue, _] = &old.federation.peers[..] else { panic!() };
+    let deletion = json!({"facility/f/plan": null, "facility/f/plan/deed": null});
+    for _ in 0..31 {
+        rogue.put(deletion.clone());
+    }
+    old.federation.settle();
+    owner.put(json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": "{}"}));
+    let (thief, run) = (old.federation.token("stolen", "book"), format!("space/{DAY}/t7"));
+    for key in ["facility/ord-17", "facility/f/plan", "facility/f/plan/deed", &run, &format!("{run}/deed")] {
+        thief.expect(403, "POST /v1/transactions", json!({"writes": {key: null}}));
+    }
+    old.federation.switch();
+    acme.appoint(wish("F", "08:00", 30, "L1"));
+}
+
+#[test]
+#[should_panic(expected = "its name is lost")]
+fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
+    let old = Version1::open();
+    let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
+    owner.put(json!({"facility/f/plan": old_plan("F")}));
+    rogue.put(json!({"facility/f/plan/deed": "{}"}));
+    old.federation.switch();
+    assert_eq!(owner.ask("PUT /v1/facilities/F", &[], &plan(&["A"]).to_string()).0, 200, "its name is lost");
+}
