@@ -382,7 +382,6 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
 }
 
 #[test]
-#[should_panic(expected = "the slot is booked twice")]
 fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
     let mut federation = Federation::start("--peers 2 --shards 2");
     let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
@@ -548,6 +547,8 @@ fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_seq
 
     // The old log is recovered too, and makes the same leap.
     old.stop(Signal::TERM);
+    let roots = ["roots", "b0.root"].map(|name| fs::read_to_string(old.path(name)).unwrap());
+    fs::write(old.path("roots"), roots.concat()).unwrap();
     old.run("dev recover").says(0, "resumes it");
     old.resume();
     let (_, lost) = move_over(&old.peers[0], &kept, &json!(null), "11:00");
