@@ -181,7 +181,8 @@ impl Freight {
         resized: &Resized,
         position: Position,
     ) -> Result<TrailerRun, Error> {
-        let survey = self.offered(&self.snapshot().await?, which).await?;
+        let snapshot = &self.snapshot().await?;
+        let survey = self.offered(snapshot, which).await?;
         let present = self.run(which, &survey).await?;
         let is_unchanged = present.written.height == position.height;
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
@@ -200,9 +201,8 @@ impl Freight {
             let holder = holder.parse::<proofs::registry::Name>().ok()?;
             Some(keys::load(&holder, Id::parse(id.as_deref()?)?))
         }));
-        let rows =
-            self.client().get(&Vec::from_iter(places.iter().flatten().cloned()), position.height).await?;
-        let sealed = rows.rows.iter().map(|row| Some((row.key().clone(), row.value()?.clone()))).collect();
+        let rows = snapshot.rows(&Vec::from_iter(places.iter().flatten().cloned())).await?;
+        let sealed = rows.into_iter().map(|row| row.and_then(|row| Some((row.key, row.value?)))).collect();
         let mut loads = self.open_loads(sealed).await?.into_iter();
         let bookings = listed.iter().cloned().zip(places).map(|((id, holder, pallets), place)| {
             let (load, details) = Load::split(place.and_then(|_| loads.next()?));
