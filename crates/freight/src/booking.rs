@@ -17,7 +17,7 @@ use crate::name::{Id, Name};
 use crate::repeat::{self, PLACED};
 use crate::site::no_facility;
 use crate::story::Placed;
-use crate::survey::Survey;
+use crate::survey::{Doors, Survey};
 use crate::taking::list;
 use crate::write::{Ask, Decision, Written};
 use crate::{Appointment, Details, Error, Freight, Saved, SealingKey, keys};
@@ -87,10 +87,12 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Appointment>, Error> {
         let facility = &Name::new("facility", &request.facility)?;
-        let load = &Load::new(&request.load, request.details.as_ref())?;
-        let wanted = &Wanted::parse(&request.start, Some(request.minutes), request.door.as_deref())?;
+        let mut parsing = self.parsing(request_key);
+        let load = &parsing.load(&request.load, request.details.as_ref())?;
+        let wanted =
+            &Wanted::parse(&mut parsing, &request.start, Some(request.minutes), request.door.as_deref())?;
         let parsed = ("book", facility.folded(), wanted.canonical(), load);
-        let ask = &Ask::new(request_key, &parsed, &("book", request))?.sealing();
+        let ask = &Ask::new(request_key, &parsed, &("book", request))?.after(parsing).sealing();
 
         let body =
             |tx: Tx| Box::pin(async move { self.decide_booking(&tx, ask, facility, wanted, load).await });
@@ -126,7 +128,8 @@ impl Freight {
         }
         let likely_id = self.likely_key().and_then(|key| ids(ask, &key).next());
         let secret = self.prepare_record(tx, ask, &title, likely_id);
-        let (secret, survey) = try_join(secret, self.survey(snapshot, facility, wanted.span())).await?;
+        let (secret, survey) =
+            try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
         let mut id = ids(ask, &secret).next().expect("there is no last id");
 
         if ask.key.is_none() {

@@ -142,7 +142,6 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the load is sealed to the rival")]
 fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_restore() {
     let old = Version1::open();
     let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
@@ -150,7 +149,28 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
     owner.put(rows.clone());
     owner.put(json!({"facility/f/plan": null, "facility/f/plan/deed": null}));
     rogue.put(rows);
+    // G gets only a plan from the rival. H had no deed until the rival's, and I is left deleted.
+    let place = |id: &str| format!("facility/{id}/plan");
+    let deed = |id: &str| format!("facility/{id}/plan/deed");
+    owner.put(json!({place("g"): old_plan("G"), deed("g"): "{}", place("h"): old_plan("H"), place("i"): old_plan("I"), deed("i"): "{}"}));
+    rogue.put(json!({deed("h"): "{}"}));
+    owner
+        .put(json!({place("g"): null, deed("g"): null, place("h"): null, place("i"): null, deed("i"): null}));
+    rogue.put(json!({place("g"): old_plan("G"), place("h"): old_plan("H")}));
     old.federation.switch();
+    let refuses_each = |federation: &Federation, words| {
+        for facility in ["F", "G", "H"] {
+            federation.peers[1].refuses(
+                409,
+                "POST /v1/appointments",
+                wish(facility, "09:00", 30, "L"),
+                words,
+            );
+        }
+    };
+    refuses_each(&old.federation, "b2 has taken its name");
+    rogue.refuses(403, "PUT /v1/facilities/I", plan(&["A"]), "belongs to b0");
+    owner.expect(200, "PUT /v1/facilities/I", plan(&["A"]));
     assert_ne!(book_once(&old.federation.peers[1], "08:00", "L1")["result"], "booked");
     let heir = heir_of(old.federation.close());
     assert_ne!(
@@ -158,4 +178,37 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
         "booked",
         "the load is sealed to the rival"
     );
+    refuses_each(&heir, "its maker is not known");
+    for facility in ["I", "ORD-17"] {
+        heir.peers[1].appoint(wish(facility, "17:00", 30, "L"));
+    }
+}
+
+#[test]
+fn neither_a_rivals_earlier_deletions_nor_a_token_that_books_takes_a_facility_before_the_switch() {
+    let old = Version1::open();
+    let [owner, acme, rogue, _] = &old.federation.peers[..] else { panic!() };
+    let deletion = json!({"facility/f/plan": null, "facility/f/plan/deed": null});
+    for _ in 0..31 {
+        rogue.put(deletion.clone());
+    }
+    old.federation.settle();
+    owner.put(json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": "{}"}));
+    let (thief, run) = (old.federation.token("stolen", "book"), format!("space/{DAY}/t7"));
+    for key in ["facility/ord-17", "facility/f/plan", "facility/f/plan/deed", &run, &format!("{run}/deed")] {
+        thief.expect(403, "POST /v1/transactions", json!({"writes": {key: null}}));
+    }
+    old.federation.switch();
+    acme.appoint(wish("F", "08:00", 30, "L1"));
+}
+
+#[test]
+#[should_panic(expected = "its name is lost")]
+fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
+    let old = Version1::open();
+    let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
+    owner.put(json!({"facility/f/plan": old_plan("F")}));
+    rogue.put(json!({"facility/f/plan/deed": "{}"}));
+    old.federation.switch();
+    assert_eq!(owner.ask("PUT /v1/facilities/F", &[], &plan(&["A"]).to_string()).0, 200, "its name is lost");
 }
