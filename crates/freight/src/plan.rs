@@ -281,7 +281,7 @@ impl Schedule {
         self.rules_conflict(rest).or_else(|| self.strands(door, rest)).filter(|_| span.end > now)
     }
 
-    /// A closure of `old` that leaves some of its time after `now`, at one of this plan's doors, to no closure of this plan.
+    /// A closure of `old` that leaves some of its time after `now`, at its own door or one of this plan's, to no closure of this plan.
     pub fn drops_closure<'a>(&self, old: &'a Self, now: Minute) -> Option<&'a Closure> {
         let mut own = Vec::from_iter(&self.closures);
         own.sort_by_key(|(span, _)| span.start);
@@ -296,6 +296,7 @@ impl Schedule {
                 && self
                     .doors
                     .iter()
+                    .chain(which)
                     .any(|door| is_of(which, door) && opens(door, span.start.max(now)) < span.end)
         };
         old.plan.closures.iter().zip(&old.closures).find(is_dropped).map(|(closure, _)| closure)

@@ -25,6 +25,8 @@ fn a_whole_plan_drops_a_closure_to_come_only_if_it_names_the_version_that_has_th
     }
     owner.expect(200, put, closed(json!([evening, morning])));
     owner.refuses(422, "POST /v1/appointments", wish("F", "08:00", 60, "L1"), "is closed");
+    owner.replace_plan("F", closed(json!([{"start": DAY, "end": DAY, "door": "B"}])));
+    owner.refuses(409, put, plan(&["A"]), "which this plan would drop");
     owner.replace_plan("F", closed(json!([])));
     owner.appoint(wish("F", "08:00", 60, "L1"));
 }
