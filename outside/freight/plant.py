@@ -2,6 +2,7 @@
 """Shows that the checker can fail: plants one fault at a time in a real record. Usage: plant.py RECORD
 
 Each must add a violation of its own kind to those that the record has already. Exits with 0 only if all do.
+A record of an upgrade gets the faults that need one, and any other record the rest.
 """
 
 import base64
@@ -481,7 +482,7 @@ def repeat_a_change(events):
 
 def main(path):
     true = Checker(load(path))  # It marks what the old program answered.
-    record, plants = pickle.dumps(true.events), [(kind, plant) for kind, plant, needs_upgrade in PLANTS if true.all("replaced") or not needs_upgrade]
+    record, plants = pickle.dumps(true.events), [(kind, plant) for kind, plant, needs_upgrade in PLANTS if needs_upgrade == bool(true.all("replaced"))]
 
     def count(plant):
         events = pickle.loads(record)

@@ -29,4 +29,6 @@ with scene() as (holder, _, owner):
     assert all(each["stranded"] for each in shown), "a look-up must hold an appointment to the plan"
     untold = [each for each in shown if each["change"] != "stranded"]
     print(f"{len(untold)} of {len(ids)} stranded appointments have no revision that says so, and so reach no feed and no webhook")
+    assert owner.call("PUT", "/v1/facilities/G?strand=true", closed, "close")[0] == 200
+    assert all(holder.call("GET", f"/v1/appointments/{id}")[1]["change"] == "stranded" for id in ids), "a repeat of the edit must tell them"
 sys.exit(bool(untold))
