@@ -7,31 +7,36 @@ The door that went twice must then be disputed, no hidden pallet may be sold aga
 import json
 import sys
 import tempfile
+from collections.abc import Callable
 
 sys.dont_write_bytecode = True
-from federation import Federation
+from federation import Federation, Peer
 
 PLAN = {"name": "Dock", "time_zone": "UTC", "slot_minutes": 30, "doors": ["1"], "hours": {"mon": ["06:00", "18:00"]}}
 RUN, RUN_KEY = "/v1/trailers/T/2100-01-04", "space/2100-01-04/t"
-wrong = []
+wrong: list[str] = []
 
 
-def expect(what, found, wanted):
+def expect(what: str, found: object, wanted: object) -> None:
     print("held:" if found == wanted else f"BROKEN, with {found}:", what, flush=True)
     wrong.extend([what] * (found != wanted))
 
 
-def book(peer, start, minutes):
+def book(peer: Peer, start: str, minutes: int) -> dict:
     return peer.call("POST", "/v1/appointments", {"facility": "F", "start": f"2100-01-04T{start}:00Z", "minutes": minutes, "load": start})[1]
 
 
-def forge(peer, key, change):
+def forge(peer: Peer, key: str, change: Callable) -> str | None:
     value = json.loads(peer.call("GET", f"/v1/keys/{key}")[1]["value"])
     change(value)
     return peer.call("POST", "/v1/transactions", {"writes": {key: json.dumps(value)}})[1].get("result")
 
 
-def has_receipt(peer, id):
+def look(peer: Peer, id: str) -> dict:
+    return peer.call("GET", f"/v1/appointments/{id}")[1]
+
+
+def has_receipt(peer: Peer, id: str) -> bool:
     peer.federation.attempt("appointment", "receipt", id, "receipt", "--dir", peer.name)
     is_verified = peer.federation.attempt("verify", "receipt", "--genesis", "p0/genesis").returncode == 0
     (peer.federation.dir / "receipt").unlink(missing_ok=True)
@@ -58,7 +63,6 @@ with tempfile.TemporaryDirectory() as folder, Federation(sys.argv[1], f"{folder}
     federation.replace_program(sys.argv[2])
     federation.switch()
 
-    look = lambda peer, id: peer.call("GET", f"/v1/appointments/{id}")[1]
     expect("both holders are told", [bool(look(holder, first)["stranded"]), bool(look(accomplice, second)["stranded"])], [True, True])
     expect("neither gets a receipt", [has_receipt(holder, first), has_receipt(accomplice, second)], [False, False])
     expect("no minute between the old cells is free", {book(other, f"08:{minute:02}", 5)["result"] for minute in range(0, 60, 5)}, {"taken"})

@@ -11,12 +11,12 @@ DOORS = [["2", "1"], ["2"], ["9", "2"], ["9", "8", "1"], [" 1 "]]
 CLOCKS = [("UTC", "06:00"), ("UTC", "06:05"), ("Asia/Kathmandu", "06:00")]
 
 with scene() as (owner, holder, _):
-    wrong = []
+    wrong: list[str] = []
     id = show("b0 books door 1", book(holder))[1]["appointment"]["id"]
     assert owner.call("PUT", RUN, {"pallets": 20})[0] == 200
     space = show("and 20 pallets", holder.call("POST", f"{RUN}/space", {"pallets": 20, "load": "P1"}, key="P1"))[1]["space"]["id"]
 
-    def try_to_take(after):
+    def try_to_take(after: object) -> None:
         for start, minutes in [("08:00", 60), ("08:05", 5), ("08:30", 30), ("07:40", 40), ("08:55", 10)]:
             answer = owner.call("POST", "/v1/appointments", BOOKING | {"door": "1", "start": f"2100-01-04T{start}:00Z", "minutes": minutes})[1]
             wrong.extend([f"after {after}: {answer['message']}"] if answer.get("result") == "booked" else [])

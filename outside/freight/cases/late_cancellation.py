@@ -3,7 +3,7 @@
 
 import sys
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from scene import BOOKING, PLAN, scene, show
 
@@ -11,7 +11,7 @@ with scene() as (owner, holder, _):
     rival = owner.federation.peers[2]
     always = {day: ["00:00", "24:00"] for day in ("mon", "tue", "wed", "thu", "fri", "sat", "sun")}
     assert owner.call("PUT", "/v1/facilities/F", PLAN | {"slot_minutes": 5, "hours": always})[0] == 200
-    start = datetime.fromtimestamp((time.time() + 315) // 300 * 300, timezone.utc)
+    start = datetime.fromtimestamp((time.time() + 315) // 300 * 300, UTC)
     book = lambda load: show("b0 books", holder.call("POST", "/v1/appointments", BOOKING | {"start": start.isoformat(), "minutes": 5, "load": load}))
     early, late = (book(load)[1]["appointment"]["id"] for load in ("early", "late"))
     assert show("it cancels one at once", holder.call("DELETE", f"/v1/appointments/{early}"))[1]["result"] == "done"

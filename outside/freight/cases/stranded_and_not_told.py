@@ -5,7 +5,9 @@ import sys
 import threading
 import time
 
-from scene import BOOKING, PLAN, scene
+from scene import BOOKING, PLAN, scene  # It puts `wires` on the path.
+
+# isort: split
 import wires
 
 wires.LAG_SECONDS = 0.3
@@ -18,7 +20,7 @@ with scene() as (holder, _, owner):
     owner.configure(), owner.start(), owner.wait_until_well(), owner.wire(wires.LAG)
     closed = plan | {"name": "Closed", "hours": {"mon": ["12:00", "18:00"]}}
     threading.Thread(target=owner.call, args=("PUT", "/v1/facilities/G?strand=true", closed, "close")).start()
-    ids = []
+    ids: list[str] = []
     while (answer := holder.call("POST", "/v1/appointments", BOOKING | {"facility": "G", "load": f"L{len(ids)}"})[1]).get("result") == "booked":
         ids.append(answer["appointment"]["id"])
     owner.kill()
