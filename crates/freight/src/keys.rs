@@ -21,7 +21,8 @@ pub fn plan_key(id: &str) -> Result<Key, Error> {
     Ok(frozen::plan_key(&Name::new("facility", id)?))
 }
 
-fn is_deed(key: &Key) -> bool {
+/// Whether version 1 kept the deed of a facility or a run under `key`.
+pub fn is_deed(key: &Key) -> bool {
     key.as_str()
         .strip_suffix("/deed")
         .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| frozen::has_deed(&owned)))
@@ -63,6 +64,16 @@ pub fn load(broker: &str, id: Id) -> Key {
 /// The seats let only the broker's root key write under `.keys/`.
 pub fn seal_to(broker: &str) -> Key {
     key(format!("@{broker}/.keys/seal-to"))
+}
+
+/// While this row has a value, whoever seals to the broker first proves freshness, and relies on no lease.
+pub fn seal_fresh(broker: &str) -> Key {
+    key(format!("@{broker}/.keys/seal-fresh"))
+}
+
+/// What is read before anything is sealed to the broker. One proof covers both.
+pub fn sealing_terms(broker: &str) -> [Key; 2] {
+    [seal_to(broker), seal_fresh(broker)]
 }
 
 pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {

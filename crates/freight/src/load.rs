@@ -11,7 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::booked::Booked;
 use crate::error::require;
 use crate::name::Id;
-use crate::{Error, Freight, Keyring, keys, sealing};
+use crate::pair::PairKeys;
+use crate::{Error, Freight, Keyring, SealingKey, keys};
 
 /// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
 pub type Details = serde_json::Map<String, serde_json::Value>;
@@ -20,7 +21,7 @@ const LOAD_BYTES_MAX: usize = 200;
 const DETAILS_BYTES_MAX: usize = 8 << 10;
 /// JSON parsers give up at about 128 levels, and details lie a few levels down in an answer.
 const DETAILS_DEPTH_MAX: usize = 32;
-/// A sealed load's length shows only how many of these it fills.
+/// A sealed load's length shows only how many of these it fills, or that it fits in half of one, as most do.
 const PADDING_BYTES: usize = 256;
 /// A rival decides how many loads a day has and how large they are, so no one deadline covers more than these.
 const READ_AT_ONCE: usize = 256;
@@ -83,10 +84,11 @@ impl Load {
         Self::within_limits(&load, Some(&details)).ok()
     }
 
-    pub fn seal(&self, place: &Key, recipients: [PeerKey; 2]) -> Value {
+    pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {
         let mut text = crate::freight::json(self).into_bytes();
-        text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
-        sealing::seal(place, &text, &recipients)
+        let step = if text.len() <= PADDING_BYTES / 2 { PADDING_BYTES / 2 } else { PADDING_BYTES };
+        text.resize(text.len().next_multiple_of(step), b' ');
+        pairs.seal(place, &text, own, owner)
     }
 
     /// The fields of an answer, which are null for a load that this broker cannot open.
@@ -95,8 +97,8 @@ impl Load {
     }
 }
 
-/// Each load takes a key exchange. So small ones are remembered, and many are opened on a few other threads, where they
-/// hold up no booking.
+/// Each of version 1's loads takes a key exchange, so small ones are remembered. A rival can make any load take one, so many
+/// are opened on a few other threads, where they hold up no booking.
 async fn open_each(
     freight: Freight,
     keyring: Arc<Keyring>,
@@ -107,6 +109,9 @@ async fn open_each(
     const THREADS: usize = 4;
     let open = move |each: &Option<(Key, Value)>| {
         let (place, sealed) = each.as_ref()?;
+        if let Some(text) = freight.known().pairs.open(place, sealed, keyring.keys()) {
+            return Load::parse(&text);
+        }
         let (known, digest) = (&freight.known().loads, proofs::Hash::of("opened load", &(place, sealed)));
         if let Some(text) = known.get(&digest) {
             return Load::parse(&text);
@@ -165,7 +170,9 @@ impl Freight {
         if loads.iter().flatten().count() == sealed.iter().flatten().count() {
             return Ok(loads);
         }
-        Ok(open_each(self.clone(), self.refresh_keyring().await?, &sealed).await)
+        let keyring = self.refresh_keyring().await?;
+        Box::pin(self.secret().check_granted(self.client(), self.broker_name(), &keyring)).await?;
+        Ok(open_each(self.clone(), keyring, &sealed).await)
     }
 
     /// Each sealed load, with the key that it is bound to. Version 1 gave a load a row of its own.

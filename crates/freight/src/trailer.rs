@@ -126,6 +126,9 @@ impl Freight {
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
+        if title.as_ref().is_none_or(|title| !title.is_old) {
+            self.check_no_other_maker(snapshot, &which.trailer, Some(which.page), which.title()).await?;
+        }
         self.check_to_come(which)?;
         let title = title.unwrap_or_else(|| Title::unrecorded(which.trailer.clone(), resource.clone()));
         let survey = self.run_survey_under(snapshot, which, title).await?;
@@ -140,10 +143,9 @@ impl Freight {
                 "{count} pallets are sold on {title}. Have some given back first"
             )));
         }
-        if old.is_none_or(|old| pallets < old.pallets) {
-            claims.guards =
-                list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
-        }
+        // Views show every claim that is earlier than the run's row, so none may slip in uncounted.
+        claims.guards =
+            list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
         let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
         let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
         let (page, listing) = (Some(which.page), Some(plan.clone()));
@@ -179,12 +181,13 @@ impl Freight {
         resized: &Resized,
         position: Position,
     ) -> Result<TrailerRun, Error> {
-        let survey = self.offered(&self.snapshot().await?, which).await?;
+        let snapshot = &self.snapshot().await?;
+        let survey = self.offered(snapshot, which).await?;
         let present = self.run(which, &survey).await?;
-        let is_unchanged = present.written == position.height;
+        let is_unchanged = present.written.height == position.height;
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
         let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
-        let run = Run { pallets, written: position.height, ..present };
+        let run = Run { pallets, written: position, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
             return if resized.dated.is_some() || is_unchanged {
@@ -198,9 +201,8 @@ impl Freight {
             let holder = holder.parse::<proofs::registry::Name>().ok()?;
             Some(keys::load(&holder, Id::parse(id.as_deref()?)?))
         }));
-        let rows =
-            self.client().get(&Vec::from_iter(places.iter().flatten().cloned()), position.height).await?;
-        let sealed = rows.rows.iter().map(|row| Some((row.key().clone(), row.value()?.clone()))).collect();
+        let rows = snapshot.rows(&Vec::from_iter(places.iter().flatten().cloned())).await?;
+        let sealed = rows.into_iter().map(|row| row.and_then(|row| Some((row.key, row.value?)))).collect();
         let mut loads = self.open_loads(sealed).await?.into_iter();
         let bookings = listed.iter().cloned().zip(places).map(|((id, holder, pallets), place)| {
             let (load, details) = Load::split(place.and_then(|_| loads.next()?));
@@ -219,10 +221,13 @@ impl Freight {
         request_key: Option<&str>,
     ) -> Result<Saved<Space>, Error> {
         let (which, pallets) = (&Which::new(trailer, day)?, request.pallets);
-        let load = &Load::new(&request.load, request.details.as_ref())?;
+        let mut parsing = self.parsing(request_key);
+        let load = &parsing.load(&request.load, request.details.as_ref())?;
         require!(pallets > 0, "book at least one pallet");
         let parsed = ("book space", which.canonical(), pallets, load);
-        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?.sealing();
+        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?
+            .after(parsing)
+            .sealing();
 
         let of_version_1 = |stored: &[u8]| serde_json::from_slice::<Result<String, Taken>>(stored).ok();
         let old_id = |stored: &[u8]| of_version_1(stored)?.ok();
@@ -249,7 +254,7 @@ impl Freight {
                     of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
                 let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
                 let id = id.ok_or_else(|| ask.planted())?;
-                let survey = async { self.offered(&self.snapshot_for_repeat(ask).await?, which).await };
+                let survey = async { self.offered(&self.snapshot().await?, which).await };
                 let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
                 let view = survey.view.without(|claim| !self.is_own(claim, id));
                 if old.is_none()
@@ -273,8 +278,13 @@ impl Freight {
         pallets: u16,
         load: &Load,
     ) -> Result<Decision<Id>, Error> {
-        let (secret, survey) = try_join(self.present_key(tx), self.offered(&tx.snapshot(), which)).await?;
-        let id = ask.key.as_ref().map_or_else(Id::random, |request_key| secret.id_for(request_key));
+        let (snapshot, random) = (&tx.snapshot(), Id::random());
+        let title = self.title(snapshot, &which.trailer, Some(which.page)).await?;
+        let title = title.ok_or_else(|| which.not_offered())?;
+        let secret = self.prepare_record(tx, ask, &title, Some(random));
+        let (secret, survey) =
+            try_join(secret, self.run_survey_under(snapshot, which, title.clone())).await?;
+        let id = ask.key.as_ref().map_or(random, |request_key| secret.id_for(request_key));
         let (run, resource, span) =
             (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
         self.check_to_come(which)?;
