@@ -18,6 +18,8 @@ use crate::network::Place;
 struct Stored {
     shares: BTreeMap<BlockId, Share>,
     votes: BTreeSet<Statement>,
+    /// The synced votes that were gone after its files had been tampered with.
+    lost_votes: BTreeSet<Statement>,
     /// Handed to the store, and not yet synced.
     unsynced: Vec<Written>,
     /// Its files have been tampered with since it was last opened.
@@ -50,6 +52,10 @@ pub struct Disks(BTreeMap<Place, Stored>);
 impl Disks {
     pub fn has_vote(&self, place: Place, statement: Statement) -> bool {
         self.0[&place].votes.contains(&statement)
+    }
+
+    pub fn has_lost_vote(&self, place: Place, statement: Statement) -> bool {
+        self.0[&place].lost_votes.contains(&statement)
     }
 
     pub fn has_share(&self, place: Place, block: BlockId) -> bool {
@@ -185,11 +191,16 @@ impl Oracle {
         });
         let Stored { pruned, was_tampered_with, .. } = *stored;
         let pruned_among = std::mem::take(&mut stored.pruned_among);
+        let mut lost_votes = std::mem::take(&mut stored.lost_votes);
+        if stored.is_in_doubt {
+            lost_votes.extend(stored.votes.difference(&votes));
+        }
         if std::mem::replace(
             stored,
             Stored {
                 shares,
                 votes,
+                lost_votes,
                 has_journal,
                 pruned,
                 pruned_among,

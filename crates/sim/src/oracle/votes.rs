@@ -25,6 +25,11 @@ pub fn conflict(first: Statement, second: Statement) -> bool {
 }
 
 impl Votes {
+    pub fn has_sent(&self, place: Place, statement: Statement) -> bool {
+        let cast = self.honest.get(&(place, statement.epoch, statement.round));
+        cast.is_some_and(|cast| cast.contains(&statement))
+    }
+
     pub fn check_honest(&mut self, place: Place, statement: Statement) {
         let cast = self.honest.entry((place, statement.epoch, statement.round)).or_default();
         if let Some(earlier) = cast.iter().find(|earlier| conflict(**earlier, statement)) {
