@@ -8,6 +8,7 @@ use std::ops::RangeBounds;
 
 use fixtures::may_fail;
 use harborline_sim::{Limits, Load, Measurement, Scheme};
+use proofs::Protocol;
 use protocol::liar::Lie;
 
 /// Sixteen members on four two-core machines, in four sites.
@@ -121,9 +122,13 @@ fn three_times_capacity_of_literal_bookings_keeps_goodput_and_bytes_and_leaves_n
 }
 
 /// A hundred clients stand for 5,000. They offer two-thirds of capacity, three times capacity for 15 s, and then a third.
-fn overload_from_thousands_of_clients(seed: u64, spells_after: usize) -> Vec<Measurement> {
+fn overload_from_thousands_of_clients(
+    protocol: Protocol,
+    seed: u64,
+    spells_after: usize,
+) -> Vec<Measurement> {
     let load = spells(&[(3 * CAPACITY, 3), (CAPACITY / 3, spells_after)]);
-    let all = measure_with(seed, &Load { outsiders: 84, clients: 100, literal: true, ..load });
+    let all = measure_with(seed, &Load { outsiders: 84, clients: 100, literal: true, protocol, ..load });
     assert!(all[0].goodput() > CAPACITY / 2, "the first spell was not carried");
     all
 }
@@ -132,7 +137,7 @@ fn overload_from_thousands_of_clients(seed: u64, spells_after: usize) -> Vec<Mea
 #[test]
 #[should_panic(expected = "the overload committed only")]
 fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
-    let all = overload_from_thousands_of_clients(1, 2);
+    let all = overload_from_thousands_of_clients(Protocol::NEWEST, 1, 2);
     let goodput = all[1..4].iter().map(Measurement::goodput).sum::<u64>() / 3;
     assert!(goodput > all[0].goodput() * 85 / 100, "the overload committed only {goodput} a second");
 }
@@ -140,10 +145,23 @@ fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
 /// Once answers were late, what the clients repeated was alone more than the peers could answer.
 #[test]
 fn an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat() {
-    let all = overload_from_thousands_of_clients(1, 4);
+    let all = overload_from_thousands_of_clients(Protocol::V1, 1, 4);
     assert!(all[4].blocks > 2, "the log was still stopped when the overload had ended: {}", all[4]);
     assert_eq!(all[7].refused + all[7].failed, 0, "15 s later: {}", all[7]);
     assert_p99(&all[7], ..5000);
+}
+
+/// Version 2's genesis gives the same seed other draws. Refusals may last the 20 s of the known issue, and no longer.
+#[test]
+fn an_overload_from_thousands_of_clients_is_not_kept_up_on_version_2_either() {
+    let all = overload_from_thousands_of_clients(Protocol::V2, 1, 5);
+    assert!(all[4].blocks > 2, "the log was still stopped when the overload had ended: {}", all[4]);
+    assert_eq!(all[7].failed, 0, "15 s later: {}", all[7]);
+    may_fail(all[7].refused == 0, &all[7]);
+    // A refused booking counts in the p99 as one that is never confirmed.
+    assert!(all[7].refused > 0 || p99_ms(&all[7]) < 5000, "15 s later: {}", all[7]);
+    assert_eq!(all[8].refused + all[8].failed, 0, "20 s later: {}", all[8]);
+    assert_p99(&all[8], ..5000);
 }
 
 /// A client that refuses nothing and gets nothing booked has not recovered either.
@@ -151,7 +169,7 @@ fn an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat() {
 #[should_panic(expected = "refusals outlast the overload")]
 fn nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients() {
     for seed in [1, 2] {
-        let after = overload_from_thousands_of_clients(seed, 2).remove(5);
+        let after = overload_from_thousands_of_clients(Protocol::NEWEST, seed, 2).remove(5);
         assert_eq!(after.refused + after.failed, 0, "refusals outlast the overload: {after}");
     }
 }

@@ -8,10 +8,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use clap::builder::TypedValueParser;
 use client::{Booked, Booking, Error, Request};
-use proofs::Shards;
 use proofs::committee::SEATS;
 use proofs::genesis::Settings;
+use proofs::{Protocol, Shards};
 use protocol::liar::{Habits, Lie};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -68,6 +69,10 @@ pub struct Load {
     /// Book as `bench` does, with no proof of freshness, so that each booking is one read and one offer.
     #[arg(long)]
     pub literal: bool,
+    /// The protocol version that the federation is founded on.
+    #[arg(long, default_value_t = Protocol::NEWEST)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Protocol::NEWEST.0)).map(Protocol))]
+    pub protocol: Protocol,
     #[command(flatten)]
     pub limits: Limits,
 }
@@ -115,6 +120,7 @@ impl Load {
             slowness_ms: 4,
             flood_per_s: self.flood / self.limits.scale,
             limits: Some(self.limits),
+            protocol: self.protocol,
             ..Plan::timed(seed)
         }
     }
