@@ -132,6 +132,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One lost epoch ended pruning for good](pruning-past-a-lost-epoch.md)
 - [A block could not be rebuilt, though honest peers had enough of its pieces](pieces-out-of-reach.md)
 - [Full blocks held up the archive](full-blocks-and-couriers.md)
+- [A recalled vote looked like a vote without pieces](recalled-votes-and-the-oracle.md)
 - [After every keeper had restarted, no recent height could be read](recent-heights.md)
 - [A peer that had gone still counted as sound](sound-too-long.md)
 - [A shard whose keepers folded nothing was stuck for hours](stalled-shards.md)

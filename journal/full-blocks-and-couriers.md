@@ -27,3 +27,7 @@ By reading, only the opening is outside the pace. Every fetch and every parcel s
 
 **The archive can still be outrun,** since its pace is fixed. That loses nothing: no seat drops a block that the archive lacks, and none [is let go](retired-too-soon.md) meanwhile. Nothing promises how soon an epoch is safe.
 In the second test the liar outruns it, every booking is confirmed, and the archive catches up once the liar stops. The harm is the room that those blocks take, which is [an open bug](full-payloads.md) with its own expected failure.
+
+**On protocol version 2** the second test saw no prompt opening, because it watched only after the liar had stopped. With version 2's draws the liar fills six epochs, against eleven, and only the last one's stripe is sent after that.
+The couriers were prompt: three of them opened a full epoch within 1.2 s of sending a full stripe, while the liar still led. The test now runs on version 1 with its old assertion, and
+`a_courier_opens_the_next_full_epoch_at_once_while_the_liar_leads_and_the_archive_catches_up` asserts the same of version 2 while the liar leads. Both fail if the opening waits for the pace.

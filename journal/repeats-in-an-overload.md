@@ -113,3 +113,17 @@ Letting new operations go before those set aside, once fewer came than ended, wa
 A smaller first window cannot be the fix: until its first answer, a client cannot tell whether it is alone in a slow federation, where it must refuse nothing, or is one of a hundred in a full one.
 
 Whether the turns for links made refusals last longer was not measured. Three runs of one build had from 8 s to 18 s of refusals, so a few runs could not tell.
+
+## On protocol version 2
+
+Version 2's genesis changes every draw, and seed 1 then refused 4.4% of bookings from 15 to 20 s after the overload. To tell a regression from other draws, seeds 1 to 8 ran on each version, with `--protocol`:
+
+| refused or failed | version 1 | version 2 |
+| --- | --- | --- |
+| from 5 to 10 s after the overload | 3% to 42% | 6% to 41% |
+| from 15 to 20 s | seeds 2, 5 and 7, up to 9.6% | seeds 1 and 4, up to 4.4% |
+| from 20 to 25 s | none | none |
+
+Version 1's figures are those of [the fix](#the-fix), so the client has not regressed. Seed 1 is the best of the eight on version 1, and the worst on version 2.
+Choosing a new best seed would hide that. So the old test replays version 1 under its old limits, and `an_overload_from_thousands_of_clients_is_not_kept_up_on_version_2_either` runs seed 1 on version 2.
+That test excuses only refusals before 20 s, which are the README's known issue, and the p99 that they spoil. It holds the next 5 s to the old limits.
