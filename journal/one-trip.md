@@ -27,9 +27,24 @@ Any receipt renews the lease, so a busy gateway sends no proofs. An idle one sen
 - The broker's own key is remembered with its lease, but only as a hint of which rows to fetch. The transaction still reads the announcement and depends on it.
   A gateway that has not booked for a minute reads in two rounds.
 - The opt-out is a row beside the announcement, and not a word in it. So it outlasts `revoke`, and 882db9df still parses the announcement.
-- A proof made within the request always counts, as before, so that a wild clock costs a trip and cannot stop bookings.
 
 **The price.** `revoke` and `rekey` take 61 s longer. The revocation itself still holds from the next block. [threats.md](../docs/threats.md#sealed-loads) has the frozen machine.
 
 **What it gained by itself.** These are single runs of 5 s, of test builds, with 4 peers on six cores of a busy machine. At 100 appointments a second the median wait fell from 504 ms to 121, and transactions
 for each booking from 1.29 to 1.06. At 20 a second the median was 1.16 times a plain booking's. With [pair keys](pair-keys.md) too, races of 500 still took 3 blocks, and one broker won 2.5 times as often as another. The cause is not known.
+
+## What was tried against it
+
+| what broke | the fix, and why that one |
+| --- | --- |
+| A lagging gateway stored "taken" beside a holder that had been expelled since its read | An expulsion writes no row, so its block now leaves a mark that trips `Freeing`. A proof before each "taken" would have doubled that answer's wait |
+| It stored an old count of the pallets left | That refusal now conflicts with any new row of the run |
+| A proof made within a request counted however long the machine then slept | It lasts a minute like any other. A clock that jumps costs one more trip each time |
+| `revoke`, cut short and run again, said "no peer", and neither replaced the key nor waited | It keeps a note in `--dir` until it ends. To replace the key for any unknown name would make a typing error cost a minute. A note in the log would delay the revocation |
+| By reading: a slow read of the keyring could put back one from before a `rekey`, and a repeat then miss its marker | The keyring only moves to greater heights. The race is between threads, and has no test |
+
+The wait also outlasts the 64 blocks that keepers answer for, and a gateway's patience. Two tests that hold a request across a `rekey` now stop the command when it begins to wait.
+The test of a client that lags through a `rekey` no longer shows that a lease ends, so one with a wall clock that jumps does.
+
+These held, by reading. Every other refusal under a request key rests on a snapshot, and so is proved fresh first. A keyed request depends on its broker's announcement, so it cannot commit under two keys.
+Two things are as they were before leases. A keyed move or cancellation on a lagging gateway names its marker under the old key. And a move or a cancellation judges "in the past" by a header that may be 64 blocks old.

@@ -311,6 +311,8 @@ class Federation:
 
     def command(self, *words, timeout=CALL_TIMEOUT):
         """Runs the program. Returns its exit code, which is None if it took too long, and all that it printed."""
+        if words[0] in ("revoke", "rekey"):
+            timeout += 61  # They wait for leases to end.
         try:
             ran = subprocess.run([self.program, *map(str, words)], capture_output=True, text=True, timeout=timeout * self.patience, env=ENVIRONMENT)
             return ran.returncode, ran.stdout + ran.stderr

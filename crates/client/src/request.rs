@@ -341,7 +341,7 @@ impl<'a> Request<'a> {
             {
                 Ok(None)
             }
-            Err(Error::Stale { .. }) if staleness.is_unproved && tx.needs_fresh_reads() => Ok(None),
+            Err(Error::Stale { .. }) if !tx.is_fresh() && tx.needs_fresh_reads() => Ok(None),
             prepared => prepared,
         }
     }

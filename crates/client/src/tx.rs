@@ -148,13 +148,14 @@ impl Tx {
         if self.is_fresh() { Ok(()) } else { Err(Error::Stale { height: self.0.floor }) }
     }
 
-    /// Like [`Self::require_fresh`], but a [`Lease`] that still holds will do too.
+    /// Fails as [`Self::require_fresh`] does, unless its reads are made under a [`Lease`] that still holds. A proof that was
+    /// made within the request lasts no longer than any other, since the machine may have slept.
     pub fn require_recent(&self) -> Result<(), Error> {
         if self.lease().is_some_and(|lease| self.0.core.holds(&lease)) {
-            Ok(())
-        } else {
-            self.require_fresh()
+            return Ok(());
         }
+        self.0.draft.lock().is_fresh = false;
+        self.require_fresh()
     }
 
     /// The lease that its reads are made under, which may have ended since.

@@ -182,7 +182,10 @@ pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
 impl Freight {
     /// Has the attempt made again after a proof of freshness, unless its reads are recent enough to seal to `broker`.
     pub(crate) async fn check_recent(&self, tx: &Tx, broker: &str) -> Result<(), Error> {
-        Ok(if self.allows_leases(tx, broker).await? { tx.require_recent() } else { tx.require_fresh() }?)
+        if !self.allows_leases(tx, broker).await? {
+            tx.require_fresh()?;
+        }
+        Ok(tx.require_recent()?)
     }
 
     /// The transaction need not depend on this, since whoever changes it waits for all leases to end.

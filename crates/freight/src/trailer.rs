@@ -293,7 +293,9 @@ impl Freight {
         // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
         // race cannot together take more than is left.
         let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
-        let space = self.free_space(&survey.header, resource, page, span, &[]).await?;
+        let mut space = self.free_space(&survey.header, resource, page, span, &[]).await?;
+        // An answer of "taken" says how many are left.
+        space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
         let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
         let lanes = Lane::all().filter(|lane| space.is_free(span, *lane)).take(left);
         let wanted = Wish::new(span, lanes.collect(), pallets.into());

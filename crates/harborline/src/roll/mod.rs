@@ -10,6 +10,7 @@ mod grant;
 pub mod handover;
 pub mod join;
 mod passphrase;
+mod pending;
 mod reseal;
 mod resolve;
 pub mod retire;
@@ -27,6 +28,7 @@ use proofs::{BrokerId, Contact, Height, PeerId, SecretKey};
 use tokio::time::timeout;
 
 use self::code::Rights;
+use self::pending::PendingRevocation;
 use self::root::{Root, Signer};
 use crate::Unfinished;
 use crate::home::{self, Home};
@@ -199,9 +201,10 @@ pub async fn run(command: Command) -> Result<()> {
             let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
             let mut may_write = own.find(&key).map_or(!read_only, |(_, peer)| peer.may_write);
             let reseals = replacing.is_some() && !retire;
+            let has_the_key = |id: &PeerId| own.peer(*id).is_some_and(|peer| peer.key == key);
             let order = match replacing {
-                // A run that was cut short has given that peer the card's name.
-                Some(old) if is_enrolled && root.peers_named(&old, &own).is_empty() => None,
+                // A run that was cut short has given that peer the card's name and key.
+                Some(old) if is_enrolled && root.peers_named(&old, &own).iter().all(has_the_key) => None,
                 Some(old) => {
                     let id = root.peer(&old).await?;
                     if !force {
@@ -234,11 +237,12 @@ pub async fn run(command: Command) -> Result<()> {
             root.grant(id).await?;
             say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"));
         }
-        Command::Revoke(removal) => {
-            let root = removal.order().await?;
-            root.shut_out().await.and(root.check_none_is_named(&removal.peer).await)?;
+        Command::Revoke(removal) => removal.revoke().await?,
+        Command::Retire(removal) => {
+            let root = removal.open().await?;
+            removal.order(&root, root.peer(&removal.peer).await?).await?;
+            root.check_none_is_named(&removal.peer).await?;
         }
-        Command::Retire(removal) => removal.order().await?.check_none_is_named(&removal.peer).await?,
         Command::Peers { json, signer } => {
             let (client, broker) = signer.look().await?;
             let Newest { height, is_proved } = newest(&client, PROOF_TIME_MAX).await?;
@@ -338,14 +342,34 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 }
 
 impl Removal {
-    /// Takes the peer out of the registry.
-    async fn order(&self) -> Result<Root> {
-        let Self { peer, force, signer } = self;
-        let root = signer.open_in_the_roots_turns().await?;
-        if !force {
+    async fn open(&self) -> Result<Root> {
+        let root = self.signer.open_in_the_roots_turns().await?;
+        if !self.force {
             root.see_the_present().await?;
         }
-        let id = root.peer(peer).await?;
+        Ok(root)
+    }
+
+    async fn revoke(&self) -> Result<()> {
+        let (peer, root) = (&self.peer, self.open().await?);
+        let pending = PendingRevocation::of(&self.signer.dir, &root, peer);
+        match root.find_peer(peer).await? {
+            Some(id) => {
+                pending.begin();
+                self.order(&root, id).await?;
+            }
+            None if pending.has_begun() => say!("{peer} is revoked already"),
+            None => bail!(
+                "{}. If a `revoke` of it was cut short, run `harborline rekey --sealing-only`",
+                no_peer_named(peer)
+            ),
+        }
+        root.shut_out().await.map(|()| pending.end()).and(root.check_none_is_named(peer).await)
+    }
+
+    /// Takes the peer out of the registry.
+    async fn order(&self, root: &Root, id: PeerId) -> Result<()> {
+        let Self { peer, force, .. } = self;
         let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
         let height = match force {
             true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
@@ -353,8 +377,12 @@ impl Removal {
         };
         say!("{peer} is revoked: nothing that it signs is saved after height {height}");
         own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
-        Ok(root)
+        Ok(())
     }
+}
+
+fn no_peer_named(name: &str) -> String {
+    format!("nothing changed: this broker has no peer named {name}. `harborline peers` lists them")
 }
 
 impl Root {
@@ -390,13 +418,15 @@ impl Root {
     }
 
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        self.find_peer(name).await?.with_context(|| no_peer_named(name))
+    }
+
+    async fn find_peer(&self, name: &str) -> Result<Option<PeerId>> {
         let named = |registry: &Registry| self.peers_named(name, registry);
         let registry =
             self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
         let mut found = named(&registry).into_iter();
-        let Some(id) = found.next() else {
-            bail!("nothing changed: this broker has no peer named {name}. `harborline peers` lists them")
-        };
+        let id = found.next();
         ensure!(
             found.next().is_none(),
             "nothing changed: two peers are named {name}. Write id: and the number that `harborline peers` shows"

@@ -77,8 +77,7 @@ impl Root {
         // A lease that misses the announcement began before its receipt came. Tokio's clock is monotonic.
         let wait = Lease::TERM + LEASE_SLACK;
         warn!(
-            "Waiting {} seconds, until no gateway can still seal a load to the old key. If this is cut short, run \
-             `harborline rekey --sealing-only`",
+            "Waiting {} seconds, until no gateway can still seal a load to the old key. If this is cut short, run it again",
             wait.as_secs()
         );
         tokio::time::sleep(wait).await;

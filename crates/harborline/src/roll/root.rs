@@ -21,7 +21,7 @@ pub const NO_ROOT: &str = "that is no broker's root key here: it may have been r
 pub struct Signer {
     /// A peer's folder, or a test federation's
     #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     /// The file with the broker's root key
     #[arg(long, env = "HARBORLINE_ROOT")]
     root: Option<PathBuf>,

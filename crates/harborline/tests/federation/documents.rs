@@ -5,8 +5,9 @@ use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
-use crate::harness::{Ran, run};
+use crate::harness::{Ran, run_waiting};
 
 /// The test run has built the program, and is not to start another test run.
 const PREFACE: &str = r#"
@@ -58,6 +59,15 @@ fn follow(documents: &[&str]) -> (Ran, tempfile::TempDir) {
     run_script(Command::new("bash"), &script)
 }
 
+/// How long the commands of `script` wait for leases to end.
+fn waits(script: &str) -> Duration {
+    let replaces_a_key = |line: &&str| {
+        ["harborline revoke ", "harborline rekey ", " --replacing "].iter().any(|words| line.contains(words))
+            && !line.contains("--retire")
+    };
+    Duration::from_secs(61) * script.lines().filter(replaces_a_key).count() as u32
+}
+
 fn run_script(mut shell: Command, script: &str) -> (Ran, tempfile::TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let program = Path::new(env!("CARGO_BIN_EXE_harborline")).parent().unwrap();
@@ -70,7 +80,11 @@ fn run_script(mut shell: Command, script: &str) -> (Ran, tempfile::TempDir) {
         .stdin(std::process::Stdio::null());
     // A shell acts on a signal only between commands, or while it waits.
     shell.args(["-c", &format!("{PREFACE}({script}\n:) & wait $!")]);
-    let ran = if script.contains(SLOW) { Ran::from(shell.output().unwrap()) } else { run(&mut shell) };
+    let ran = if script.contains(SLOW) {
+        Ran::from(shell.output().unwrap())
+    } else {
+        run_waiting(&mut shell, waits(script))
+    };
     (ran, dir)
 }
 

@@ -65,10 +65,15 @@ pub fn harborline(words: &str) -> Command {
 }
 
 pub fn run(command: &mut Command) -> Ran {
+    run_waiting(command, Duration::ZERO)
+}
+
+/// For a command that is meant to spend `idle` in waits of its own.
+pub fn run_waiting(command: &mut Command, idle: Duration) -> Ran {
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (pid, (ended, output)) = (child.id(), mpsc::channel());
     thread::spawn(move || ended.send(child.wait_with_output().unwrap()));
-    let output = output.recv_timeout(2 * PATIENCE).unwrap_or_else(|_| {
+    let output = output.recv_timeout(2 * PATIENCE + idle).unwrap_or_else(|_| {
         signal(pid, Signal::TERM);
         panic!("{command:?} did not end")
     });

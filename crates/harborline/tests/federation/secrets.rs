@@ -192,6 +192,19 @@ fn two_peers_that_are_revoked_at_once_both_lose_the_sealing_key() {
 }
 
 #[test]
+fn a_revocation_or_a_replacement_that_was_cut_short_waits_again_when_it_is_run_again() {
+    let federation = small();
+    federation.enrol_idle("ann", "");
+    let replace = format!("enrol {} --replacing ann", federation.card_of("bob"));
+    for words in [&replace, &replace, "revoke bob"] {
+        federation.until_it_waits(words);
+    }
+    federation.run("revoke bob").says(0, "until no gateway can still seal");
+    assert_eq!(["ann", "bob"].map(|folder| federation.opens_new_loads(folder)), [false; 2]);
+    federation.run("revoke bob").says(1, "no peer named bob");
+}
+
+#[test]
 fn a_replaced_key_opens_no_later_load_unless_it_is_only_retired() {
     let federation = small();
     federation.enrol_idle("ann", "");
@@ -213,7 +226,7 @@ fn an_enrol_that_a_new_sealing_key_overtakes_does_not_take_that_key_from_its_pee
         federation.peers[0].put(json!({"@b0/clock/tick": "tock"}));
         federation.out("peers").contains("\tann\t").then_some(())
     });
-    federation.out("rekey --sealing-only");
+    federation.until_it_waits("rekey --sealing-only");
     tokio::runtime::Runtime::new().unwrap().block_on(federation.root_as_writer());
     enrol.signal(Signal::CONT);
     enrol.line_with("is enrolled");

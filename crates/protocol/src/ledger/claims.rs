@@ -11,8 +11,8 @@ use proofs::claims::{
     Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
 };
 use proofs::outcome::Verdict;
-use proofs::registry::Registry;
-use proofs::{BrokerId, Hash, Height, Key, Position, Time};
+use proofs::registry::{Action, Decree, Deed, Registry};
+use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Time};
 use smallvec::SmallVec;
 
 use super::marks::Mark;
@@ -51,6 +51,19 @@ fn page_mark(resource: &Resource, page: Page) -> Mark {
 
 fn target_mark(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Mark {
     Mark::of_id(&Hash::of("amended", &(resource, page, holder, target)).0)
+}
+
+fn expulsion_mark() -> Mark {
+    Mark::of_id(&Hash::of("expulsion", &()).0)
+}
+
+/// The mark of a block whose `deeds` expel a broker. That frees the broker's claims in every page, and writes no row.
+pub fn expulsion(protocol: Protocol, deeds: &[Deed]) -> Option<Mark> {
+    let expels = |deed: &Deed| match &*deed.action {
+        Action::Resolve(resolution, _) => resolution.decrees.iter().any(|it| matches!(it, Decree::Remove(_))),
+        _ => false,
+    };
+    (protocol >= Protocol::V2 && deeds.iter().any(expels)).then(expulsion_mark)
 }
 
 /// A holder is a broker in the registry, and those have 16-bit numbers.
@@ -225,16 +238,19 @@ impl<'a> Draft<'a> {
 
         let is_tripped = |Guard { resource, page, against }: &Guard| {
             let since = self.since(read_height, page_mark(resource, *page));
+            let has_freed = |until| {
+                since.has_freed(until, asked.stamp.time) || self.is_marked(expulsion_mark(), read_height)
+            };
             match *against {
                 Against::AnyRow => since.has_rows(BrokerId(0), BrokerId(u16::MAX.into())),
                 Against::RowsOf(holder) => since.has_rows(holder, holder),
-                Against::Freeing { until } => since.has_freed(until, asked.stamp.time),
+                Against::Freeing { until } => has_freed(until),
                 Against::FreeingIfPassedOver { until } => {
                     takes
                         .iter()
                         .zip(grants.iter())
                         .any(|(take, won)| won.wish() > 0 && take.resource == *resource)
-                        && since.has_freed(until, asked.stamp.time)
+                        && has_freed(until)
                 }
             }
         };

@@ -170,6 +170,8 @@ impl State {
         };
         let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
         let ids = outcomes.iter().map(|outcome| &outcome.id.0);
+        let deeds = List::first_of(body.deeds());
+        let amended = amended.chain(claims::expulsion(pool.protocol(), &deeds));
         let changes = Changes {
             marks: Marks::new(
                 ids.map(|id| Mark::of_id(&id.0)).chain(written_marks(&runs)).chain(amended).collect(),
@@ -178,7 +180,7 @@ impl State {
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
-            deeds: List::first_of(body.deeds()),
+            deeds,
         };
         let coded = body.code();
         let weighed = payload.transactions.iter().map(|each| weight(each)).sum::<usize>() as u32;

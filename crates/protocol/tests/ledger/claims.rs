@@ -269,6 +269,23 @@ fn anyone_frees_an_expelled_holders_doors_and_no_one_books_at_an_expelled_owners
 }
 
 #[test]
+fn an_expulsion_since_the_read_counts_as_freeing() {
+    let mut log = Log::default();
+    commit(&mut log, 3, door(0));
+    let guard = Guard { resource: dock(), page: page(0), against: Against::Freeing { until: None } };
+    let taken = Claims { guards: List::first_of([guard]), ..Claims::default() };
+    for (approvers, is_passed) in [(&[0][..], false), (&[0, 1, 2][..], true)] {
+        let stale = log.claim(1, taken.clone()).sign();
+        assert_eq!(
+            log.submit(log.resolve(approvers, &[Decree::Remove(BrokerId(3))])) == COMMITTED,
+            is_passed
+        );
+        assert_eq!(log.submit(stale) == contested(Cause::Guard(0)), is_passed);
+    }
+    commit(&mut log, 1, taken);
+}
+
+#[test]
 fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
     let mut log = Log::default();
     let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);

@@ -799,9 +799,10 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
     thread::scope(|scope| {
         let runbook = scope.spawn(|| {
             federation.out("token revoke stolen");
-            federation.out(&format!("revoke {} --broker b0", stolen.name));
+            // The held requests would time out in the commands' waits.
+            federation.until_it_waits(&format!("revoke {} --broker b0", stolen.name));
             federation.out("keygen new.root --name b0");
-            federation.out("rekey new.root --broker b0");
+            federation.until_it_waits("rekey new.root --broker b0");
         });
         let noise = Vec::from_iter((0..200).map(|nth| (format!("@b0/noise/{nth}").parse().unwrap(), None)));
         let flood = async {

@@ -90,7 +90,38 @@ impl Transport for Lag {
     }
 }
 
+/// A machine whose wall clock jumps, as it does in sleep.
+#[derive(Default)]
+pub struct Sleep {
+    pub slept: Duration,
+    /// How long it is to sleep when it next asks a keeper.
+    pub at_next_read: Duration,
+}
+
+struct Sleeper(Tap, Arc<Mutex<Sleep>>);
+
+impl Transport for Sleeper {
+    fn send(&self, to: &Contact, message: Message) {
+        if let Message::Ask { question: Question::Keeper(_), .. } = message {
+            let sleep = &mut *self.1.lock();
+            sleep.slept += std::mem::take(&mut sleep.at_next_read);
+        }
+        self.0.send(to, message);
+    }
+
+    fn time(&self) -> Time {
+        Time(self.0.time().0 + self.1.lock().slept.as_millis() as u64)
+    }
+}
+
 impl Federation {
+    pub(super) fn sleeping_client(&self) -> (Client, Sent, Arc<Mutex<Sleep>>) {
+        let (sent, sleep) = (Sent::default(), Arc::<Mutex<Sleep>>::default());
+        let tap =
+            |network| Sleeper(Tap { network, sent: sent.clone(), delay: Duration::ZERO }, sleep.clone());
+        (Client::connect_through(self.client_config(), tap).unwrap(), sent, sleep)
+    }
+
     /// Broker number `broker`'s program, which lags from now on, and the list of what it has sent since.
     pub(super) async fn lagging_program(&self, broker: usize) -> (Freight, Sent) {
         self.program_lagging_for(broker, LAG_MAX).await

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use client::Booking;
-use freight::{AppointmentRequest, MoveRequest};
+use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
 use proofs::codec::encode;
 use protocol::keeper;
 use protocol::message::{Message, Question};
 
 use super::tap::Sent;
-use super::{at, plan, wish};
+use super::{DAY, at, plan, wish};
 use crate::harness::Federation;
 
 /// Each message is held this long, so one that waited for another's answer is sent at least this much later.
@@ -104,15 +104,38 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
 
 /// Whether `work` sends a proof of freshness.
 async fn proves_freshness<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> bool {
+    count_proofs(sent, work).await > 0
+}
+
+async fn count_proofs<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> usize {
     sent.lock().clear();
     Box::pin(work).await.unwrap();
-    sent.lock().iter().any(|(_, message)| match message {
-        Message::Submit { transactions, .. } => {
-            let mut offers = transactions.iter().map(|each| each.transaction.offer());
-            offers.any(|offer| offer.names().count() == 0 && offer.claims.is_none())
+    let sent = sent.lock();
+    let submitted = sent.iter().flat_map(|(_, message)| match message {
+        Message::Submit { transactions, .. } => &transactions[..],
+        _ => &[],
+    });
+    let offers = submitted.map(|each| each.transaction.offer());
+    let proofs = offers.filter(|offer| offer.names().count() == 0 && offer.claims.is_none());
+    BTreeSet::from_iter(proofs.map(|offer| offer.nonce)).len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
+    let federation = Federation::start("--peers 2");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    let (client, sent, sleep) = federation.sleeping_client();
+    let (_, freight) = federation.program(&client, 1).await;
+    client.fresh_height().await.unwrap();
+    for (load, within, proofs) in [("L1", Duration::ZERO, 1), ("L2", client::Lease::TERM, 2)] {
+        for (clock, key) in [("08:00", Some(load)), ("10:00", None)] {
+            sleep.lock().slept += client::Lease::TERM;
+            sleep.lock().at_next_read = within;
+            let request = AppointmentRequest::new("F", &at(clock), 60, load);
+            let count = count_proofs(&sent, freight.book(&request, key)).await;
+            assert!(count >= proofs, "{load} was sealed on a proof that was a minute old");
         }
-        _ => false,
-    })
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -169,4 +192,29 @@ async fn no_answer_rests_on_the_lease_of_a_program_that_lags() {
     );
     let again = lagging.book(&AppointmentRequest::new("H", &at("08:00"), 60, "L"), None).await;
     assert!(again.unwrap().is_repeat, "a twin was booked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_that_lags_does_not_store_taken_beside_a_holder_that_has_been_expelled() {
+    let federation = Federation::start("--peers 5");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.peers[4].appoint(wish("F", "08:00", 60, "L0"));
+    federation.out("resolution propose change --remove b4");
+    (0..4).for_each(|broker| _ = federation.out(&format!("resolution sign change --broker b{broker}")));
+    let (lagging, _) = federation.lagging_program(1).await;
+    federation.out("resolution submit change");
+    let request = AppointmentRequest::new("F", &at("08:00"), 60, "L");
+    lagging.book(&request, Some("in")).await.expect("the door is free");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_that_lags_does_not_store_an_old_count_of_the_pallets_left() {
+    let federation = Federation::start("--peers 2");
+    federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), serde_json::json!({"pallets": 4}));
+    let request = |pallets| SpaceRequest { pallets, load: "L".into(), details: None };
+    let (_, owner) = federation.program(&federation.tapped_client(Duration::ZERO).0, 0).await;
+    let (lagging, _) = federation.lagging_program(1).await;
+    owner.book_space("T", DAY, &request(3), None).await.unwrap();
+    let refusal = lagging.book_space("T", DAY, &request(5), Some("in")).await.unwrap_err();
+    assert!(refusal.to_string().contains("has 1 of its 4"), "{refusal}");
 }
