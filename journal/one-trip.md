@@ -42,6 +42,7 @@ for each booking from 1.29 to 1.06. At 20 a second the median was 1.16 times a p
 | A proof made within a request counted however long the machine then slept | It lasts a minute like any other. A clock that jumps costs one more trip each time |
 | `revoke`, cut short and run again, said "no peer", and neither replaced the key nor waited | It keeps a note in `--dir` until it ends. To replace the key for any unknown name would make a typing error cost a minute. A note in the log would delay the revocation |
 | By reading: a slow read of the keyring could put back one from before a `rekey`, and a repeat then miss its marker | The keyring only moves to greater heights. The race is between threads, and has no test |
+| On a gateway with no lease, all but the first of a burst waited for a second proof, and lost their races | They wait for a lease, which the first proof gives. An idle gateway still keeps none: 20,000 would send over 400 proofs a second |
 
 The wait also outlasts the 64 blocks that keepers answer for, and a gateway's patience. Two tests that hold a request across a `rekey` now stop the command when it begins to wait.
 The test of a client that lags through a `rekey` no longer shows that a lease ends, so one with a wall clock that jumps does.

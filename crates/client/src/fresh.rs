@@ -96,6 +96,16 @@ impl Core {
         }
     }
 
+    /// Waits for a lease, which a proof that is already on its way gives sooner than a new one. Returns whether it also has a
+    /// proof that was begun after this call.
+    pub async fn obtain_lease(&self, deadline: Instant) -> Result<bool, Error> {
+        tokio::select! {
+            biased;
+            proved = self.fresh_height(deadline) => proved.map(|_| true),
+            _ = until(&self.freshness.ended, || self.lease()) => Ok(false),
+        }
+    }
+
     /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
     pub async fn keep_proving(self: Arc<Self>) {
         let Freshness { numbers, asked, ended } = &self.freshness;

@@ -47,6 +47,7 @@ pub struct Request<'a> {
     is_fresh: bool,
     /// Whether it must be so before anything is sent, even a refusal that is stored without running the body again.
     must_be_fresh: bool,
+    needs_lease: bool,
     /// Which of its body's choices has committed.
     pub(crate) chosen: usize,
     attempts: Option<&'a mut Vec<Attempt>>,
@@ -99,6 +100,7 @@ impl Broker {
             min_height: Height(0),
             is_fresh: false,
             must_be_fresh: false,
+            needs_lease: false,
             chosen: 0,
             attempts: None,
             think: Duration::ZERO,
@@ -133,6 +135,12 @@ impl<'a> Request<'a> {
     /// request began. A body that is sure to call [`Tx::send_only_if_fresh`] then runs once, and not twice.
     pub fn fresh(self) -> Self {
         Self { must_be_fresh: true, ..self }
+    }
+
+    /// Reads only once the client has a lease, and [keeps](Client::keep_lease) that. A body that is sure to call
+    /// [`Tx::require_recent`] then runs once, and not twice.
+    pub fn leased(self) -> Self {
+        Self { needs_lease: true, ..self }
     }
 
     /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its
@@ -178,6 +186,9 @@ impl<'a> Request<'a> {
         // A request does not hold the limiter's room, or spend its own patience, while it waits for this proof.
         if self.must_be_fresh {
             self.prove_fresh(core.deadline()).await?;
+        }
+        if self.needs_lease && !self.broker.client.keep_lease() {
+            self.is_fresh |= Box::pin(core.obtain_lease(core.deadline())).await?;
         }
         let mut permit = core.writes.enter(self.broker.key).await?;
         let deadline = core.deadline() + self.think;

@@ -177,8 +177,7 @@ impl Freight {
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
         let request = ask.key.iter().map(RequestKey::as_typed).fold(request, client::Request::key);
-        let needs_proof = ask.seals && !self.client().keep_lease();
-        let request = if needs_proof && is_upgraded { request.fresh() } else { request };
+        let request = if ask.seals && is_upgraded { request.leased() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
                 Ok(Written::Earlier(value, position))
