@@ -48,4 +48,5 @@ The wait also outlasts the 64 blocks that keepers answer for, and a gateway's pa
 The test of a client that lags through a `rekey` no longer shows that a lease ends, so one with a wall clock that jumps does.
 
 These held, by reading. Every other refusal under a request key rests on a snapshot, and so is proved fresh first. A keyed request depends on its broker's announcement, so it cannot commit under two keys.
-Two things are as they were before leases. A keyed move or cancellation on a lagging gateway names its marker under the old key. And a move or a cancellation judges "in the past" by a header that may be 64 blocks old.
+A keyed move, cancellation or edit on a lagging gateway named its marker under the old key, so every keyed request now needs a lease too.
+As before leases, a move or a cancellation judges "in the past" by a header that may be 64 blocks old.

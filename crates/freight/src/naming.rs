@@ -49,7 +49,7 @@ impl SealingKey {
 impl Freight {
     /// The broker's announced sealing key. The transaction depends on the announcement.
     pub(crate) async fn present_key(&self, tx: &Tx, ask: &Ask<'_>) -> Result<SealingKey, Error> {
-        if ask.seals {
+        if ask.uses_sealing_key {
             self.check_recent(tx, self.broker_name()).await?;
         }
         let announced = self.recipient(tx, self.broker_id()).await?;
@@ -60,7 +60,7 @@ impl Freight {
             keyring = self.refresh_keyring().await?;
         }
         let present = keyring.find(announced);
-        if ask.seals {
+        if ask.uses_sealing_key {
             let allows_leases = self.allows_leases(tx, self.broker_name()).await?;
             *self.known().present_key.lock() = present.clone().zip(tx.lease().filter(|_| allows_leases));
             if present.is_none() {

@@ -36,7 +36,8 @@ pub struct Ask<'a> {
     pub parsed: String,
     /// What protocol version 1 digested.
     pub as_typed: String,
-    pub seals: bool,
+    /// Whether the request seals a load, or names a marker, under the sealing key.
+    pub uses_sealing_key: bool,
     /// The answer, unless the request turns out to be a repeat.
     refusal: Option<Error>,
 }
@@ -78,7 +79,14 @@ impl<'a> Ask<'a> {
         let mut parsed = serde_json::json!(parsed);
         parsed.sort_all_objects();
         let key = request_key.map(RequestKey::parse).transpose()?;
-        Ok(Self { key, parsed: parsed.to_string(), as_typed: json(as_typed), seals: false, refusal: None })
+        let uses_sealing_key = key.is_some();
+        Ok(Self {
+            key,
+            parsed: parsed.to_string(),
+            as_typed: json(as_typed),
+            uses_sealing_key,
+            refusal: None,
+        })
     }
 
     /// With whatever the `parsing` of its fields has found outdated.
@@ -89,7 +97,7 @@ impl<'a> Ask<'a> {
     /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
     /// is seen. So the sealing keys must be read under a [`client::Lease`], or else be proved fresh.
     pub fn sealing(self) -> Self {
-        Self { seals: true, ..self }
+        Self { uses_sealing_key: true, ..self }
     }
 
     pub fn key(&self) -> Option<&str> {
@@ -159,7 +167,7 @@ impl Freight {
                 Err(Error::Client(trouble)) => Err(trouble),
                 Err(refusal) if ask.key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
                 Err(refusal) => {
-                    if ask.seals {
+                    if ask.uses_sealing_key {
                         tx.require_fresh()?;
                     }
                     Err(client::Error::Declined(json(&refusal)))
@@ -177,7 +185,7 @@ impl Freight {
         };
         let request = self.broker().request().named_by(&namer).min_height(self.floor());
         let request = ask.key.iter().map(RequestKey::as_typed).fold(request, client::Request::key);
-        let request = if ask.seals && is_upgraded { request.leased() } else { request };
+        let request = if ask.uses_sealing_key && is_upgraded { request.leased() } else { request };
         match request.offer(&(), &[], evidence, attempt).await {
             Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
                 Ok(Written::Earlier(value, position))
