@@ -68,7 +68,12 @@ A trailer's deed takes no old run from its owner, however far off that run is.
 
 - A rival's frozen deed keeps the name from its maker, since seats see no history and deny the maker a new deed. 882db9df let the maker go on.
 - An import keeps no position for a run's row, so a liar's claim beyond the size shows as a booking after a restore. It also drops a list of pages that a thief had deleted, which hides that moved appointment from its holder's lists.
+  An honest user could delete that list by a plain write, so gateways now refuse such writes, as they do for markers.
 - A rival's old cell of the other length, with a false record, makes an honest appointment `disputed` until the rival leaves. 882db9df settled that by fetching old plans.
+- A feed tells only of rows that seats copy to the holder. An owner that saves a plan with no notes strands an appointment in every view but the feed. The cure is a watch on the plan of each facility where the broker has a claim.
+- A feed watches all of `~held/HOLDER/`, and any broker can write notes there as the owner of a made-up resource. Lists read only ranges. A watch takes a key or a whole folder, so the cure is a watch of ranges.
+- Version 1 named a marker by a hash of the key as typed, so a key that it saved with spaces is found only with the same spaces, as it was under 882db9df. HTTP drops them, so only the libraries could save one.
+  Each guessed padding would add a read to every keyed request for good, and no list of guesses is whole. Matching old markers by their request's digest would refuse a second, identical request under a new key.
 - The search for owners is gone, but for one check: a deed of version 1 that was written twice, or a plan that is older than its deed, costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.
 - Version 1 gave a trailer no owner, so a new deed looks only at old runs within 31 days of today and of the new run.
 - A booking reads its own sealing key one round before its record. See [repeats](repeated-requests.md).

@@ -7,6 +7,7 @@ use crate::{Error, frozen};
 
 /// The held namespaces in which protocol version 1 kept freight.
 pub const NAMESPACES: [&str; 2] = ["facility", "space"];
+const PAGES: &str = "/.freight/pages/";
 
 pub fn key(text: String) -> Key {
     Key::new(&text).expect("names are short and printable")
@@ -53,7 +54,12 @@ pub fn record(broker: &str, id: Id) -> Key {
 
 /// The pages that an appointment has been moved to.
 pub fn pages(broker: &str, id: Id) -> Key {
-    key(format!("@{broker}/.freight/pages/{id}"))
+    key(format!("@{broker}{PAGES}{id}"))
+}
+
+/// Whether `key` lies where some broker lists the pages that its appointments have been moved to.
+pub fn lists_pages(key: &Key) -> bool {
+    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(PAGES)
 }
 
 /// Where version 1 kept a sealed load.

@@ -81,7 +81,7 @@ pub use facility::{PlanChanges, Stranding};
 pub use freight::Freight;
 pub use holding::Holding;
 pub use keyring::{Keyring, Secret, parse_recipient};
-pub use keys::{NAMESPACES, confers_ownership, is_deed, plan_key};
+pub use keys::{NAMESPACES, confers_ownership, is_deed, lists_pages, plan_key};
 pub use load::Details;
 pub use maker::doubted;
 pub use moving::MoveRequest;

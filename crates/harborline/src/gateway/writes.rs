@@ -253,6 +253,11 @@ fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Re
                 "nothing changed: {key} is where request keys are kept. Choose another key"
             )));
         }
+        if freight::lists_pages(key) {
+            return Err(Refusal::bad(format!(
+                "nothing changed: {key} is where an appointment's moves are kept. Choose another key"
+            )));
+        }
         if crate::peer_rows::has(key) {
             return Err(Refusal::bad(format!("nothing changed: only peers write {key}. Choose another key")));
         }

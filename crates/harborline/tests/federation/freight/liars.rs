@@ -1,14 +1,19 @@
 //! What a modified client or a stolen key can write under protocol version 2.
 
+use std::time::Duration;
+
 use client::Client;
-use proofs::claims::{Kind, Lane, Name, Resource, Tag, Take, Wish};
+use fixtures::claims::{amending, amendment};
+use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Resource, Tag, Take, Target, Wish};
 use proofs::codec::List;
 use proofs::{BrokerId, Height, Key};
+use protocol::keeper;
+use protocol::message::{Message, Question};
 use serde_json::{Value, json};
 
 use super::frozen::{old_appointment, old_facility};
-use super::owners::page;
-use super::{DAY, at, columns, plan, record_key, wish};
+use super::owners::{page, publishing};
+use super::{DAY, at, columns, plan, record_key, wish, with};
 use crate::harness::{Federation, has};
 
 impl Federation {
@@ -31,6 +36,14 @@ impl Federation {
             let copy = writer.client().get(&[from], Height(0)).await.unwrap().rows[0].value().cloned();
             writer.request().put(&[(to, copy)]).await.unwrap();
         });
+    }
+
+    /// A new federation of the same brokers, with the same keys, that begins with an export of this one.
+    fn restored(&self) -> Self {
+        self.settle();
+        self.close().out("export snapshot");
+        let (peers, export) = (self.peers.len(), self.path("snapshot"));
+        Self::start(&format!("--peers {peers} --shards 2 --import {}", export.display()))
     }
 }
 
@@ -102,6 +115,16 @@ fn a_thief_hides_no_appointment_by_writing_over_the_rows_that_lead_to_it() {
 }
 
 #[test]
+fn a_gateway_refuses_a_plain_write_to_a_list_of_pages() {
+    let federation = Federation::start("--peers 1 --shards 2");
+    let key = format!("@b0/.freight/pages/{}", "1".repeat(20));
+    for value in [Value::Null, json!("rubbish")] {
+        let writes = json!({"writes": {&key: value}});
+        federation.peers[0].refuses(400, "POST /v1/transactions", writes, "an appointment's moves");
+    }
+}
+
+#[test]
 fn a_claim_on_the_lane_that_an_old_door_borrows_is_not_at_that_door() {
     let rows =
         [("b0", old_facility(plan(&["A"]))), ("b1", old_appointment("b1", '1', "B", &at("08:00"), 2, 15))];
@@ -114,4 +137,107 @@ fn a_claim_on_the_lane_that_an_old_door_borrows_is_not_at_that_door() {
     federation.run(&format!("appointment receipt {id} forged --broker b2")).says(1, "names no door");
     let day = owner.get(&format!("/v1/facilities/F/day?day={DAY}"));
     assert_eq!(columns(&day["holdings"], &["holder", "door"]), json!([["b1", "A"]]));
+}
+
+#[test]
+#[should_panic(expected = "the run shows more pallets than it has")]
+fn a_claim_beyond_a_runs_size_is_no_booking_after_a_restore() {
+    let (old, run) = (Federation::start("--peers 3 --shards 2"), format!("/v1/trailers/T/{DAY}"));
+    old.peers[0].expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
+    old.peers[1].post(&format!("{run}/space"), json!({"pallets": 4, "load": "L"}));
+    old.seize(2, Kind::Trailer, Lane::new(9).unwrap(), &"9".repeat(20));
+    let shown = |log: &Federation| columns(&log.peers[0].get(&run)["bookings"], &["holder", "pallets"]);
+    assert_eq!(shown(&old), json!([["b1", 4]]));
+    assert_eq!(shown(&old.restored()), json!([["b1", 4]]), "the run shows more pallets than it has");
+}
+
+#[test]
+#[should_panic(expected = "its holder's list lacks the appointment")]
+fn a_deleted_list_of_pages_hides_no_appointment_after_a_restore() {
+    const LATER: &str = "2100-01-11";
+    let old = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &old.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L"));
+    acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": at("08:00").replace(DAY, LATER)}));
+    old.copy_row(1, "@b1/absent".parse().unwrap(), format!("@b1/.freight/pages/{id}").parse().unwrap());
+    let listed = |log: &Federation| {
+        columns(&log.peers[1].get(&format!("/v1/appointments?day={LATER}"))["appointments"], &["id"])
+    };
+    assert_eq!(listed(&old), json!([[id]]));
+    let new = old.restored();
+    let day = new.peers[0].get(&format!("/v1/facilities/F/day?day={LATER}"));
+    assert_eq!(columns(&day["holdings"], &["id", "state"]), json!([[id, "booked"]]));
+    assert_eq!(listed(&new), json!([[id]]), "its holder's list lacks the appointment");
+}
+
+#[test]
+#[should_panic(expected = "the honest appointment is disputed")]
+fn an_old_cell_that_no_plan_allowed_disputes_no_appointment() {
+    let rows = [
+        ("b0", old_facility(plan(&["A"]))),
+        ("b1", old_appointment("b1", '1', "A", &at("08:00"), 4, 15)),
+        ("b2", old_appointment("b2", '2', "A", &at("08:05"), 1, 5)),
+    ];
+    let federation = Federation::with_rows("--peers 3 --shards 2", &rows);
+    let owner = &federation.peers[0];
+    has(&owner.post("/v1/appointments", wish("F", "08:30", 30, "L")), json!({"result": "taken"}));
+    let honest = &owner.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"][0];
+    has(honest, json!({"holder": "b1", "minutes": 60}));
+    assert!(honest["disputed"].is_null(), "the honest appointment is disputed");
+}
+
+#[test]
+#[should_panic(expected = "the feed has passed over the stranding")]
+fn a_feed_tells_of_a_stranding_whose_owner_wrote_no_note() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L"));
+    let shorter = with(plan(&["A"]), json!({"hours": {"mon": ["12:00", "18:00"]}}));
+    federation.sign(0, &publishing(Kind::Facility, &json!({"id": "F", "plan": shorter}))).unwrap();
+    assert!(acme.get(&format!("/v1/appointments/{id}"))["stranded"].is_string());
+    acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null);
+
+    let kinds = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (_, freight) = federation.program(&Client::connect(federation.client_config()).unwrap(), 1).await;
+        let (mut feed, mut kinds) = (freight.changes(Height(0)), Vec::new());
+        while kinds.last().is_none_or(|kind| kind != "cancelled") {
+            kinds.extend(feed.next().await.unwrap().changes.iter().map(|change| change.kind.to_string()));
+        }
+        kinds
+    });
+    assert_eq!(kinds, ["booked", "stranded", "cancelled"], "the feed has passed over the stranding");
+}
+
+#[test]
+#[should_panic(expected = "bytes of a stranger's notes")]
+fn a_feed_fetches_no_notes_from_an_owner_with_whom_its_broker_has_no_claim() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let resource = Resource { name: Name::new(Kind::Facility, "made-up").unwrap(), owner: BrokerId(2) };
+    let note = |nth| Amendment {
+        resource: resource.clone(),
+        ..amendment(1, Target::Old(Tag([nth; 10])), Edit::Note(Note::first_of([0; 2048])))
+    };
+    federation.sign(2, &amending((0..8).map(note))).unwrap();
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.peers[1].appoint(wish("F", "08:00", 60, "L"));
+
+    let rows = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, sent) = federation.tapped_client(Duration::ZERO);
+        let (_, freight) = federation.program(&client, 1).await;
+        assert_eq!(freight.changes(Height(0)).next().await.unwrap().changes.len(), 1);
+        // The tap sees only questions, so the feed's first question is asked again.
+        let asked = sent.lock().iter().find_map(|(_, message)| match message {
+            Message::Ask {
+                question: Question::Keeper(keeper::Question::Changes { watched, from }), ..
+            } => Some((watched.clone(), *from)),
+            _ => None,
+        });
+        let (watched, from) = asked.unwrap();
+        client.watch(watched, from).next().await.unwrap().rows
+    });
+    let notes = rows.iter().filter(|row| row.key.as_str().contains("made-up"));
+    let bytes: usize = notes.map(|row| row.bytes()).sum();
+    assert_eq!(bytes, 0, "the feed fetches {bytes} bytes of a stranger's notes");
 }

@@ -74,3 +74,23 @@ fn a_repeat_finds_what_version_1_saved_under_a_quoted_key_or_in_text_that_is_now
     }
     has(&send("new", &wish("F", "12:00", 30, "L")).1, json!({"result": "booked", "repeat": false}));
 }
+
+#[test]
+#[should_panic(expected = "the bare key has booked a second door")]
+fn a_key_that_version_1_saved_with_spaces_around_it_is_found_without_them() {
+    let old = Version1::open();
+    let (federation, [owner, _, acme, _]) = (&old.federation, &old.federation.peers.as_chunks().0[0]);
+    let (rows, request) = (old_facility(plan(&["A", "B"])), wish("F", "08:00", 30, "L"));
+    owner.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+    book_as_version_1(federation, "L1   ", &request, '1', "08:00");
+    federation.switch();
+    // HTTP drops the spaces around a header, so only a library can send them.
+    let as_typed = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (_, freight) = federation.program(&Client::connect(federation.client_config()).unwrap(), 2).await;
+        freight.book(&serde_json::from_value(request.clone()).unwrap(), Some("L1   ")).await.unwrap()
+    });
+    assert_eq!((as_typed.is_repeat, as_typed.value.id), (true, "1".repeat(20)));
+    let (_, bare) = acme.ask("POST /v1/appointments", &[("idempotency-key", "L1")], &request.to_string());
+    has(&bare, json!({"result": "booked"}));
+    assert_eq!(bare["appointment"]["id"], "1".repeat(20), "the bare key has booked a second door");
+}
