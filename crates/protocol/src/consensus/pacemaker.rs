@@ -177,13 +177,8 @@ impl Pacemaker {
     }
 
     /// The time that a leader gives the child of `parent`.
-    ///
-    /// A block that wakes an idle log is not late, and has only the first arrivals of a burst. It is not backdated, so that
-    /// the rest of the burst gets a whole gap to reach the next block's lottery.
-    pub fn date(now: Now, parent: &Header, has_payload: bool) -> Time {
-        let wakes_log = has_payload && parent.quiet >= QUIET_BLOCKS;
-        let backdating = if wakes_log { Duration::ZERO } else { BACKDATING_MAX };
-        Time(now.wall.0.saturating_sub(backdating.as_millis() as u64)).max(parent.time + BLOCK_GAP)
+    pub fn date(now: Now, parent: &Header) -> Time {
+        Time(now.wall.0.saturating_sub(BACKDATING_MAX.as_millis() as u64)).max(parent.time + BLOCK_GAP)
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
@@ -301,19 +296,6 @@ mod tests {
             Header { height: Height(height), time: Time(0) + made + ahead, ..*Log::busy(1).certified(1) };
         let now = Now { tick: Tick(made + ms(15)), wall: Time(0) + made + ms(15) };
         pacemaker.time(now, now.tick, &parent, false).due.since(now.tick)
-    }
-
-    #[test]
-    fn the_block_that_wakes_an_idle_log_is_followed_by_a_whole_gap() {
-        let gap_after = |quiet, has_payload| {
-            let parent = Header { time: Time(0), quiet, ..*Log::busy(1).certified(1) };
-            let now = Now { tick: Tick(ms(700)), wall: Time(700) };
-            let child = Header { time: Pacemaker::date(now, &parent, has_payload), ..parent };
-            Pacemaker::default().time(now, now.tick, &child, false).due.since(now.tick)
-        };
-        assert_eq!(gap_after(QUIET_BLOCKS, true), BLOCK_GAP);
-        assert_eq!(gap_after(0, true), BLOCK_GAP - BACKDATING_MAX, "a late round is made up for");
-        assert_eq!(gap_after(QUIET_BLOCKS, false), BLOCK_GAP - BACKDATING_MAX, "an idle log is soon ready");
     }
 
     #[test]

@@ -438,7 +438,7 @@ impl Duty {
             let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
             let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
-            Some(Content { time: Pacemaker::date(cx.now, state.header(), payload.len > 0), lot, payload })
+            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.
