@@ -51,6 +51,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [uneven-races](uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [upgrades](upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
