@@ -1,7 +1,33 @@
 # The checks of earlier commits
 
-[promises.md](../docs/promises.md#the-last-checks) has the checks of the present code. These came before, newest first, and say what was so at the time.
+[Another entry](outside-check-of-claims.md#runs) has the outside runs on protocol version 2. These came before, newest first, and say what was so at the time.
 A violation that is called a known issue here may have been fixed since.
+
+## The last checks of protocol version 1
+
+[The outside check](../outside/README.md) was run on **ef5b93b2**, once for each seed, with a debug build, on cores that other tests shared. So it says nothing of speed. It found no lost data, no double booking and no crash.
+It found one wrong answer, which **ffe72a0f** fixed in the `freight` crate. That is the present program, and differs in nothing else.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4`, `keys-16`, `keys-40` | 9301, 9302, 9300 | 17,907, 51,258 and 90,437 calls | nothing |
+| `freight-4` | 9303 | 4,893 calls | **An edit that was sent again [left out what it had stranded](../journal/stranded-unnamed.md#answers-that-joined-two-heights)** |
+| `freight-16` | 9304 | 7,177 calls | nothing |
+| `recovery`, `recovery-edits` | 9305, 9306 | 3,313 and 7,812 calls | nothing |
+| `old-disks` | 9307 | 3,611 calls | nothing |
+| `power-cuts-4`, `power-cuts-16` | 9308, 9312 | 42,031 and 53,527 operations | nothing |
+| `torture-churn`, `torture-gateways`, `torture-destroy` | 9309, 9310, 9311 | 75,149, 61,269 and 115,118 operations | nothing |
+| `cases` | 9313 | 30 cases | `refused_after_overload` **failed**, which is a [known issue](../README.md#known-issues). Refusals lasted about 9 s |
+| on ffe72a0f: `freight-4` | 9303, 9321 | 5,246 and 5,539 calls | nothing |
+| on ffe72a0f: `freight-16`, `recovery-edits` | 9320, 9322 | 7,844 and 8,551 calls | nothing |
+
+| other check | commit | what it found |
+| --- | --- | --- |
+| `torture --peers 300 --liars 5 --seed 10 --longest 8 --rate 100 --burst 2000` | ffe72a0f | nothing, in 29,066 operations. A booking waited 20 s across the kill of all, with a debug build |
+| The first 6,400 of the simulation's seeds that have up to 40 founders. [All 10,000](../journal/earlier-checks.md#the-runs) last ran on b6f621c | ef5b93b2 | nothing |
+| 60 seeds of `--lifetime`, from 1,600 on. [Some earlier seeds](../journal/earlier-checks.md#the-runs) show known issues | a merge shortly before ef5b93b2, without the later changes to resends and to lost epochs | nothing |
+| All 22 fuzzers, for ten minutes each on a busy machine | ef5b93b2 | nothing. `node`, the slowest, ran only 2,591 inputs |
+| `cargo run --release -- demo` in a fresh clone | ffe72a0f | It passed |
 
 ## The runs
 
