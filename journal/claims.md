@@ -45,7 +45,7 @@ It never reached the restart of a flooder's count, or the allowance for version 
 
 ## What was tried against it
 
-Someone who had not written the change read it with the range proofs, and ran the worst blocks that they could think of through the real ledger.
+The change and the range proofs were reviewed apart from their writing, and the worst blocks that the review found ran through the real ledger.
 No double booking, lost booking or fork was found. Every fault was a cost that weight did not bound.
 The times are single runs of development builds on a shared machine, which was about twice as busy before as after.
 
