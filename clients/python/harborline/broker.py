@@ -176,6 +176,8 @@ class Broker:
         Only if one is booked is `also` written, and the booking that it `replaces` released. If this broker has made
         the same booking already, that one is returned, and its receipt says that this is a repeat. Otherwise it raises
         `NotFound` unless this broker still has all that it `replaces`.
+
+        A repeated `request_key` returns the first booking even if it has since been released. Read its keys to see.
         """
         if isinstance(or_else, str):
             raise TypeError("or_else is a list of slots, so put this one in a list")

@@ -28,6 +28,7 @@ pub mod shapes;
 mod shares;
 pub mod socket;
 mod stamp;
+mod standing;
 mod stored;
 mod streams;
 pub mod tokens;

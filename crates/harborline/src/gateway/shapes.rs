@@ -247,6 +247,10 @@ pub struct Answer {
     pub holders: Vec<Row>,
     /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking.
     pub repeat: bool,
+    /// For a repeated booking or move that no longer stands whole, each of its keys as it is now. If the keys could not
+    /// be read, this is absent and `message` says so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub current: Vec<Row>,
 }
 
 /// Only `booked` and `done` saved anything, and only `unknown` still might.
@@ -277,8 +281,8 @@ pub enum Outcome {
 
 impl Answer {
     pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
-        let (id, ticket, height, index, root, choice, holders, repeat) = Default::default();
-        Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat }
+        let (id, ticket, height, index, root, choice, holders, repeat, current) = Default::default();
+        Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat, current }
     }
 
     pub fn unknown(message: String) -> Self {

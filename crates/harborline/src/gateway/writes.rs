@@ -12,6 +12,7 @@ use protocol::recovery::{inherited, search_inherited};
 use super::guard::{Body, Refusal};
 use super::once::Once;
 use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
+use super::standing::Standing;
 use super::tokens::{Grant, Scope};
 use super::{Gateway, Reply, Shared};
 
@@ -98,7 +99,14 @@ pub async fn book(
             Answer { result: Ending::Taken, message, holders: holders.clone(), ..answer }
         }
     };
-    call.answer(done, tell).await
+    let standing = match &done {
+        // With no request key, a repeat is a booking that was just found to stand.
+        Ok(Done { value: Booked::Choice(choice), is_repeat: true, .. }) if call.once.key.is_some() => {
+            Box::pin(Standing::read(&gateway, &call.broker, &booking.any_of[*choice], &booking.value)).await
+        }
+        _ => Standing::Whole,
+    };
+    call.answer(done, |booked, answer| standing.add_to(tell(booked, answer))).await
 }
 
 /// Move a booking to the best of some slots that is free.

@@ -172,3 +172,26 @@ fn a_saved_command_is_not_disowned_because_the_clocks_have_come_to_skip_its_time
     federation.run(&format!("{book} --request-key in")).says(4, "the clocks change");
     federation.run(book).says(1, "the clocks change");
 }
+
+#[test]
+fn a_repeated_booking_of_a_plain_key_says_what_has_become_of_the_key() {
+    let federation = Federation::start("--peers 2");
+    let [ann, bob] = &federation.peers[..] else { panic!() };
+    let first = book(ann, &[("idempotency-key", "r1")]).1;
+    let repeat = || {
+        let again = book(ann, &[("idempotency-key", "r1")]).1;
+        has(&again, json!({"result": "booked", "repeat": true, "height": first["height"]}));
+        again
+    };
+    assert_eq!(repeat().get("current"), None);
+
+    has(&ann.post("/v1/releases", json!({"keys": [SLOT], "value": "L1"})), json!({"result": "done"}));
+    has(&repeat()["current"][0], json!({"key": SLOT, "value": null}));
+    has(&book(bob, &[]).1, json!({"result": "booked"}));
+    has(&repeat()["current"][0], json!({"key": SLOT, "value": "L1", "writer": "b1"}));
+    let words = format!("This booking no longer stands: {SLOT} = \"L1\", written by b1");
+    federation.run(&format!("book {SLOT} L1 --request-key r1")).says(0, &words);
+
+    bob.kill();
+    assert!(repeat()["message"].as_str().unwrap().contains("Whether it still stands is not known"));
+}
