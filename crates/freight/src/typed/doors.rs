@@ -26,6 +26,26 @@ pub fn expand(text: &str) -> Result<Vec<String>, Error> {
     if let Some(name) = text.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         return Ok(vec![name.to_owned()]);
     }
+    let doors = expand_range(text)?;
+    if doors.iter().any(|door| looks_like_a_list(door)) {
+        let advice =
+            "Give each door separately, as in --doors 1,2,3, or put one door's name in double quotes";
+        return Err(refusal(text, format_args!("may be one door or a list of doors. {advice}")));
+    }
+    Ok(doors)
+}
+
+/// Whether `name` is as `1 2 3`, `A B` or `North;South`, and not as `Door 1` or `Hall 2 Door 14`.
+fn looks_like_a_list(name: &str) -> bool {
+    let words = name.split(|each: char| each.is_whitespace() || each == ',');
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let is_letter = |word: &&str| matches!(word.as_bytes(), [only] if only.is_ascii_alphabetic());
+    name.contains(';')
+        || words.windows(2).any(|pair| pair.iter().all(|word| Numbered::parse(word).is_some()))
+        || words.len() > 1 && words.iter().all(is_letter)
+}
+
+fn expand_range(text: &str) -> Result<Vec<String>, Error> {
     let unclear = || {
         let advice =
             "Write a range from low to high as in 1-12 or D1-D12, or put one door's name in double quotes";

@@ -173,6 +173,21 @@ fn hours_with_two_meanings_are_refused() {
 }
 
 #[test]
+fn a_list_of_doors_in_one_entry_is_refused_unless_a_door_has_that_name() {
+    let doors = |typed: &str| tidied("doors", json!([typed]));
+    for list in ["1;2;3", "1 2 3", "1,2,3", "D1 D2", "Door 1 2", "A B C", "North; South", "1-4 7-9"] {
+        assert_refused(doors(list), "one door or a list");
+        assert_eq!(doors(&format!("\"{list}\"")).unwrap(), json!([list]));
+        let plan = json!({"name": "x", "time_zone": "UTC", "slot_minutes": 60, "doors": [list], "hours": {}});
+        let stored: crate::Plan = serde_json::from_value(plan).unwrap();
+        assert_eq!(stored.tidied(&stored.doors).unwrap().doors, [list]);
+    }
+    for one in ["Door 1", "A 1", "Hall 2 Door 14", "North Dock", "Dock A"] {
+        assert_eq!(doors(one).unwrap(), json!([one]));
+    }
+}
+
+#[test]
 fn a_range_of_doors_is_each_of_them_unless_a_door_has_that_name() {
     let doors = |typed: &str| tidied("doors", json!([typed]));
     assert_eq!(doors("1-40").unwrap(), Value::from_iter((1..=40).map(|door| door.to_string())));
