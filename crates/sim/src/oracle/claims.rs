@@ -1,8 +1,26 @@
 //! Every row of every page, with no index. Each grant must be the one that a scan of them gives.
 
-use proofs::claims::{Area, Cause, Claims, Commit, Entry, Fact, Lane, Resource};
+use proofs::claims::{Amendment, Area, Cause, Change, Claims, Commit, Entry, Fact, Lane, Refusal, Resource};
 use proofs::outcome::Verdict;
-use proofs::{BrokerId, Height};
+use proofs::{BrokerId, Height, Time};
+
+use super::roll::Roll;
+
+/// Whether `why` is true of the claims that `signer` makes in a block of the time `now`.
+pub fn justifies(claims: &Claims, why: Refusal, signer: BrokerId, now: Time, roll: &Roll) -> bool {
+    let may_sign = |Amendment { resource, holder, change, .. }: &Amendment| {
+        let is_party = signer == resource.owner || signer == *holder && *change != Change::Evict;
+        is_party && roll.has_broker(resource.owner) && roll.has_broker(*holder)
+    };
+    let lapses = claims.takes.iter().filter_map(|take| Some(take.hold?.lapse));
+    match why {
+        Refusal::NotParty => !claims.amendments.iter().all(may_sign),
+        Refusal::Lapsed => lapses.chain(claims.deadline).any(|deadline| deadline <= now),
+        Refusal::OwnerExpelled => claims.takes.iter().any(|take| !roll.has_broker(take.resource.owner)),
+        // No one in the simulation bars a broker, or asks for a deed.
+        Refusal::Barred | Refusal::NameTaken => false,
+    }
+}
 
 #[derive(Default)]
 pub struct Pages(Vec<(Resource, Entry)>);

@@ -12,7 +12,7 @@ use proofs::row::Row;
 use proofs::transaction::{Basis, Offer, Part, Path, Read, TransactionId, Write};
 use proofs::{BrokerId, Folder, Genesis, Hash, Header, Height, Key, Position, Value, Writer};
 
-use super::claims::Pages;
+use super::claims::{Pages, justifies};
 use super::roll::Roll;
 
 /// The design's number, written out so that a change to the code's own does not go unseen.
@@ -119,7 +119,11 @@ impl Model {
                 return self.count("verdict: contested");
             }
             Verdict::Contested(_) => panic!("{id} is contested, and should be {expected:?}"),
-            Verdict::Denied(Denial::Claim(_)) if offer.claims.is_some() => {
+            Verdict::Denied(Denial::Claim(why)) => {
+                let is_justified = offer.claims.as_ref().zip(writer).is_some_and(|(claims, writer)| {
+                    justifies(claims, why, writer.broker, header.time, &self.roll)
+                });
+                assert!(is_justified, "{id} is denied as {why:?} without cause, and should be {expected:?}");
                 return self.count("verdict: claims denied");
             }
             Verdict::TooOld => (Expected::TooOld, "verdict: too old"),
