@@ -75,5 +75,8 @@ A trailer's deed takes no old run from its owner, however far off that run is.
 - Version 1 named a marker by a hash of the key as typed, so a key that it saved with spaces is found only with the same spaces, as it was under 882db9df. HTTP drops them, so only the libraries could save one.
   Each guessed padding would add a read to every keyed request for good, and no list of guesses is whole. Matching old markers by their request's digest would refuse a second, identical request under a new key.
 - The search for owners is gone, but for one check: a deed of version 1 that was written twice, or a plan that is older than its deed, costs its first block before a load is sealed. Without that, a rival that had rewritten a deleted deed got the loads after the switch.
-- Version 1 gave a trailer no owner, so a new deed looks only at old runs within 31 days of today and of the new run.
+- Version 1 gave a trailer no owner, so a new deed looks at old runs within 31 days of today and of the new run. That alone let a stock client take a name whose runs were seven weeks away.
+  If it finds none, it now reads the 1,098 days from a year before today to two years after, in one more batch. One wide window would have let a rival's run of last spring count as much as the owner's of next week.
+  Each day is its own folder, so no scan finds every run, and seats check none of this.
+- A plan that version 1 saved records no time zone rules, so nothing can be compared until its owner saves it again. Refusing such plans would close every facility at the switch.
 - A booking reads its own sealing key one round before its record. See [repeats](repeated-requests.md).

@@ -431,6 +431,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "two firms book different instants as 08:00")]
+    fn firms_with_different_time_zone_rules_agree_on_a_plan_of_the_first_release() {
+        let plan = open_all_week("America/Phoenix", 60, &["06:00", "16:00"]).unwrap().plan;
+        let stored: crate::site::StoredPlan =
+            serde_json::from_value(serde_json::json!({"id": "F", "plan": plan})).unwrap();
+        let mut schedule = stored.schedule(&Name::new("facility", "F").unwrap()).unwrap();
+        let ours = book(&schedule, "2025-07-01T08:00:00-07:00", 60).unwrap();
+        // By the other firm's rules Phoenix has summer time, as Denver does.
+        schedule.zone = zone::named("America/Denver").unwrap();
+        let theirs = book(&schedule, "2025-07-01T08:00:00-06:00", 60).ok();
+        assert!(theirs.is_none_or(|theirs| theirs == ours), "two firms book different instants as 08:00");
+    }
+
+    #[test]
     fn a_stored_plan_means_what_it_meant_to_the_first_release() {
         let stored = r#"{"name": "x", "time_zone": "EST", "slot_minutes": 60, "doors": ["1-40"],
             "hours": {"mon": ["21:00", "23:59"]}, "closures": [{"start": "2027-02-02 12:00-13:00", "end": "2027-02-05"}]}"#;

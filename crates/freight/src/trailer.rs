@@ -26,8 +26,12 @@ use crate::taking::{amend, list};
 use crate::write::{Ask, Decision, Written};
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen, keys};
 
-/// Version 1 gave a trailer no owner, but only each run. A new deed heeds its runs within this many days.
+/// Version 1 gave a trailer no owner, but only each run. A new deed first heeds its runs within this many days.
 const OLD_RUNS_DAYS: u32 = 31;
+/// If there are none, it heeds those from a year before today to two years after. Each day has its own folder, so no scan
+/// finds them all.
+const OLD_RUNS_DAYS_BEFORE: u32 = 366;
+const OLD_RUNS_DAYS_AFTER: u32 = 731;
 
 /// What an owner offers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -156,21 +160,29 @@ impl Freight {
         Ok(Decision::storing(resized.clone(), &resized))
     }
 
-    /// Refuses a trailer's name if version 1 has runs under it near this one or near today, and all are rivals'.
+    /// Refuses a trailer's name if version 1 has runs under it, and all are rivals'. Runs near this one or near today
+    /// count before the others.
     async fn check_old_runs(&self, snapshot: &Snapshot, which: &Which) -> Result<(), Error> {
         if self.era(snapshot) == Era::OnlyClaims {
             return Ok(());
         }
-        let near = |page: Page| page.day().saturating_sub(OLD_RUNS_DAYS)..=page.day() + OLD_RUNS_DAYS;
-        let pages = near(which.page).chain(near(self.now().page())).filter_map(Page::new);
-        let deeds =
-            Vec::from_iter(pages.map(|page| frozen::deed_key(&frozen::run_key(&which.trailer, page))));
-        let owners =
-            Vec::from_iter(snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker));
-        match owners.first().filter(|_| !owners.contains(&self.broker_id())) {
-            Some(owner) => self.check_owner(format!("trailer {}", which.trailer), *owner).await,
-            None => Ok(()),
+        let around = |page: Page, before, after| page.day().saturating_sub(before)..=page.day() + after;
+        let (near, today) = (|page| around(page, OLD_RUNS_DAYS, OLD_RUNS_DAYS), self.now().page());
+        let far = around(today, OLD_RUNS_DAYS_BEFORE, OLD_RUNS_DAYS_AFTER);
+        for days in [Vec::from_iter(near(which.page).chain(near(today))), far.collect()] {
+            let deed = |page| frozen::deed_key(&frozen::run_key(&which.trailer, page));
+            let deeds = Vec::from_iter(days.into_iter().filter_map(Page::new).map(deed));
+            let owners = Vec::from_iter(
+                snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker),
+            );
+            if owners.contains(&self.broker_id()) {
+                break;
+            }
+            if let Some(owner) = owners.first() {
+                return self.check_owner(format!("trailer {}", which.trailer), *owner).await;
+            }
         }
+        Ok(())
     }
 
     /// The run as the change at `position` left it.

@@ -241,3 +241,52 @@ fn a_feed_fetches_no_notes_from_an_owner_with_whom_its_broker_has_no_claim() {
     let bytes: usize = notes.map(|row| row.bytes()).sum();
     assert_eq!(bytes, 0, "the feed fetches {bytes} bytes of a stranger's notes");
 }
+
+/// The date so many days after today.
+fn day_in(days: i64) -> String {
+    (jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * days)).strftime("%F").to_string()
+}
+
+/// Version 1's rows of a run so many days after today.
+fn old_run(trailer: &str, days: i64) -> Value {
+    let run = format!("space/{}/{trailer}", day_in(days));
+    json!({format!("{run}/deed"): {}, run: {"trailer": trailer, "pallets": 4}})
+}
+
+#[test]
+fn old_runs_from_a_year_ago_to_two_years_ahead_keep_a_trailers_name_and_near_ones_count_first() {
+    let runs = [("b0", "past", -364), ("b0", "ahead", 729), ("b0", "both", 5), ("b1", "both", -200)];
+    let rows = runs.map(|(broker, trailer, days)| (broker, old_run(trailer, days)));
+    let federation = Federation::with_rows("--peers 2", &rows);
+    let [owner, rival] = &federation.peers[..] else { panic!() };
+    let offer = |trailer| format!("PUT /v1/trailers/{trailer}/{}", day_in(150));
+    for trailer in ["past", "ahead", "both"] {
+        rival.refuses(403, &offer(trailer), json!({"pallets": 4}), "belongs to b0");
+        owner.expect(200, &offer(trailer), json!({"pallets": 4}));
+    }
+    rival.expect(200, &offer("new"), json!({"pallets": 4}));
+}
+
+fn assert_b0_may_offer_t(federation: &Federation) {
+    let offer = format!("PUT /v1/trailers/t/{}", day_in(2));
+    let (status, answer) = federation.peers[0].ask(&offer, &[], r#"{"pallets": 4}"#);
+    assert_ne!(status, 403, "the trailer's name is lost: {answer}");
+    assert_eq!(status, 200);
+}
+
+#[test]
+#[should_panic(expected = "the trailer's name is lost")]
+fn an_old_run_three_years_ahead_keeps_a_trailers_name() {
+    let federation = Federation::with_rows("--peers 2 --shards 2", &[("b0", old_run("t", 1100))]);
+    federation.peers[1].ask(&format!("PUT /v1/trailers/t/{}", day_in(1)), &[], r#"{"pallets": 4}"#);
+    assert_b0_may_offer_t(&federation);
+}
+
+#[test]
+#[should_panic(expected = "the trailer's name is lost")]
+fn a_modified_client_cannot_take_the_name_of_a_trailer_with_old_runs() {
+    let federation = Federation::with_rows("--peers 2 --shards 2", &[("b0", old_run("t", 5))]);
+    let deeds = List::first_of([Name::new(Kind::Trailer, "t").unwrap()]);
+    _ = federation.sign(1, &proofs::claims::Claims { deeds, ..Default::default() });
+    assert_b0_may_offer_t(&federation);
+}
