@@ -136,6 +136,11 @@ async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
             assert!(count >= proofs, "{load} was sealed on a proof that was a minute old");
         }
     }
+    let id =
+        freight.book(&AppointmentRequest::new("F", &at("12:00"), 60, "L3"), None).await.unwrap().value.id;
+    sleep.lock().slept += client::Lease::TERM;
+    let cancel = freight.cancel(&id, None, Some("cancel"));
+    assert!(proves_freshness(&sent, cancel).await, "a marker was named on a proof that was a minute old");
 }
 
 #[tokio::test(flavor = "multi_thread")]
