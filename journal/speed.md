@@ -1,7 +1,7 @@
 # Speed: the seat, the client and the round
 
 Each bottleneck in the order that it was found. Rows, reads and folds have [their own entry](speed-of-rows.md), and
-[docs/performance.md](../docs/performance.md) has the figures for the whole. Figures here are single runs unless they say
+[earlier-performance](earlier-performance.md) has the figures for the whole. Figures here are single runs unless they say
 otherwise, and those from the Xeon were taken while it was busy, so only large gaps mean anything.
 
 ## 1. Signatures and `malloc` (11a8cc9)

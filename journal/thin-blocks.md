@@ -33,7 +33,7 @@ twice that, and batches wait a quarter of it longer. With no lag nothing changes
 
 ## What is left
 
-The last run above had a p99 of 1.83 s. With 20 million keys and 3,100 offered, 2f56efd commits 2,740 to 2,880 a second at a p99 of 3.3 s at best, so [the target is missed](../docs/performance.md).
+The last run above had a p99 of 1.83 s. With 20 million keys and 3,100 offered, 2f56efd commits 2,740 to 2,880 a second at a p99 of 3.3 s at best, so [the target is missed](earlier-performance.md).
 Signatures now take 8.2 cores, pairings 3.4, and clearing pages 1.7. Three runs that saw 91,000 to 142,000 handshakes were also slow, and we think that was the next pool linking up.
 
 Not built, since by arithmetic or the profile each saves under 3%: checking the leader's lot at only 133 seats, sparing members off duty a notarization, and publishing a seat's status less often.
