@@ -8,6 +8,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
 | [three-designs-for-a-reservation](three-designs-for-a-reservation.md) | Claims, against an occupancy row and against merging at folds |
 | [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
+| [appointments-against-the-last-release](appointments-against-the-last-release.md) | What claims and one trip gained over 882db9df, and the targets that are still missed |
 | [earlier-performance](earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
