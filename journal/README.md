@@ -264,6 +264,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [What the fixes cost on a booking's path](cost-of-the-fixes.md)
 - [Two false alarms of the outside check](outside-check.md)
 - [The outside check of claims and of the upgrade](outside-check-of-claims.md)
+- [The old reproductions, tried again after an upgrade](audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](refused-reads-by-luck.md)
 - [The documents said what was no longer so](documents.md)
 - [The checks of earlier commits](earlier-checks.md)
