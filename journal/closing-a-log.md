@@ -41,3 +41,9 @@ only if its registry then hashes to its header's. Skipping the check would have 
 - **A recovery that accepted `unproved` still took bare read heights,** though a liar may have hidden blocks. Having the flag clear `keeps_heights` was tried and undone. Nearly every small federation's recovery needs that flag, so programs that send bare heights would break though nothing was lost, and drafts differed if only one drafter needed the flag. A survivor that hides blocks is outside the fault model, and docs/threats.md lists that limit.
 - Held: keyed appointments that raced the close, each sent by two callers, were restored exactly if they were confirmed. Claims, moves, a cancellation, a bar and an expulsion outlasted two restores.
 - `dev --import` loses no documented use: 882db9df also refused rows of brokers with other names than b0, b1 and so on.
+
+## A check of exports that was undone
+
+Flipping bits in an export showed that no hash covers the shard that a run names, so the reader was made to refuse a run that names another. Seed 10033 of the simulation then could not read an
+export that it had just written: a keeper had sent a true run of shard 1 under the number 17. Release 882db9df writes such exports too, and they must go on opening. The reader places rows by
+their keys and never uses that number, so the check was removed. The test now requires that a changed file is refused or founds the very same genesis.

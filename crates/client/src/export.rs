@@ -185,8 +185,8 @@ fn read_shards<E: From<BadProof> + From<io::Error>>(
         let (proof, runs) = <(EntryProof, Vec<Run>)>::deserialize_reader(&mut input)?;
         let entry = proof.check(table)?;
         unless(proof.shard == Shard(number), &format!("shard {number} is missing"))?;
-        let is_chain = runs.iter().fold(entry.folded, |link, run| run.link(link)) == entry.head
-            && runs.iter().all(|run| run.summary().shard == proof.shard);
+        // No hash covers the shard that a run names, so a sound export may have a lying keeper's. Nothing here uses that.
+        let is_chain = runs.iter().fold(entry.folded, |link, run| run.link(link)) == entry.head;
         unless(is_chain, &format!("the newest writes to shard {number} are wrong"))?;
         let mut newest = BTreeMap::new();
         for row in runs.iter().flat_map(Run::rows) {

@@ -177,15 +177,24 @@ fn restore_an_export_of(release: &str) {
     let (found, import) =
         ("found west acme.card bolt.card --shards 4 --out west", format!("{IMPORT} --trust-witnesses"));
     let export = fs::read(dir.path().join("snapshot")).unwrap();
+    let (west, mut founded_on_forgeries) = (dir.path().join("west"), Vec::new());
     for at in (0..export.len()).step_by(211) {
         let mut forged = export.clone();
         forged[at] ^= 1;
         fs::write(dir.path().join("snapshot"), forged).unwrap();
-        ran(&format!("{found} {import} --accept-loss unclosed")).says(1, "");
+        let founding = ran(&format!("{found} {import} --accept-loss unclosed"));
+        if founding.code == Some(0) {
+            founded_on_forgeries.push(fs::read(&west).unwrap());
+            fs::remove_file(&west).unwrap();
+        } else {
+            founding.says(1, "");
+        }
     }
     fs::write(dir.path().join("snapshot"), export).unwrap();
     ran(&format!("{found} {import}")).says(1, "`--accept-loss unclosed` goes ahead");
     ran(&format!("{found} {import} --accept-loss unclosed")).says(0, "Verified as an export of west");
+    // The shard that a run names is proved by nothing, and changes nothing.
+    assert!(founded_on_forgeries.iter().all(|genesis| *genesis == fs::read(&west).unwrap()));
     firms.iter().for_each(|firm| ran(&format!("sign west --root {firm}.root")).says(0, "has signed"));
     let _peers = firms.map(|firm| {
         ran(&format!("accept west --dir {firm} {import} --accept-loss unclosed")).says(0, "Accepted");

@@ -281,13 +281,9 @@ fn a_draft_refuses_to_rest_on_a_rivals_word_until_that_is_accepted() {
     draft(4, "--dir p0 --out new").says(1, "they hold the rest: 0.");
     draft(4, "--accept-loss unproved --dir p0 --out new").says(0, "Accepted as unproved");
     draft(4, "--dir p1 --out other").says(0, "kept");
-    let needs_federation =
-        |file| federation.out(&format!("inspect {file}")).contains("must send `federation`");
-    assert_eq!(
-        ["new", "other"].map(needs_federation),
-        [true, false],
-        "a hidden block's height is used again"
-    );
+    let [new, other] = ["new", "other"].map(|file| federation.out(&format!("inspect {file}")));
+    assert_eq!(new, other, "the drafts differ, though only one drafter needed the flag");
+    assert!(!new.contains("must send `federation`"), "{new}");
 }
 
 #[test]
