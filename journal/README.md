@@ -8,6 +8,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
 | [three-designs-for-a-reservation](three-designs-for-a-reservation.md) | Claims, against an occupancy row and against merging at folds |
 | [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
+| [appointments-against-the-last-release](appointments-against-the-last-release.md) | What claims and one trip gained over 882db9df, and the targets that are still missed |
+| [earlier-performance](earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
@@ -51,6 +53,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [uneven-races](uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [upgrades](upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
@@ -264,6 +267,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [What the fixes cost on a booking's path](cost-of-the-fixes.md)
 - [Two false alarms of the outside check](outside-check.md)
 - [The outside check of claims and of the upgrade](outside-check-of-claims.md)
+- [The old reproductions, tried again after an upgrade](audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](refused-reads-by-luck.md)
 - [The documents said what was no longer so](documents.md)
 - [The checks of earlier commits](earlier-checks.md)
