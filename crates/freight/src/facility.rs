@@ -259,7 +259,9 @@ impl Freight {
                 tx.depend_on(&resource.folder());
             }
             let notes = self.notes_due(&survey, &new).await?;
-            has_told_all = notes.len() <= NOTES_AT_ONCE && (excludes_races || !may_strand);
+            // The last edit's notes may land while this one is on its way, and this one may allow those claims again.
+            let may_restore = old.is_none_or(|old| old.schedule.may_narrow(&new.schedule));
+            has_told_all = notes.len() <= NOTES_AT_ONCE && (excludes_races || !may_strand && !may_restore);
             claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
             self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use client::Client;
 use fixtures::claims::{amending, amendment};
-use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Resource, Tag, Take, Target, Wish};
+use freight::{Replaces, Stranding};
+use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Position, Resource, Tag, Take, Target, Wish};
 use proofs::codec::List;
 use proofs::{BrokerId, Height, Key};
 use protocol::keeper;
@@ -14,7 +15,7 @@ use serde_json::{Value, json};
 use super::frozen::{old_appointment, old_facility};
 use super::owners::{page, publishing};
 use super::{DAY, at, columns, plan, record_key, wish, with};
-use crate::harness::{Federation, has};
+use crate::harness::{Federation, eventually, has};
 
 impl Federation {
     /// Has `broker` claim `lane` of b0's facility F or trailer T, for all of [`DAY`].
@@ -208,6 +209,41 @@ fn a_feed_tells_of_a_stranding_whose_owner_wrote_no_note() {
         kinds
     });
     assert_eq!(kinds, ["booked", "stranded", "cancelled"], "the feed has passed over the stranding");
+}
+
+/// An honest edit writes such a late note for a booking that raced it.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edit_retracts_a_note_of_stranding_that_landed_while_it_was_on_its_way() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let path =
+        format!("/v1/appointments/{}", acme.appoint(with(wish("F", "08:00", 60, "L"), json!({"door": "B"}))));
+    let booking = acme.get(&format!("{path}/history"))["revisions"][0].clone();
+    let index = booking["transaction"].as_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
+    let claim =
+        Position { height: Height(booking["height"].as_u64().unwrap()), index, ..Position::default() };
+    let sign = |claims| tokio::task::block_in_place(|| federation.sign(0, &claims).unwrap());
+    sign(publishing(Kind::Facility, &json!({"id": "F", "plan": plan(&["A"])})));
+
+    let (client, withheld) = federation.client_that_withholds_transactions();
+    client.fresh_height().await.unwrap();
+    let ((_, freight), wider) =
+        (federation.program(&client, 0).await, serde_json::from_value(plan(&["A", "B"])).unwrap());
+    let edit = tokio::spawn(async move {
+        freight.put_facility("F", &wider, Replaces::default(), Stranding::Refuse, None).await
+    });
+    eventually("the edit is sent", || withheld.lock().iter().flatten().next().map(drop));
+    let stranded = Amendment {
+        resource: Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(0) },
+        page: page(),
+        ..amendment(1, Target::Claim(claim), Edit::Note(Note::first_of(*b"\x01no door B")))
+    };
+    sign(amending([stranded]));
+    has(&acme.get(&path), json!({"change": "stranded"}));
+    *withheld.lock() = None;
+    edit.await.unwrap().unwrap();
+    has(&acme.get(&path), json!({"change": "restored"}));
 }
 
 #[test]
