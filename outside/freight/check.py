@@ -470,9 +470,12 @@ class Checker:
 
     def refusal(self, call):
         """A refusal must have been true at some height that its gateway could have read."""
+        deciders = {call["is_old"]}
         if call["key"]:
             calls = self.requests[call["request"]]
-            call = {**call, "floor": min(each["floor"] for each in calls), "is_old": calls[0]["is_old"]}
+            call = {**call, "floor": min(each["floor"] for each in calls)}
+            # The old program may have stored the refusal unseen, or left the request to the one that first gave it.
+            deciders = {calls[0]["is_old"], next(each["is_old"] for each in calls if verdict(each) == NO and not is_passing(each) and not awaits_the_switch(each))}
         kind, body = call["kind"], call["body"]
         if kind in ("book", "move"):
             own = self.model.appointments.get(call["about"].get("id"), [])
@@ -518,7 +521,11 @@ class Checker:
             versions = sizes + spaces + [Stamp(each.released, each.released_time) for each in spaces]
         else:
             versions, is_true = [], lambda height: False
-        self.expect(any(map(is_true, self.heights(call, versions))), f"a refusal was never true [{kind}: {gist(call)}]", words(call), call)
+        was_true = False
+        for is_old in deciders:
+            call = {**call, "is_old": is_old}
+            was_true |= any(map(is_true, self.heights(call, versions)))
+        self.expect(was_true, f"a refusal was never true [{kind}: {gist(call)}]", words(call), call)
 
     def read_plan(self, call, answer):
         plans = self.model.plans[fold(call["about"]["facility"])]
