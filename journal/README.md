@@ -10,6 +10,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [appointment-benchmark](appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
 | [appointments-against-the-last-release](appointments-against-the-last-release.md) | What claims and one trip gained over 882db9df, and the targets that are still missed |
 | [earlier-performance](earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
+| [build-and-test-times](build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |

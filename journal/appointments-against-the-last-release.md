@@ -50,7 +50,7 @@ The last two columns are from different VMs, on which 882db9df's median CPU for 
 
 ## Roofline
 
-These are estimates. No profile of the new code was taken.
+These are estimates. [One profile](#a-profile) was taken afterwards.
 
 **The gateway** needs HTTP, one proved read, a signature, a symmetric seal and a receipt. A plain booking's client takes 135 µs, so about 250 µs should do.
 With four seats at 27 µs and the driver's 80, that is 440 µs, or 27,000 a second on 12 cores, before keepers, links and disks.
@@ -69,6 +69,23 @@ That part is the first to profile. The target needs about a tenth less CPU in al
 
 That example's appointment has 346 bytes and weighs 841. At 40,000 a second a block has 8,000, so deciding alone would take 140 to 160 ms of a 200 ms round.
 **Blocks** hold 8 MiB of weight five times a second, which is 44,500 appointments at 941 each.
+
+## A profile
+
+`perf` with frame pointers sampled four peers for 6 s at 4,500 appointments a second, on 12 cores of a shared Xeon, with one trip and pair keys. That run took 1,416 µs a booking, and its p99 was 272 ms.
+
+| work | share of the peers' CPU |
+| --- | --- |
+| the gateway's connections, in all | 54% |
+| of that, `Freight::book` | 43% |
+| of that, reading and replaying the page; finding the request key's marker | 14%; 10% |
+| of that, HTTP and its five layers of middleware | 8% |
+| keepers proving reads and scans | 11% |
+| all four peers deciding blocks | 4% |
+| across all of those: allocating; `memmove` | about 8%; 5% |
+
+The gateway is the next bottleneck, at about 760 µs against a budget of 500, and no one function stands out. The visible steps are to keep a parsed page and read only its newer rows,
+to keep `is_recipient`'s answer for each key (2%), and to find what allocates and copies so much. The large nested futures of a booking are the first suspect.
 
 ## Wrong guesses
 

@@ -46,6 +46,17 @@ and `refused_after_overload.py` failed: it asks for six cores of its own. Both f
 
 All of that was before bookings took one trip. After that change, `freight-4` (seed 2408, 6,387 calls), both short runs, `old-cheats`, an upgrade with no faults and the five older cases of freight passed.
 
+## After leases and pair keys
+
+Every full part, the three parts of an upgrade from 882db9df, and every case but `refused_after_overload` ran on a release build of bbe018d7, side by side on 32 cores, with seeds from 9107 to 9300.
+No write was lost, nothing was booked twice, and no peer crashed. Two parts failed:
+
+- **`freight-4`, seed 9121: a holder was never told that its appointment was restored.** A booking raced an edit that removed its door, so its note came in a second transaction. The next edit brought the door back,
+  read before that note and committed after it. An edit that narrowed nothing skipped its second look for notes that are due. Looking again only after a wider plan would have left a rename that races a move,
+  so now every edit looks again unless it conflicts with all rows of its facility. That part was not run again; `an_edit_retracts_a_note_of_stranding_that_landed_while_it_was_on_its_way` has the race.
+- **`freight-upgrade-liars`: the checker called a true refusal false.** It judged a request by 882db9df's rules because the first call went there, though that call was never answered. It now takes the rules of
+  either program that can have decided, and finds nothing in the same record. It still tries the old rules at heights after the switch. In that run the flood also failed to start, since its one contact did not answer.
+
 ## What it cannot see
 
 No public interface commits a claim on a taken lane, makes a hold or evicts. So `queued` and `evicted` are checked only by their absence, and a truly modified client is left to the Rust tests.

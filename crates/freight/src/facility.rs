@@ -259,9 +259,8 @@ impl Freight {
                 tx.depend_on(&resource.folder());
             }
             let notes = self.notes_due(&survey, &new).await?;
-            // The last edit's notes may land while this one is on its way, and this one may allow those claims again.
-            let may_restore = old.is_none_or(|old| old.schedule.may_narrow(&new.schedule));
-            has_told_all = notes.len() <= NOTES_AT_ONCE && (excludes_races || !may_strand && !may_restore);
+            // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
+            has_told_all = notes.len() <= NOTES_AT_ONCE && excludes_races;
             claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
         } else {
             self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;

@@ -193,7 +193,8 @@ fn restore_an_export_of(release: &str) {
     fs::write(dir.path().join("snapshot"), export).unwrap();
     ran(&format!("{found} {import}")).says(1, "`--accept-loss unclosed` goes ahead");
     ran(&format!("{found} {import} --accept-loss unclosed")).says(0, "Verified as an export of west");
-    // The shard that a run names is proved by nothing, and changes nothing.
+    // In one of the exports, one of those bytes is the shard that a run names, which changes nothing.
+    assert!(founded_on_forgeries.len() <= 1);
     assert!(founded_on_forgeries.iter().all(|genesis| *genesis == fs::read(&west).unwrap()));
     firms.iter().for_each(|firm| ran(&format!("sign west --root {firm}.root")).says(0, "has signed"));
     let _peers = firms.map(|firm| {

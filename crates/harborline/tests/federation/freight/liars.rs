@@ -231,7 +231,7 @@ async fn an_edit_retracts_a_note_of_stranding_that_landed_while_it_was_on_its_wa
     let ((_, freight), wider) =
         (federation.program(&client, 0).await, serde_json::from_value(plan(&["A", "B"])).unwrap());
     let edit = tokio::spawn(async move {
-        freight.put_facility("F", &wider, Replaces::default(), Stranding::Refuse, None).await
+        freight.put_facility("F", &wider, Replaces::default(), Stranding::Refuse, Some("wider")).await
     });
     eventually("the edit is sent", || withheld.lock().iter().flatten().next().map(drop));
     let stranded = Amendment {
