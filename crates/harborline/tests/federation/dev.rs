@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
@@ -159,6 +159,12 @@ fn machines_that_share_a_seed_make_one_federation() {
     }
     machines[2].bench("all", "bookings --rate 20 --seconds 2 --brokers 6");
     machines[2].check(&["all"]);
+
+    // A connection that a peer closes keeps other federations off its ports while it is down. Links between peers
+    // usually do that, but here they are on other addresses.
+    let _callers = machines
+        .each_ref()
+        .map(|machine| TcpStream::connect(machine.peers[0].http.trim_start_matches("http://")).unwrap());
 
     // No machine can see that the folders on the others are copies too.
     for (machine, name) in machines.iter_mut().zip(["p0", "p1"]) {
