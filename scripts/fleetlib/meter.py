@@ -52,16 +52,17 @@ class Reading:
     resident_mb: float
     in_pool: bool
     lies: bool
+    shards: int
 
 
 def read(peer):
-    text, health, used = ask(peer, "/metrics"), ask(peer, "/v1/health"), usage(peer["pid"])
+    text, at, used, health = ask(peer, "/metrics"), time.time(), usage(peer["pid"]), ask(peer, "/v1/health")
     if not (text and health and used):
         return None
     pairs = (line.rsplit(None, 1) for line in text.splitlines() if line and not line.startswith("#"))
     metrics = {name.removeprefix("harborline_"): float(value) for name, value in pairs}
-    in_pool = json.loads(health)["in_pool"]
-    return Reading(time.time(), metrics | {"cpu_seconds_total": used[0]}, used[1], in_pool, peer["liar"])
+    health, metrics["cpu_seconds_total"] = json.loads(health), used[0]
+    return Reading(at, metrics, used[1], health["in_pool"], peer["liar"], len(health["shards"]))
 
 
 def counters(folder):
