@@ -1,4 +1,4 @@
-"""Replays the rows of one resource's folder, as docs/claims.md describes them. It knows claims, releases and notes, which are all that freight's routes make."""
+"""Replays the rows of one resource's folder, as docs/reference/claims.md describes them. It knows claims, releases and notes, which are all that freight's routes make."""
 
 import base64
 import re

@@ -1,4 +1,4 @@
-"""The recipe in docs/office.md, with a real nginx in front of a real peer."""
+"""The recipe in docs/guide/office.md, with a real nginx in front of a real peer."""
 
 import re
 import shutil
@@ -18,7 +18,7 @@ HOST = "dispatch.acme.example"
 
 
 def recipe(folder, peer, public, private):
-    server = re.search("```nginx\n(.*?)```", (Path(__file__).parents[1] / "docs/office.md").read_text(), re.DOTALL)[1]
+    server = re.search("```nginx\n(.*?)```", (Path(__file__).parents[1] / "docs/guide/office.md").read_text(), re.DOTALL)[1]
     for old, new in {"listen 443": f"listen 127.0.0.1:{public}", ":7443": f":{private}", "/etc/ssl/dispatch": f"{peer}/https", "/srv/peer": str(peer)}.items():
         server = server.replace(old, new)
     paths = "".join(f"{kind}_temp_path {folder}/{kind};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])

@@ -19,7 +19,7 @@ FORGED = "FORGED"  # Every cheat's value has this in it.
 
 
 def in_key(number):
-    """A number as docs/claims.md spells it in a key."""
+    """A number as docs/reference/claims.md spells it in a key."""
     digits = f"{number:x}".lstrip("0")
     return chr(ord("A") + len(digits)) + digits
 

@@ -1,4 +1,4 @@
-"""A federation of real peer processes, founded as docs/first-day.md says, and plain HTTP calls to their gateways."""
+"""A federation of real peer processes, founded as docs/guide/first-day.md says, and plain HTTP calls to their gateways."""
 
 import http.client
 import json

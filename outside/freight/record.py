@@ -69,7 +69,7 @@ def note_exits(office):
 
 
 def upgrade(office, how, strike):
-    """Follows docs/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
+    """Follows docs/guide/runbook.md while the dispatchers work. Faults go on, except while the program is replaced."""
 
     def amid_faults(step):
         with ThreadPoolExecutor(1) as pool:

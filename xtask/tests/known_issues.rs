@@ -1,4 +1,4 @@
-//! The expected failures are the tests that the README's known issues and the threat model's stated limits name.
+//! The expected failures are the tests that the known issues and the threat model's stated limits name.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 const NO_TEST: &str = "No test";
 
 /// Each list's page and heading.
-const LISTS: [(&str, &str); 2] = [("README.md", "Known issues"), ("docs/threats.md", "Stated limits")];
+const LISTS: [(&str, &str); 2] =
+    [("docs/known-issues.md", "# Known issues"), ("docs/design/threats.md", "## Stated limits")];
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -46,8 +47,9 @@ fn expected_failures(source: &str) -> Vec<String> {
 
 /// The tests in the last column of the section's tables.
 fn listed_tests(page: &str, heading: &str) -> Vec<String> {
-    let section = page.split_once(&format!("\n## {heading}\n")).expect("the page has the section").1;
-    let lines = Vec::from_iter(section.lines().take_while(|line| !line.starts_with("## ")));
+    let section = page.split_once(&format!("{heading}\n")).expect("the page has the section").1;
+    let level = heading.split_inclusive(' ').next().unwrap();
+    let lines = Vec::from_iter(section.lines().take_while(|line| !line.starts_with(level)));
     let is_rule = |at: usize| lines.get(at).is_some_and(|line| line.starts_with("| ---"));
     let rows = (0..lines.len()).filter(|at| lines[*at].starts_with('|') && !is_rule(*at) && !is_rule(at + 1));
     let tests = |at: usize| {
@@ -107,5 +109,5 @@ fn each_kind_of_mark_is_found_and_nothing_else() {
 fn only_the_last_column_of_the_known_issues_is_read() {
     let table = "| seen | test |\n| --- | --- |\n| `rekey` fails | `one`, `two` |\n| slow | No test yet |\n";
     let page = format!("\n## Known issues\n{table}\n## Next\n| a | `b` |\n");
-    assert_eq!(listed_tests(&page, "Known issues"), ["one", "two"]);
+    assert_eq!(listed_tests(&page, "## Known issues"), ["one", "two"]);
 }

@@ -1,4 +1,4 @@
-"""Facilities, appointments and trailer space. docs/freight.md has the rules."""
+"""Facilities, appointments and trailer space. docs/reference/freight.md has the rules."""
 
 import json
 from collections.abc import Mapping, Sequence

@@ -1,4 +1,4 @@
-//! Where a broker's own rows of freight lie. docs/freight.md has the whole layout as a table.
+//! Where a broker's own rows of freight lie. docs/reference/freight.md has the whole layout as a table.
 
 use proofs::{Folder, Key};
 

@@ -1,6 +1,6 @@
 //! The bytes of proof from the genesis file to a first verified read. The log is real, but has no network.
 //!
-//! `cargo run --release -p harborline-protocol --example joining | scripts/plot-joining > docs/joining.svg`
+//! `cargo run --release -p harborline-protocol --example joining | scripts/plot-joining > docs/design/joining.svg`
 
 use std::collections::BTreeMap;
 

@@ -136,7 +136,7 @@ pub enum Command {
         /// Whether every booking that is sealed to your broker must first prove that it has your newest key. That
         /// doubles its wait. Otherwise a proof lasts a minute. The choice stays until you give this flag again
         // Off by default, since it costs each booking a second trip through the log. Turn it on if a partner's frozen
-        // machine must never seal to a stolen key: see journal/one-trip.md.
+        // machine must never seal to a stolen key: see journal/decisions/one-trip.md.
         #[arg(long, conflicts_with = "file", value_name = "BOOL")]
         fresh_proofs: Option<bool>,
         #[command(flatten)]

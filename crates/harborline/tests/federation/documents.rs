@@ -21,9 +21,9 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 /// Those in a group go on from each other, in one shell.
 const GROUPS: [&[&str]; 5] = [
     &["README.md"],
-    &["docs/first-day.md", "docs/runbook.md"],
-    &["docs/office.md"],
-    &["docs/programs.md"],
+    &["docs/guide/first-day.md", "docs/guide/runbook.md"],
+    &["docs/guide/office.md"],
+    &["docs/guide/programs.md"],
     &["docs/promises.md"],
 ];
 

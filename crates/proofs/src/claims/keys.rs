@@ -1,4 +1,4 @@
-//! Where the rows of claims lie. docs/claims.md has the layout as a table.
+//! Where the rows of claims lie. docs/reference/claims.md has the layout as a table.
 //!
 //! Every key starts with `~`, which no namespace's name can, so no transaction's own writes reach one. A number in a
 //! name is a capital letter that gives its length and then its hexadecimal digits, so that names sort as numbers do.

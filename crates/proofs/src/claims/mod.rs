@@ -1,4 +1,4 @@
-//! Claims: reservations of numbered lanes for ranges of minutes. docs/claims.md says what they promise.
+//! Claims: reservations of numbered lanes for ranges of minutes. docs/reference/claims.md says what they promise.
 //!
 //! A transaction carries [`Claims`]. Seats grant each take lanes that no take since its read height overlaps, and write
 //! the rows. No row of a page is ever changed, and every reader works out who holds what with one [`Sheet`]: a claim

@@ -1,4 +1,4 @@
-//! Deciding a block's claims, in the block's order. docs/claims.md has the rules.
+//! Deciding a block's claims, in the block's order. docs/reference/claims.md has the rules.
 //!
 //! Seats hold no rows, so they cannot tell what a page held at a transaction's read height. They rule out all that has
 //! happened there since: in the window's blocks, earlier in this block, and earlier in the same transaction.

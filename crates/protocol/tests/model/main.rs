@@ -121,7 +121,7 @@ fn without_the_note_or_its_birth_old_disks_reverse_a_certified_block() {
     }
 }
 
-/// No rule can tell this from a power cut, as `journal/old-disks.md` shows.
+/// No rule can tell this from a power cut, as `journal/bugs/consensus/old-disks.md` shows.
 #[test]
 #[should_panic(expected = "a certified block is never reversed")]
 fn old_images_are_safe_beside_a_dead_peer() {

@@ -1,4 +1,4 @@
-//! What each kind of message and job costs a small virtual machine. `journal/simulated-load.md` has the sources.
+//! What each kind of message and job costs a small virtual machine. `journal/testing/simulated-load.md` has the sources.
 //!
 //! A simulated booking stands for `scale` real ones, and is padded to their bytes. So a message that carries whole
 //! transactions or rows is already as large as it should be. What else grows with bookings is multiplied here.

@@ -202,7 +202,7 @@ fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
     });
 }
 
-/// No rule can tell this from a power cut, as `journal/old-disks.md` shows.
+/// No rule can tell this from a power cut, as `journal/bugs/consensus/old-disks.md` shows.
 #[test]
 #[should_panic(expected = "voted for both")]
 fn restored_images_beside_a_dead_peer_do_not_fork_the_log() {

@@ -1,54 +1,0 @@
-# Fault tests that had been eased
-
-**How it showed.** The history has fault tests that were made smaller or gentler, some after they failed. Times below are of the processor, in a debug build.
-
-## Restored
-
-All of these pass, so none found a bug.
-
-| test | as eased | now |
-| --- | --- | --- |
-| Plans with churn | No flipped bit, lost row, old disk or empty disk | All four, on any peer that has joined and not yet gone, as in plans with a lifetime |
-| Plans with churn | Undecided tickets were not settled, and no watch ran from genesis | Both are, but in the one plan that destroys epochs on purpose |
-| Plans with churn | Only faulty peers lied as keepers, and there were no twins | `every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie` has both, in two seeds. Seeds 3 to 62 passed too |
-| Bad keepers | 2 of 8 peers, of which one must make way | All must also have lost their places within twelve terms. `three_bad_keepers_among_twelve_peers_all_lose_their_places` has the first sizes, and takes 67 s |
-| Keepers that rotate | Seeds 1 to 6 | `keepers_rotate_in_the_seeds_up_to_99_too` has the rest with at most 20 peers. It takes 335 s, spread over all cores |
-| Seeds over 10,000 | 20 seeds, of up to 10 peers and with no overload | 30 seeds, of up to 16 peers |
-
-Seeds 10,015 to 10,042 with at most 16 founders passed too, but for 10024, which we stopped unfinished after five minutes. Seed 11077, whose revoked peer once never handed on its pieces, passes.
-
-## Replaced
-
-- **A forged header among waiting feeds.** The test forged an older header's votes, and now forges the header. The newest header's certificate proves the older ones, so false votes no longer
-  make a true header unwanted. What the first form guarded is that false votes are neither believed nor passed on. `the_newest_header_needs_true_votes` shows the one, and
-  `an_older_header_is_shown_with_its_votes_only_if_they_are_true` the other. The wait of 3.2 s is the code's own `WAIT_MAX`, with no slack, as 1.6 s was.
-- **The client's and the keeper's tests fold at every turn**, as all shards did when those tests were written, so they see as many folds as at first. A third of the simulation's seeds have the slower pace.
-- **`expect_to_see` is not a retry.** Every seed that it runs must keep every promise, and the first that does not fails the test. It goes on to another seed only while some event has yet to happen,
-  and fails if twenty do not bring it about.
-
-## The last three
-
-| test | as eased | now |
-| --- | --- | --- |
-| The plans that seeds draw with churn | No twins, and only faulty peers lied as keepers | They keep the twins and the liars that they drew. A newcomer can fill a shard only from an honest keeper, so one keeper stops lying whenever churn leaves a shard none |
-| A revoked founder | It stayed until 50 honest places held its pieces, which an operator cannot know | It goes as soon as `harborline stop` would let it, whatever the truth is. It still goes at the old moment if that comes first, as with `--force`, since liars can keep the log from ever releasing it |
-| The client's overload | The slowest write's limit had gone from 600 ms to 1,600, and the reads' from 2,500 to 1,000 | Both first limits are back. The reads pass. The slowest write takes 1,072 ms, so that one is an expected failure, beside the test of 1,600 |
-
-A test of tombstones that end a listing was said to have been dropped. The history has none, so `a_rivals_tombstones_do_not_end_a_listing_in_a_transaction` is new.
-
-## Still eased
-
-`sim/tests/load.rs` overloads real clients and peers, for goodput and recovery. Only the model checks that a client which two brokers share spares the quiet one.
-
-The three blows with no resolution between them are a [known issue](dead-brokers.md), in their first form.
-
-## `scripts/destroy`
-
-With `--liars 17`, its dead and its liars had more than the 66 seats that the log can spare. It now counts the most seats that they can have, broker by broker, and takes fewer keepers and
-fewer victims until those fit: four of 30 peers and not six. It refuses any blow that does not fit, and waits until the dead have no seats before the next.
-We checked the arithmetic for seven sizes. The script has not been run against peers since.
-
-## Failing runs that were never explained
-
-We did not try again: the stalls under `scripts/churn`, which [may have been this](notarized-too-late.md); a peer of 300 that ended by itself, and 30 rounds that 300 peers skipped;
-`torture --stakes` booking nothing during its pause; and the failures near capacity.
