@@ -204,6 +204,11 @@ impl Client {
         &self.core.config.genesis
     }
 
+    /// What this client has sent and received so far, and over how many links.
+    pub fn traffic(&self) -> links::Counters {
+        self.core.transport.counters()
+    }
+
     /// The highest header that this client has verified. It may be old, and may not be on disk yet.
     pub fn tip(&self) -> CertifiedHeader {
         self.core.tip()

@@ -22,6 +22,11 @@ pub trait Transport: Send + Sync + 'static {
     /// The client has no more use for `peer`, so its address and its link should take no room.
     fn forget(&self, _peer: &PeerKey) {}
 
+    /// What has gone over this transport's links so far.
+    fn counters(&self) -> links::Counters {
+        links::Counters::default()
+    }
+
     /// The time of day, which tells a header's age.
     fn time(&self) -> Time;
 }
@@ -115,6 +120,10 @@ impl Transport for Network {
     fn forget(&self, peer: &PeerKey) {
         self.links.forget(peer);
         self.reader.forgotten_by(peer);
+    }
+
+    fn counters(&self) -> links::Counters {
+        self.links.counters()
     }
 
     fn time(&self) -> Time {

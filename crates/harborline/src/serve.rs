@@ -46,6 +46,9 @@ pub struct Args {
     /// Misbehave, in every role unless one is named. Only a federation that was founded for tests allows it
     #[arg(long, value_name = "HOW", num_args = 0..=1, require_equals = true, default_missing_value = "every-role")]
     lie: Option<Misbehaviour>,
+    /// Delay this peer's calls, as `dev --site-delays` says. Only a federation that was founded for tests allows it
+    #[arg(long, hide = true)]
+    site_delays: Option<links::Sites>,
     /// How much to write to peer.log, as JSON Lines: off, error, warn, info, debug or trace
     #[arg(long, env = "HARBORLINE_LOG_LEVEL", default_value = "info")]
     log_level: LevelFilter,
@@ -80,6 +83,13 @@ pub fn run(args: &Args) -> Result<()> {
     home::lock(home.dir())?;
     let genesis = home.fit_genesis(&secrets)?;
     settings.free_ports()?;
+    if let Some(sites) = &args.site_delays {
+        anyhow::ensure!(
+            genesis.federation().settings.for_tests,
+            "--site-delays is only for test federations"
+        );
+        sites.enter(settings.listen.parse::<std::net::SocketAddr>()?.port());
+    }
     start_log(&home, args.log_level)?;
     // A member is on duty every second or so, and would otherwise fault its memory in again each time.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);

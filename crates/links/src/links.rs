@@ -303,7 +303,7 @@ impl Shared {
         }
         let (relays, owner) = (relays_of(address), self.table.lock().owner_of(&key));
         let mut stream = if relays.is_empty() {
-            let socket = tcp::connect(address, self.own_ip, &owner).await?;
+            let socket = crate::sites::reach(address, tcp::connect(address, self.own_ip, &owner)).await?;
             let (answered, stream) = self.tls.connect(socket).await?;
             if answered != key {
                 self.table.lock().note_wrong_answer(key, address);

@@ -58,6 +58,8 @@ impl Seed {
 pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let peers = args.peers.unwrap_or(PEERS_DEFAULT);
     let brokers = args.brokers.unwrap_or(peers);
+    let voters = args.voters.unwrap_or(peers);
+    ensure!(voters <= peers, "--voters is {voters}, and there are only {peers} peers");
     let seed = Seed(args.seed.as_ref().map_or_else(|| Hash(rand::random()), |seed| Hash::of("seed", seed)));
     let settings = settings(args, peers)?;
     settings.check()?;
@@ -82,7 +84,8 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
 
     let inheritance = args.rows.inheritance(args.accept_loss)?;
     let steward = args.steward.map(BrokerId);
-    let registry = Arc::new(registry(seed, addresses.collect(), brokers, settings, steward, &inheritance)?);
+    let registry =
+        Arc::new(registry(seed, addresses.collect(), brokers, voters, settings, steward, &inheritance)?);
     // An expelled broker's peers are left out.
     let id_of = |number| registry.find(&seed.key("identity", number)).map(|(id, _)| id);
     local.retain(|number| id_of(*number).is_some());
@@ -129,7 +132,8 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let (file, front) = (genesis.to_file(), genesis.to_front());
 
     let cores = std::thread::available_parallelism()?.get();
-    let threads = NonZero::try_from(cores.div_ceil(share))?;
+    // A few voters among many gateways do most of the work.
+    let rivals = |number| if number < voters { (voters as usize).div_ceil(hosts.len()) } else { share };
     local.par_iter().try_for_each(|&number| {
         let (host, nth) = place(number);
         // A machine seldom knows itself by the name or the address that others use for it.
@@ -142,7 +146,7 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             contacts: Vec::new(),
             listen: format!("{interface}:{}", link_ports[nth]),
             http_port: http_ports[nth],
-            threads,
+            threads: NonZero::try_from(cores.div_ceil(rivals(number)))?,
             upload_kb_per_s: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
@@ -201,6 +205,7 @@ fn registry(
     seed: Seed,
     addresses: Vec<String>,
     brokers: u32,
+    voters: u32,
     settings: genesis::Settings,
     steward: Option<BrokerId>,
     inheritance: &Inheritance,
@@ -209,6 +214,7 @@ fn registry(
     let broker = |number: u32| {
         let has_peer = (number as usize) < addresses.len();
         let card = seed.broker(number).card(name(&format!("b{number}")));
+        // A broker with no voter has stake too, since keepers are drawn by it, and so must witness landmarks.
         Broker { stake: has_peer.into(), witness: has_peer.then(|| voter(number)), ..card }
     };
     let peer = |(number, address): (u32, &String)| {
@@ -218,7 +224,7 @@ fn registry(
             broker: BrokerId(number % brokers),
             address: Some(address.parse().context("a host's name is malformed")?),
             may_write: true,
-            voter: Some(voter(number)),
+            voter: (number < voters).then(|| voter(number)),
         })
     };
     let writer = |number: u32| Peer {
@@ -259,9 +265,17 @@ pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
     // A restore leaves out an expelled broker's peers, and lists old brokers besides those that were asked for.
     let founders = Share::read(dir)?.founders;
     let brokers = crate::home::read_text(&dir.join("writers"))?.lines().count();
-    let flags: [(_, Option<u64>, u64); 9] = [
+    let voters = registry.peers().filter(|(_, peer)| peer.voter.is_some()).count();
+    let votes_as_given = |given: &u32| {
+        let number = |peer: &Peer| peer.name.strip_prefix('p')?.parse::<u32>().ok();
+        let agrees =
+            |peer: &Peer| number(peer).is_none_or(|number| peer.voter.is_some() == (number < *given));
+        *given <= founders && registry.peers().all(|(_, peer)| agrees(peer))
+    };
+    let flags: [(_, Option<u64>, u64); 10] = [
         ("peers", args.peers.filter(|given| *given != founders).map(u64::from), peers as u64),
         ("brokers", args.brokers.map(u64::from), brokers as u64),
+        ("voters", args.voters.filter(|given| !votes_as_given(given)).map(u64::from), voters as u64),
         ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),
         ("shards", args.shards.map(|count| count as u64), settings.shards.count() as u64),
         ("keepers", args.keepers.map(u64::from), settings.keepers_per_shard.into()),

@@ -155,9 +155,9 @@ impl Grower {
         enrolled?;
 
         // Those who lie are a share of the stake, and so are whole brokers.
-        let lies =
-            list::read(&self.dir)?.iter().any(|other| other.liar && other.broker == format!("b{broker}"));
-        Listed::of(&home, lies)
+        let others = list::read(&self.dir)?;
+        let lies = others.iter().any(|other| other.liar && other.broker == format!("b{broker}"));
+        Listed::of(&home, lies, others.first().and_then(Listed::sites).as_ref())
     }
 
     async fn add(&self, like: &Home, broker: Option<u32>) -> Result<Listed> {

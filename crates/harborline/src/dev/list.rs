@@ -4,12 +4,14 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use links::Sites;
 use serde::{Deserialize, Serialize};
 
 use crate::home::{self, Home};
 
 /// How many of the newest peers are named to those who need a way in.
 const CONTACTS_MAX: usize = 8;
+const SITES_FLAG: &str = "--site-delays=";
 
 /// A line of `peers.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,10 +28,11 @@ pub struct Listed {
 
 impl Listed {
     /// As it is before it starts.
-    pub fn of(home: &Home, liar: bool) -> Result<Self> {
+    pub fn of(home: &Home, liar: bool, sites: Option<&Sites>) -> Result<Self> {
         let settings = home.settings()?;
         let mut command = vec![std::env::current_exe()?, "peer".into(), "--dir".into(), home.dir().into()];
         command.extend(liar.then(|| "--lie".into()));
+        command.extend(sites.map(|sites| format!("{SITES_FLAG}{sites}").into()));
         Ok(Self {
             broker: format!("b{}", settings.broker),
             pid: 0,
@@ -45,6 +48,10 @@ impl Listed {
     /// A file that is there once the peer is to be revoked. It then stays up for its seats, and cannot read or write.
     pub fn retiring(&self) -> PathBuf {
         self.data.with_file_name("retiring")
+    }
+
+    pub fn sites(&self) -> Option<Sites> {
+        self.command.iter().find_map(|word| word.to_str()?.strip_prefix(SITES_FLAG)?.parse().ok())
     }
 
     pub fn home(&self) -> Home {

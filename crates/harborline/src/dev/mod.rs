@@ -37,6 +37,7 @@ use crate::signals::Signals;
 Examples:
   harborline dev
   harborline dev --dir /tmp/big --peers 300 --brokers 3000
+  harborline dev --dir /tmp/far --peers 1000 --voters 16 --site-delays
   harborline dev --peers 48 --hosts ann,bob,cat --host-index 1 --base-port 7400 --seed harbour"
 )]
 pub struct Args {
@@ -51,7 +52,15 @@ pub struct Args {
     /// Brokers b0, b1, ... Peer i belongs to broker i mod this [default: one for each peer]
     #[arg(long, value_parser = value_parser!(u32).range(1..=65_535))]
     pub brokers: Option<u32>,
-    /// The share of the stake that misbehaves in every role: the last brokers, as many as fit within it
+    /// Only the first this many peers vote. The rest are gateways and keepers [default: all]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub voters: Option<u32>,
+    /// Spread the peers over sites with these round trips, in the order a-b, a-c, ..., b-c, ... With no value, four sites:
+    /// 20,40,70,25,50,40
+    #[arg(long, value_name = "MS,...", num_args = 0..=1, default_missing_value = "20,40,70,25,50,40", conflicts_with = "hosts")]
+    pub site_delays: Option<links::Sites>,
+    /// The share of the stake that misbehaves in every role: the last brokers, as many as fit within it. Brokers that have
+    /// no voter are counted apart
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
     pub liars: f64,
     #[command(flatten)]
@@ -185,7 +194,11 @@ impl Federation {
         let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
         for (_, home) in &local {
             home.check_genesis(&files)?;
-            peers.push(Listed::of(home, liars.contains(&BrokerId(home.settings()?.broker)))?);
+            peers.push(Listed::of(
+                home,
+                liars.contains(&BrokerId(home.settings()?.broker)),
+                args.site_delays.as_ref(),
+            )?);
         }
         process::stop_strays(local.iter().map(|(_, home)| home.dir()).collect()).await;
         let mut ports = BTreeSet::new();
@@ -271,15 +284,24 @@ fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
 
 fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {
     ensure!((0.0..=100.0).contains(&percent), "--liars is a percentage, from 0 to 100");
-    let voters = genesis.registry().line();
-    let mut room = voters.iter().map(|each| f64::from(each.stake)).sum::<f64>() * percent / 100.0;
-    let fitting = voters.iter().rev().take_while(|each| {
-        room -= f64::from(each.stake);
-        room >= 0.0
-    });
-    let liars: BTreeSet<_> = fitting.map(|each| each.broker).collect();
-    if percent > 0.0 && liars.is_empty() {
-        warn!("no peer lies, since each broker has more than {percent}% of the stake: use more peers");
+    let last_of = |stakes: &[(BrokerId, u32)]| {
+        let mut room = stakes.iter().map(|(_, stake)| f64::from(*stake)).sum::<f64>() * percent / 100.0;
+        let fitting = stakes.iter().rev().take_while(|(_, stake)| {
+            room -= f64::from(*stake);
+            room >= 0.0
+        });
+        BTreeSet::from_iter(fitting.map(|(broker, _)| *broker))
+    };
+    let registry = genesis.registry();
+    let voting = Vec::from_iter(registry.line().iter().map(|each| (each.broker, each.stake)));
+    let others =
+        registry.brokers().filter(|(id, broker)| broker.stake > 0 && registry.stake_of(*id).is_none());
+    let others = Vec::from_iter(others.map(|(id, broker)| (id, broker.stake)));
+    let lying_voters = last_of(&voting);
+    let liars = &lying_voters | &last_of(&others);
+    if percent > 0.0 && lying_voters.is_empty() {
+        let role = if liars.is_empty() { "peer" } else { "voter" };
+        warn!("no {role} lies, since each broker has more than {percent}% of the stake: use more {role}s");
     }
     Ok(liars)
 }

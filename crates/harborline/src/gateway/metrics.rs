@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode_registry;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
@@ -91,7 +91,22 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     own.block_age.set(status.age_ms as f64 / 1000.0);
     own.healthy.set(super::health::fault(&status).is_none().into());
     text += &in_prometheus_text(&own.registry);
+    text += &in_prometheus_text(&traffic_of(gateway.client.get()));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+/// The gateway's client has links of its own, which the peer's counters leave out.
+fn traffic_of(client: Option<&client::Client>) -> Registry {
+    let traffic = client.map(client::Client::traffic).unwrap_or_default();
+    let mut registry = Registry::with_prefix("harborline_client");
+    for (name, help, count) in [
+        ("handshakes", "Connections that the gateway has made", traffic.handshakes),
+        ("sent_messages", "Messages that the gateway has sent", traffic.sent_messages),
+        ("sent_bytes", "Bytes that the gateway has sent, before encryption", traffic.sent_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+    registry
 }
 
 /// The library writes OpenMetrics, where a counter's `HELP` and `TYPE` lack the `_total` that its samples have.

@@ -38,6 +38,36 @@ fn it_lists_its_peers_and_stops_them_all_even_a_paused_one() {
 }
 
 #[test]
+fn peers_past_the_voters_keep_shards_and_book_and_have_their_own_share_of_liars() {
+    let mut federation = Federation::start("--peers 8 --voters 4 --liars 25");
+    let liars = federation.peers.iter().filter(|peer| peer.liar).map(|peer| &*peer.name);
+    assert_eq!(Vec::from_iter(liars), ["p3", "p7"]);
+    for (number, peer) in federation.peers.iter().enumerate().filter(|(_, peer)| !peer.liar) {
+        let (_, health) = peer.ask("GET /v1/health", &[], "");
+        assert_eq!(health["in_pool"], number < 4, "{}", peer.name);
+        assert_ne!(health["shards"], json!([]));
+    }
+    has(&federation.peers[6].book(SLOT, "load L1"), json!({"result": "booked"}));
+    assert!(federation.peers[6].metric("client_handshakes_total") > 0.0);
+    assert!(federation.stop(Signal::TERM).success());
+    federation.run("dev --voters 5").says(1, "was founded with --voters 4");
+    federation.resume();
+}
+
+#[test]
+fn a_booking_waits_for_the_round_trips_between_sites_and_an_added_peer_has_a_site() {
+    let mut federation = Federation::start("--peers 2 --site-delays 300");
+    // Only the second booking finds its links made. A block takes two votes, and each needs both sites.
+    for key in ["dock/first", "dock/second"] {
+        let began = std::time::Instant::now();
+        has(&federation.peers[0].book(key, "load L1"), json!({"result": "booked"}));
+        assert!(began.elapsed().as_millis() >= 450, "{:?}", began.elapsed());
+    }
+    federation.run("dev add").says(0, "is serving");
+    assert!(federation.list()[2].command.contains(&"--site-delays=300".to_owned()));
+}
+
+#[test]
 fn a_dead_peer_stays_dead_until_a_script_wipes_and_restarts_it() {
     let federation = Federation::start("");
     let [ann, .., dan] = &federation.peers[..] else { panic!() };

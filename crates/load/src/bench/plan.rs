@@ -28,7 +28,7 @@ pub struct Plan {
 #[derive(Default)]
 pub struct Survey {
     /// How many operations each has.
-    brokers: BTreeMap<u32, u64>,
+    pub brokers: BTreeMap<u32, u64>,
     /// When the last operation of any part is due.
     pub last_ms: u64,
     /// The bookings that are later released or replaced, and how often. Only these need be remembered.

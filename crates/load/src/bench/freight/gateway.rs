@@ -20,13 +20,14 @@ use tokio::sync::Semaphore;
 use crate::Part;
 use crate::bench::read_in;
 
-/// How many calls may be under way at each of so many gateways. Further calls queue, and their waits say so.
+/// How many calls may be under way at a gateway that has this share of our files. Further calls queue, and their
+/// waits say so.
 ///
 /// A gateway gives one token an eighth of its files, up to 8,192. It runs on this machine, so its limit on files is
 /// taken to be ours. A tenth is left spare, since the pool may finish a connection that it no longer needs.
-fn calls_max(gateways: usize) -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-    ((files / gateways.max(8)).min(8192) * 9 / 10).max(1)
+fn calls_max(share: f64) -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as f64;
+    (((files * share.min(1.0 / 8.0)).min(8192.0) * 0.9) as usize).max(1)
 }
 
 pub struct Request<'a> {
@@ -78,7 +79,8 @@ impl Broker {
 pub struct Brokers(Vec<Arc<Broker>>);
 
 impl Brokers {
-    pub fn of(dir: &Path, part: Part) -> Result<Self> {
+    /// `ops` says how many operations each broker has in the trace.
+    pub fn of(dir: &Path, part: Part, ops: &BTreeMap<u32, u64>) -> Result<Self> {
         #[derive(Deserialize)]
         struct Peer {
             broker: String,
@@ -104,10 +106,24 @@ impl Brokers {
             }
         }
         ensure!(!gateways.is_empty(), "no broker of this part has an honest gateway in peers.json");
-        let calls_max = calls_max(gateways.values().map(Vec::len).sum());
-        gateways.values().flatten().for_each(|gateway| gateway.connections.add_permits(calls_max));
         let broker = |(number, gateways)| Arc::new(Broker { number, gateways, calls: AtomicUsize::new(0) });
-        Ok(Self(gateways.into_iter().map(broker).collect()))
+        let brokers = Self(gateways.into_iter().map(broker).collect());
+        brokers.share_files(ops);
+        Ok(brokers)
+    }
+
+    /// Half are shared evenly and half by load, so one busy broker among thousands is not held back by the driver.
+    fn share_files(&self, ops: &BTreeMap<u32, u64>) {
+        let (mut loads, all_ops) = (BTreeMap::<u32, f64>::new(), ops.values().sum::<u64>() as f64);
+        for (&number, &count) in ops {
+            *loads.entry(self.acting_for(number).number).or_default() += count as f64 / all_ops;
+        }
+        let even = 1.0 / self.0.iter().map(|broker| broker.gateways.len()).sum::<usize>() as f64;
+        for broker in &self.0 {
+            let load = loads.get(&broker.number).unwrap_or(&0.0) / broker.gateways.len() as f64;
+            let calls_max = calls_max(even.midpoint(load));
+            broker.gateways.iter().for_each(|gateway| gateway.connections.add_permits(calls_max));
+        }
     }
 
     /// That broker or, if it has no honest gateway, the one that always stands in for it.

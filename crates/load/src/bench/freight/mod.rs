@@ -36,7 +36,7 @@ const DAYS_AHEAD: u32 = 2;
 const OPS_A_SECOND_A_THREAD: u64 = 8000;
 
 pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
-    let brokers = Arc::new(Brokers::of(&args.dir, args.part)?);
+    let brokers = Arc::new(Brokers::of(&args.dir, args.part, &plan.survey.brokers)?);
     let footprint = Footprint::of(&plan.trace, args.part, &brokers)?;
     let threads = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_THREAD).max(1) as usize;
     let threads = args.clients.map_or(threads, |clients| clients as usize);
@@ -70,12 +70,12 @@ pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
     let new_tally = || Tally::new(start_us, start_us + plan.survey.last_ms * 1000);
     let (mut tally, books) = (new_tally(), [Arc::new(Books::new(new_tally()))]);
     let (wanted, (tray, pages)) = (std::mem::take(&mut plan.survey.wanted), mpsc::channel(PAGES_AHEAD));
-    // Scripts read the peers' counters at these two lines.
+    // Scripts read the peers' counters at these two lines, and the history at the second.
     eprintln!("Set up. Offering the load.");
     let dispatcher =
         runtime.spawn(dispatch(pages, wanted, caller.clone(), brokers.clone(), books[0].clone()));
     let dealer = thread::spawn(move || plan.deal(&plan.survey.share_out(1), &[tray]));
-    record_all(&books, &mut history).context("cannot write the history")?;
+    record_all(&books, &mut history).and_then(|()| history.flush()).context("cannot write the history")?;
     runtime.block_on(dispatcher)??;
     dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
     books[0].add_to(&mut tally);
