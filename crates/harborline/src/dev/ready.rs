@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{Client, Config};
+use futures::future::try_join_all;
 use proofs::{Height, SecretKey};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -15,6 +16,8 @@ use crate::desk::Remote;
 use crate::gateway::shapes::Status;
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// A gateway's first answer can take as long as a block, so asking a thousand in turn would take minutes.
+const ASKED_AT_ONCE: usize = 64;
 
 /// Waits until `peer`'s status `is_good`, for as long as it `is_live`.
 pub async fn until(peer: &Listed, is_good: fn(Status) -> bool, is_live: impl Fn() -> bool) -> Result<()> {
@@ -28,8 +31,10 @@ pub async fn until(peer: &Listed, is_good: fn(Status) -> bool, is_live: impl Fn(
 
 pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height> {
     let began = crate::now();
-    for peer in peers {
-        until(peer, |status| status.serving || status.revoked, || live.lock().contains(&peer.pid)).await?;
+    for some in peers.chunks(ASKED_AT_ONCE) {
+        let is_good = |status: Status| status.serving || status.revoked;
+        try_join_all(some.iter().map(|peer| until(peer, is_good, || live.lock().contains(&peer.pid))))
+            .await?;
     }
     let keys = config.genesis.federation().settings.shards.probes();
     // Any one of these keys may have been revoked.

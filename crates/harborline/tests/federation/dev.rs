@@ -56,15 +56,15 @@ fn peers_past_the_voters_keep_shards_and_book_and_have_their_own_share_of_liars(
 
 #[test]
 fn a_booking_waits_for_the_round_trips_between_sites_and_an_added_peer_has_a_site() {
-    let mut federation = Federation::start("--peers 2 --site-delays 300");
-    // Only the second booking finds its links made. A block takes two votes, and each needs both sites.
+    let mut federation = Federation::start("--peers 2 --site-delays 500");
+    // Only the second booking finds its links made. A quorum needs both sites.
     for key in ["dock/first", "dock/second"] {
         let began = std::time::Instant::now();
         has(&federation.peers[0].book(key, "load L1"), json!({"result": "booked"}));
-        assert!(began.elapsed().as_millis() >= 450, "{:?}", began.elapsed());
+        assert!(began.elapsed().as_millis() >= 500, "{:?}", began.elapsed());
     }
     federation.run("dev add").says(0, "is serving");
-    assert!(federation.list()[2].command.contains(&"--site-delays=300".to_owned()));
+    assert!(federation.list()[2].command.contains(&"--site-delays=500".to_owned()));
 }
 
 #[test]
