@@ -22,7 +22,7 @@ pub const HEADER: &str = "harborline-block-time";
 const MEANING: &str = "The date of the block that was read, in Unix milliseconds by the log's clock.";
 
 static READS: LazyLock<BTreeSet<String>> =
-    LazyLock::new(|| reads(&mut super::document()).map(|(path, _)| path.clone()).collect());
+    LazyLock::new(|| reads(&mut super::outline()).map(|(path, _)| path.clone()).collect());
 
 #[derive(Deserialize)]
 struct Wanted {

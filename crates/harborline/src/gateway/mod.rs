@@ -249,8 +249,15 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .split_for_parts()
 }
 
-/// What the handlers say of themselves, and what is true of them all.
 fn document() -> serde_json::Value {
+    let mut document = outline();
+    rules::add_to(&mut document);
+    document
+}
+
+/// What the handlers say of themselves, and what is true of them all. Requests are checked against this, since the
+/// whole document's patterns take over 100 ms to work out.
+fn outline() -> serde_json::Value {
     let (_, mut document) = routes();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", token);
@@ -279,7 +286,6 @@ fn document() -> serde_json::Value {
         document.paths.paths.insert(path.replace("{*", "{"), item);
     }
     let mut document = serde_json::json!(document);
-    rules::add_to(&mut document);
     dates::add_to(&mut document);
     document
 }

@@ -9,7 +9,7 @@ use axum::response::Response;
 
 use super::guard::Refusal;
 
-static DOCUMENT: LazyLock<serde_json::Value> = LazyLock::new(super::document);
+static DOCUMENT: LazyLock<serde_json::Value> = LazyLock::new(super::outline);
 
 pub async fn check(
     route: MatchedPath,
