@@ -1,16 +1,15 @@
 //! The program's own decoders, as the fuzzer calls them. Each takes any bytes, and says whether it accepted them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gateway::json::parse as from_slice;
+use gateway::shapes::{self, Booking, Held, Move, Transaction};
+use gateway::tokens::NewToken;
+use gateway::webhooks::NewWebhook;
+use operator::import::lines;
+use operator::import::owners::{LostRoots, Owners};
+use operator::members::code::{self, Code};
 use proofs::codec::{decode, encode};
 use proofs::registry::{Applicant, Card};
-
-use crate::bulk::lines;
-use crate::bulk::owners::{LostRoots, Owners};
-use crate::gateway::json::parse as from_slice;
-use crate::gateway::shapes::{self, Booking, Held, Move, Transaction};
-use crate::gateway::tokens::NewToken;
-use crate::gateway::webhooks::NewWebhook;
-use crate::roll::code::{self, Code};
 
 /// The body of any request but freight's, or a line of an import.
 pub fn body(bytes: &[u8]) -> bool {
@@ -35,11 +34,11 @@ pub fn body(bytes: &[u8]) -> bool {
 }
 
 pub fn cursor(bytes: &[u8]) -> bool {
-    crate::gateway::cursor::parse("it", &String::from_utf8_lossy(bytes)).is_ok()
+    gateway::cursor::parse("it", &String::from_utf8_lossy(bytes)).is_ok()
 }
 
 pub fn sheet(bytes: &[u8]) -> bool {
-    crate::desk::sheet::table::read(bytes, encoding_rs::UTF_8).is_ok()
+    crate::cli::kv::sheet::table::read(bytes, encoding_rs::UTF_8).is_ok()
 }
 
 /// An invitation or a card: as text, or as the bytes inside, which are given a right checksum. Also a backup's contents.
@@ -54,5 +53,5 @@ pub fn code(bytes: &[u8]) -> bool {
     is::<Code>(bytes)
         | is::<Card>(bytes)
         | is::<Applicant>(bytes)
-        | crate::care::backup::unpack(bytes).is_ok()
+        | crate::cli::admin::backup::unpack(bytes).is_ok()
 }

@@ -2,49 +2,22 @@
 //!
 //! It is a library only so that the fuzzer can reach its [`decoders`].
 
-/// Prints a line. If no one is reading any more, that is no reason to stop.
-macro_rules! say {
-    ($($words:tt)*) => {
-        _ = std::io::Write::write_all(&mut std::io::stdout(), $crate::terminal::printable(&(format!($($words)*) + "\n")).as_bytes())
-    };
-}
+#[macro_use(say, warn)]
+extern crate operator;
 
-macro_rules! warn {
-    ($($words:tt)*) => {
-        _ = std::io::Write::write_all(&mut std::io::stderr(), $crate::terminal::printable(&(format!($($words)*) + "\n")).as_bytes())
-    };
-}
-
-mod bulk;
-mod care;
-mod console;
+mod cli;
 pub mod decoders;
-mod demo;
-mod desk;
-mod dev;
-mod found;
-mod gateway;
-mod home;
-mod office;
-mod past;
-mod peer_rows;
-mod recover;
-mod roll;
 mod serve;
-mod signals;
-mod terminal;
-mod torture;
-mod upgrade;
 
 use std::process::ExitCode;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
-use proofs::registry::Registry;
-use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use testbed::{demo, dev, torture};
 use tokio::runtime::Runtime;
+
+use self::cli::{admin, audit, console, found, import, kv, members, office, recover, upgrade};
 
 /// What `--version` and `doctor` print.
 static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
@@ -53,23 +26,23 @@ static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
 
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]
-#[command(name = "harborline", version = VERSION.as_str(), after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
+#[command(name = "harborline", version = VERSION.as_str(), after_help = [FIRST_STEPS, kv::EXIT_CODES].join("\n\n"))]
 enum Command {
     Demo(demo::Args),
     Dev(dev::Args),
     Peer(serve::Args),
     Console(console::Args),
-    Roots(bulk::RootsArgs),
+    Roots(import::Args),
     #[command(flatten)]
-    Freight(desk::freight::Command),
+    Freight(kv::freight::Command),
     #[command(flatten)]
-    Desk(desk::Command),
+    Desk(kv::Command),
     #[command(flatten)]
-    Care(care::Command),
+    Care(admin::Command),
     #[command(flatten)]
     Office(office::Command),
     #[command(flatten)]
-    Roll(roll::Command),
+    Roll(members::Command),
     #[command(flatten)]
     Found(found::Command),
     /// Start again under a new identity, when a third of the seats are gone for good
@@ -82,7 +55,7 @@ enum Command {
     #[command(subcommand, after_help = "Example:\n  harborline upgrade ready --dir ~/peer")]
     Upgrade(upgrade::Command),
     #[command(flatten)]
-    Past(past::Command),
+    Past(audit::Command),
     #[command(
         after_help = "Example:\n  harborline workload bookings --rate 200 --seconds 60 --brokers 4 --seed 1 > trace"
     )]
@@ -124,23 +97,25 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo(args) => Runtime::new()?.block_on(demo::run(&args))?,
         Command::Console(args) => console::run(&args)?,
         Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
-        Command::Peer(args) if args.joined => serve::run(&args).context(roll::join::NOT_RUNNING)?,
+        Command::Peer(args) if args.joined => {
+            serve::run(&args).context(operator::members::join::NOT_RUNNING)?
+        }
         Command::Peer(args) => serve::run(&args)?,
-        Command::Roots(args) => bulk::print_roots(&args)?,
-        Command::Freight(command) => return Ok(desk::freight::run(command)),
-        Command::Desk(command) => return Ok(desk::run(command)),
+        Command::Roots(args) => import::run(&args)?,
+        Command::Freight(command) => return Ok(kv::freight::run(command)),
+        Command::Desk(command) => return Ok(kv::run(command)),
         // `join` goes on to be the peer, which has threads of its own.
         Command::Roll(command) => tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
             .build()?
-            .block_on(roll::run(command))?,
-        Command::Care(command) => return Runtime::new()?.block_on(care::run(command)),
+            .block_on(members::run(command))?,
+        Command::Care(command) => return Runtime::new()?.block_on(admin::run(command)),
         Command::Office(command) => office::run(command)?,
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
         Command::Upgrade(command) => upgrade::run(command)?,
-        Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,
+        Command::Past(command) => Runtime::new()?.block_on(audit::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", load::bench::run(&args)?),
         Command::Check(args) => {
@@ -159,31 +134,13 @@ fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The context of an error that came after its command had saved something. It says what, and what is left to do.
-#[derive(Debug)]
-struct Unfinished(&'static str);
-
-impl std::fmt::Display for Unfinished {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(self.0)
-    }
-}
-
 fn fail(error: &anyhow::Error) -> ExitCode {
     warn!("error: {error:#}");
     let is_undecided = |cause: &client::Error| cause.ending() == client::Ending::Unknown;
     ExitCode::from(match error {
         _ if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) => 4,
-        _ if error.is::<desk::Unsettled>() => 4,
-        _ if error.is::<Unfinished>() => 6,
+        _ if error.is::<operator::remote::Unsettled>() => 4,
+        _ if error.is::<operator::Unfinished>() => 6,
         _ => 1,
     })
-}
-
-fn broker_name(registry: &Registry, id: BrokerId) -> String {
-    registry.broker(id).map_or_else(|| id.to_string(), |broker| broker.name.to_string())
-}
-
-fn now() -> Time {
-    Time(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64))
 }

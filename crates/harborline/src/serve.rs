@@ -6,7 +6,14 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
+use gateway::Gateway;
+use gateway::https::{Certificate, Https};
+use gateway::socket::Socket;
+use gateway::tokens::{Tokens, open_webhooks};
+use home::{Home, Secrets, Settings};
 use indicatif::{ProgressBar, ProgressStyle};
+use operator::members::{erase, handover, sibling};
+use operator::signals::Signals;
 use peer::Peer;
 use proofs::bls::VotingSecret;
 use proofs::{Genesis, SecretKey};
@@ -16,15 +23,6 @@ use tokio::net::TcpListener;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-
-use crate::gateway::Gateway;
-use crate::gateway::https::{Certificate, Https};
-use crate::gateway::socket::Socket;
-use crate::gateway::tokens::Tokens;
-use crate::gateway::webhooks;
-use crate::home::{self, Home, Secrets, Settings};
-use crate::roll::{erase, handover, sibling};
-use crate::signals::Signals;
 
 /// A log that is longer than this is set aside, in place of the one before it.
 const LOG_BYTES_MAX: u64 = 16 << 20;
@@ -121,7 +119,7 @@ async fn serve(
     };
     let socket = Socket::listen(home)?;
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
-    let webhooks = webhooks::open(home.dir().join("webhooks.toml"), &tokens)?;
+    let webhooks = open_webhooks(home.dir().join("webhooks.toml"), &tokens)?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),
@@ -158,7 +156,7 @@ async fn serve(
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     tokio::spawn(gateway.serve(http, socket, office));
-    tokio::spawn(crate::upgrade::pass_on_consent(home.clone(), peer.clone()));
+    tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }

@@ -4,9 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down. A crate may use only those in a later row.
-const LAYERS: [&[&str]; 7] = [
+const LAYERS: [&[&str]; 11] = [
     &["hostile"],
     &["harborline"],
+    &["testbed"],
+    &["operator"],
+    &["gateway"],
+    &["home"],
     &["load", "sim", "freight"],
     &["peer", "client"],
     &["store", "links", "fixtures"],
@@ -41,9 +45,8 @@ fn layer(name: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| layer.contains(&name))
 }
 
-fn dependencies(name: &str) -> Vec<String> {
-    let manifest: toml::Table =
-        fs::read_to_string(crates().join(name).join("Cargo.toml")).unwrap().parse().unwrap();
+fn dependencies(dir: &Path) -> Vec<String> {
+    let manifest: toml::Table = fs::read_to_string(dir.join("Cargo.toml")).unwrap().parse().unwrap();
     manifest["dependencies"].as_table().unwrap().keys().cloned().collect()
 }
 
@@ -62,10 +65,11 @@ fn spelled_out(text: &str) -> String {
 
 #[test]
 fn crates_depend_only_downward() {
-    for entry in fs::read_dir(crates()).unwrap() {
-        let name = entry.unwrap().file_name().into_string().unwrap();
+    let entries = [crates(), crates().join("testing")].into_iter().flat_map(|dir| fs::read_dir(dir).unwrap());
+    for dir in entries.map(|entry| entry.unwrap().path()).filter(|dir| !dir.ends_with("testing")) {
+        let name = dir.file_name().unwrap().to_string_lossy();
         let own = layer(&name).unwrap_or_else(|| panic!("give {name} a layer"));
-        for used in dependencies(&name) {
+        for used in dependencies(&dir) {
             assert!(layer(&used).is_none_or(|layer| layer > own), "{name} may not use {used}");
         }
     }
@@ -74,7 +78,10 @@ fn crates_depend_only_downward() {
 #[test]
 fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
     for name in ["protocol", "proofs"] {
-        assert!(!dependencies(name).iter().any(|used| IMPURE.contains(&used.as_str())), "{name}");
+        assert!(
+            !dependencies(&crates().join(name)).iter().any(|used| IMPURE.contains(&used.as_str())),
+            "{name}"
+        );
         for path in sources(&crates().join(name).join("src")) {
             let text = fs::read_to_string(&path).unwrap();
             let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();

@@ -1,0 +1,123 @@
+//! The broker's appointments as an iCalendar feed (RFC 5545), for calendar programs to subscribe to.
+
+use axum::extract::{Query, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use freight::{Appointment, Error};
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp, ToSpan};
+use proofs::{Protocol, Time};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Shared;
+use super::reads::Since;
+use super::refusal::Refusal;
+
+/// The one path that takes a token in its query, since a calendar program cannot send a header.
+pub const PATH: &str = "/v1/calendar.ics";
+const DAYS_BACK: i64 = 7;
+const DAYS_AHEAD: i64 = 60;
+/// A longer line is folded. The space that begins the next counts.
+const LINE_BYTES_MAX: usize = 75;
+const PREFACE: &str = "BEGIN:VCALENDAR
+VERSION:2.0
+PRODID:-//Harborline//Appointments//EN
+X-PUBLISHED-TTL:PT15M";
+/// A calendar must have a component, even if it has no events.
+const ZONE: &str = "BEGIN:VTIMEZONE
+TZID:UTC
+BEGIN:STANDARD
+DTSTART:19700101T000000
+TZOFFSETFROM:+0000
+TZOFFSETTO:+0000
+END:STANDARD
+END:VTIMEZONE";
+
+/// What a calendar program is given to subscribe to.
+#[derive(Deserialize, IntoParams)]
+pub struct Subscriber {
+    /// In place of the `Authorization` header. A URL ends up in logs, so use a token of scope `calendar`. One of scope
+    /// `read` is taken too.
+    pub token: Option<String>,
+    /// Only this facility's appointments.
+    facility: Option<String>,
+}
+
+/// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed, and one that
+/// is evicted stays, with a warning.
+#[utoipa::path(get, path = "/v1/calendar.ics", params(Subscriber, Since), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
+pub async fn calendar(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Query(wanted): Query<Subscriber>,
+) -> Result<impl IntoResponse, Refusal> {
+    let (freight, now) = (gateway.freight_since(since).await?, Timestamp::now());
+    let today = TimeZone::UTC.to_datetime(now).date();
+    // Days are by each facility's clocks, whose date may be one before or after that of UTC.
+    let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
+    let listed = match freight.appointments_at(wanted.facility.as_deref(), &days).await {
+        Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
+        listed => listed?,
+    };
+    // Version 1's records have no date, and none has changed since the log switched from that version.
+    let client = gateway.client().await?;
+    let tip = client.tip();
+    let has_old = listed.changed.len() < listed.appointments.len() && tip.protocol >= Protocol::V2;
+    let switched = if has_old { client.block_time(tip.protocol_since).await.ok() } else { None };
+    let events = listed.appointments.iter().filter_map(|appointment| {
+        event(appointment, listed.changed.get(&appointment.id).copied().or(switched).unwrap_or(tip.time))
+    });
+    let (name, events) = (text(freight.broker_name()), String::from_iter(events));
+    let feed = format!("{PREFACE}\nX-WR-CALNAME:{name} appointments\n{ZONE}\n{events}END:VCALENDAR");
+    let feed = String::from_iter(feed.lines().map(folded));
+    Ok(([(CONTENT_TYPE, "text/calendar; charset=utf-8"), (CACHE_CONTROL, "no-store")], feed))
+}
+
+/// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.
+fn event(appointment: &Appointment, changed: Time) -> Option<String> {
+    let Appointment { id, facility, door, load, details, stranded, sequence, .. } = appointment;
+    let utc = |time: Timestamp| time.strftime("%Y%m%dT%H%M%SZ").to_string();
+    let start: Timestamp = appointment.start.parse().ok()?;
+    let end = start + SignedDuration::from_mins(appointment.minutes.into());
+    let [stamp, start, end] = [Timestamp::from_millisecond(changed.0 as i64).ok()?, start, end].map(utc);
+    let warning = match appointment.state {
+        freight::State::Evicted => "EVICTED, BOOK AGAIN: ",
+        state if !state.holds_door() => "HAS NO DOOR: ",
+        _ if stranded.is_some() => "MUST BE MOVED: ",
+        _ => "",
+    };
+    let summary = text(&format!("{warning}{} at {facility}", load.as_deref().unwrap_or(id)));
+    let location = text(&format!("{facility}, door {door}"));
+    let detail = |(name, value): (&String, &serde_json::Value)| {
+        format!("{name}: {}", value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+    };
+    let lines = stranded.iter().cloned().chain(details.iter().flatten().map(detail));
+    let description = text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"));
+    Some(format!(
+        "BEGIN:VEVENT\nUID:{id}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
+         SUMMARY:{summary}\nLOCATION:{location}\nDESCRIPTION:{description}\nEND:VEVENT\n"
+    ))
+}
+
+/// A value of type TEXT, by section 3.3.11.
+fn text(words: &str) -> String {
+    String::from_iter(words.chars().map(|each| match each {
+        '\n' => r"\n".into(),
+        '\\' | ';' | ',' => format!(r"\{each}"),
+        _ if each.is_control() => " ".into(),
+        _ => each.to_string(),
+    }))
+}
+
+/// A content line, by section 3.1.
+fn folded(mut line: &str) -> String {
+    let mut pieces = Vec::new();
+    while !line.is_empty() {
+        let room = LINE_BYTES_MAX - usize::from(!pieces.is_empty());
+        let (piece, rest) = line.split_at(line.floor_char_boundary(room));
+        pieces.push(piece);
+        line = rest;
+    }
+    pieces.join("\r\n ") + "\r\n"
+}

@@ -1,0 +1,51 @@
+//! The console's pages, which are built into the program and served as they are.
+//!
+//! They hold no secret, so they need no token. A browser may run only these files, and lets them reach only this peer.
+
+use axum::Router;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::routing::get;
+
+/// Rivals write what the pages show. With trusted types on and none defined, no text can become markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; \
+    trusted-types 'none'";
+
+/// Each file's path, type and text.
+macro_rules! files {
+    ($($kind:literal: $($name:literal)+;)+) => {
+        &[
+            ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
+            $($((concat!("/console/", $name), $kind, include_str!(concat!("../console/", $name))),)+)+
+        ]
+    };
+}
+
+const FILES: &[(&str, &str, &str)] = files! {
+    "image/svg+xml": "icon.svg";
+    "text/css; charset=utf-8": "page.css" "work.css" "operator.css";
+    "text/javascript; charset=utf-8":
+        "main.js" "dom.js" "gateway.js" "session.js" "live.js" "place.js" "time.js" "panel.js" "request.js" "news.js"
+        "day.js" "doors.js" "booking.js" "appointment.js" "story.js" "facilities.js" "trailers.js" "seats.js"
+        "operator.js" "chart.js" "health.js" "finder.js" "notices.js" "states.js" "stranded.js";
+};
+
+pub fn has(path: &str) -> bool {
+    FILES.iter().any(|(file, ..)| *file == path)
+}
+
+pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.iter().fold(Router::new(), |router, &(path, kind, text)| {
+        let headers = [
+            (CONTENT_TYPE, kind),
+            (CONTENT_SECURITY_POLICY, POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (REFERRER_POLICY, "no-referrer"),
+            // After an upgrade, old files must not mix with new.
+            (CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get((headers, text)))
+    })
+}

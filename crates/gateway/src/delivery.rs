@@ -1,0 +1,86 @@
+//! One post to a webhook's receiver, signed and answered as <https://www.standardwebhooks.com> says.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hmac::{Hmac, KeyInit, Mac};
+use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
+
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
+/// The longest `Retry-After` that is obeyed, since every later change waits too.
+const WAIT_MAX: Duration = Duration::from_secs(3600);
+
+/// What is posted. It is the same at each attempt.
+pub struct Message {
+    pub id: String,
+    pub body: String,
+}
+
+/// A post that the receiver did not take.
+pub enum Failure {
+    /// The receiver wants no more posts.
+    Gone,
+    /// Why not, and the least time that the receiver asks to be left for.
+    Passing(String, Duration),
+}
+
+pub fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
+    config.timeout_global(Some(ANSWER_TIME_MAX)).build().into()
+}
+
+impl Message {
+    /// The post has one signature for each of `secrets`.
+    pub async fn post(&self, agent: &ureq::Agent, url: &str, secrets: &[[u8; 32]]) -> Result<(), Failure> {
+        let (id, body, seconds) = (&self.id, self.body.clone(), home::now().0 / 1000);
+        let sign = |secret: &[u8; 32]| {
+            let mut mac = Hmac::<sha2::Sha256>::new_from_slice(secret).expect("HMAC takes any key");
+            mac.update(format!("{id}.{seconds}.{body}").as_bytes());
+            format!("v1,{}", BASE64_STANDARD.encode(mac.finalize().into_bytes()))
+        };
+        let request = (agent.post(url).content_type("application/json"))
+            .header("webhook-id", id)
+            .header("webhook-timestamp", seconds)
+            .header("webhook-signature", Vec::from_iter(secrets.iter().map(sign)).join(" "));
+        let sent = tokio::task::spawn_blocking(move || request.send(body)).await;
+        let answer = sent.unwrap_or_else(|why| Err(std::io::Error::from(why).into()));
+        let answer = answer.map_err(|why| {
+            Failure::Passing(format!("the receiver does not answer: {why}"), Duration::ZERO)
+        })?;
+        let wait =
+            answer.headers().get(RETRY_AFTER).and_then(|text| wait_in(text.to_str().ok()?, Timestamp::now()));
+        match answer.status() {
+            status if status.is_success() => Ok(()),
+            StatusCode::GONE => Err(Failure::Gone),
+            status => {
+                let asked = wait.map(|wait| format!(", and is left for {} s as it asked", wait.as_secs()));
+                let why = format!("the receiver answered {status}{}", asked.unwrap_or_default());
+                Err(Failure::Passing(why, wait.unwrap_or_default()))
+            }
+        }
+    }
+}
+
+/// `Retry-After` is a number of seconds, or a date.
+fn wait_in(text: &str, now: Timestamp) -> Option<Duration> {
+    let until_date = || now.duration_until(DateTimeParser::new().parse_timestamp(text).ok()?).try_into().ok();
+    Some(text.parse().map(Duration::from_secs).ok().or_else(until_date)?.min(WAIT_MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_after_is_seconds_or_a_date_and_is_bounded() {
+        let seconds =
+            |text| wait_in(text, "2027-01-08T08:00:00Z".parse().unwrap()).map(|wait| wait.as_secs());
+        assert_eq!(["120", "Fri, 08 Jan 2027 08:02:00 GMT"].map(seconds), [Some(120); 2]);
+        assert_eq!(seconds("18446744073709551615"), Some(3600));
+        assert_eq!(["", "-1", "soon", "Fri, 08 Jan 2027 07:00:00 GMT"].map(seconds), [None; 4]);
+    }
+}

@@ -1,0 +1,197 @@
+//! The routes for facilities, appointments and trailer space. Each is one call to the freight crate.
+
+mod appointments;
+mod facilities;
+mod trailers;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::http::{HeaderMap, StatusCode};
+use client::Ending as Kind;
+use freight::{Appointment, ChangeKind, Error, Freight, Replaces, Saved, Secret, Space, State};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::once::Once;
+use super::reads::Since;
+use super::refusal::Refusal;
+use super::shapes::Ending;
+use super::{Gateway, Reply};
+
+/// The gateway's handle on freight, which is opened by the first request that needs it.
+pub struct Lazy {
+    secret: Secret,
+    opened: OnceCell<Freight>,
+}
+
+/// What became of a request to book, move, cancel or give back.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FreightAnswer {
+    pub result: Ending,
+    /// Whether it was saved, why, and what to do next, in words.
+    pub message: String,
+    /// The appointment that was booked or moved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appointment: Option<Appointment>,
+    /// The trailer space that was booked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub space: Option<Space>,
+    /// For a repeat, the appointment as it is now, if it has since been moved, cancelled or stranded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub current: Option<Appointment>,
+    /// For a repeat, the space as it is now, if it has since been given back. It then has no pallets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub current_space: Option<Space>,
+    /// For `taken`, the brokers whose bookings were in the way.
+    pub holders: Vec<String>,
+    /// The certified block that holds the write.
+    pub height: Option<u64>,
+    /// For `unknown`, what `/v1/outcomes` settles it by. Under an `Idempotency-Key` there is none.
+    pub ticket: Option<String>,
+    /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or else an identical booking.
+    pub repeat: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct OnDay {
+    /// By each facility's own clocks.
+    #[param(example = "2027-01-04")]
+    day: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Over {
+    /// The `version` that was read, or `none` to make something new. If that is no longer so, the answer is 409.
+    #[serde(default)]
+    #[param(required = false, value_type = String, pattern = "^(any|none|[0-9]{1,19})$")]
+    replaces: Replaces,
+}
+
+impl Lazy {
+    pub fn new(secret: Secret) -> Self {
+        Self { secret, opened: OnceCell::new() }
+    }
+}
+
+impl Gateway {
+    /// This broker's freight for a feed, which is begun again and again, and so must put nothing in the log.
+    pub(super) async fn known_freight(&self) -> Result<Freight, Refusal> {
+        self.freight_since(Since { min_height: Some(1) }).await
+    }
+
+    /// The same for a read, whose caller may have named a height.
+    pub(super) async fn freight_since(&self, since: Since) -> Result<Freight, Refusal> {
+        self.client().await?;
+        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
+        let least = self.least(since.min_height).await?;
+        let open = || Freight::open(writer.clone(), secret.clone());
+        Ok(opened.get_or_try_init(open).await?.at_least(least))
+    }
+
+    /// The same for a write. That freight cannot be opened is no refusal of a request that has a key.
+    async fn freight_for(&self, headers: &HeaderMap) -> Result<(Once, Freight), Refusal> {
+        match (Once::of(headers)?, self.freight_since(Since { min_height: None }).await) {
+            (Once { key: Some(_) }, Err(Refusal(_, why))) => Err(client::Error::unsettled(why).into()),
+            (once, freight) => Ok((once, freight?)),
+        }
+    }
+}
+
+pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::new()
+        .routes(routes!(facilities::list_facilities))
+        .routes(routes!(facilities::get_facility, facilities::put_facility, facilities::change_facility))
+        .routes(routes!(facilities::free_doors))
+        .routes(routes!(facilities::facility_day))
+        .routes(routes!(facilities::facility_changes))
+        .routes(routes!(appointments::list_appointments, appointments::book_appointment))
+        .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
+        .routes(routes!(appointments::stranded_appointments))
+        .routes(routes!(appointments::move_appointment))
+        .routes(routes!(appointments::appointment_history))
+        .routes(routes!(appointments::appointment_receipt))
+        .routes(routes!(appointments::appointment_changes))
+        .routes(routes!(trailers::list_trailers))
+        .routes(routes!(trailers::get_trailer, trailers::put_trailer))
+        .routes(routes!(trailers::book_space))
+        .routes(routes!(trailers::release_space))
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let status = match &error {
+            Error::Client(error) => return error.clone().into(),
+            Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::NotOwner { .. } => StatusCode::FORBIDDEN,
+            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
+        };
+        Self(status, error.to_string())
+    }
+}
+
+impl FreightAnswer {
+    /// An answer that says only how the request ended.
+    pub fn new(result: Ending, message: String) -> Self {
+        let (appointment, space, current, current_space, holders, height, ticket, repeat) =
+            Default::default();
+        Self { result, message, appointment, space, current, current_space, holders, height, ticket, repeat }
+    }
+
+    /// What a repeat is told first, if this answer has the booking as it now is.
+    fn what_became_of_it(&self) -> String {
+        let since = match (&self.appointment, &self.space) {
+            (Some(Appointment { state: State::Cancelled, .. }), _) => {
+                "has since been cancelled, and has no door".into()
+            }
+            (Some(Appointment { state, .. }), _) if !state.holds_door() => "has since lost its door".into(),
+            (Some(Appointment { stranded: Some(why), door, start, .. }), _) => {
+                format!("is now stranded at door {door}, {start}: {why}")
+            }
+            (Some(Appointment { change, door, start, minutes, .. }), _) => {
+                let how = if *change == ChangeKind::Moved { "moved" } else { "changed" };
+                format!("has since been {how}, and now has door {door}, {start} for {minutes} minutes")
+            }
+            (None, Some(Space { pallets: pallets @ 1.., .. })) => format!("now has only {pallets} pallets"),
+            (None, _) => "has since been cancelled, and has no pallets".into(),
+        };
+        format!("This booking {since}. The first answer was:")
+    }
+
+    /// `tell` says what a saved write did, in a sentence without its full stop.
+    fn of<T>(written: Result<Saved<T>, Error>, tell: impl Fn(T) -> Self) -> Reply<Self> {
+        let error = match written {
+            Ok(Saved { value, height, is_repeat, current }) => {
+                let (mut answer, height) = (tell(value), height.map(|height| height.0));
+                answer.message += &match height {
+                    Some(height) if is_repeat => {
+                        format!(". An earlier request did so, certified at height {height}.")
+                    }
+                    Some(height) => format!(", certified at height {height}."),
+                    None => " already.".into(),
+                };
+                if let Some(now) = current.map(tell) {
+                    answer.message = format!("{} {}", now.what_became_of_it(), answer.message);
+                    (answer.current, answer.current_space) = (now.appointment, now.space);
+                }
+                return Ok(Json(Self { height, repeat: is_repeat, ..answer }));
+            }
+            Err(error) => error,
+        };
+        let says = |result| Self::new(result, error.to_string());
+        Ok(Json(match &error {
+            Error::Taken(taken) => Self { holders: taken.holders.clone(), ..says(Ending::Taken) },
+            Error::Client(client::Error::Undecided { ticket }) => {
+                Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
+            }
+            Error::Client(why) if why.ending() == Kind::Unknown => says(Ending::Unknown),
+            Error::Client(why) if why.ending() == Kind::Denied => says(Ending::Denied),
+            Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
+            _ => return Err(error.into()),
+        }))
+    }
+}

@@ -1,0 +1,183 @@
+//! What stands between a request and its handler: who may ask, and how much of the gateway they may hold.
+
+use std::convert::Infallible;
+
+use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::extract::{Extension, Query, Request, State};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN};
+use axum::http::{HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+
+use super::body::{BODIES_BYTES_MAX, Room};
+use super::calendar::{self, Subscriber};
+use super::door::Caller;
+use super::grant::{Scope, bearer};
+use super::refusal::Refusal;
+use super::shapes::Problem;
+use super::shares::Share;
+use super::tokens::sessions;
+use super::{DOCUMENT, Shared, console};
+
+/// A connection may hold this much of an answer uncharged.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// What an operator must be able to watch while the log is stalled.
+const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
+
+pub async fn admit(
+    State(gateway): Shared,
+    Extension(caller): Extension<Caller>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let (headers, uri, path) = (request.headers(), request.uri(), request.uri().path());
+    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
+
+    let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
+    let subscriber = || {
+        let Query(Subscriber { token, .. }) = Query::try_from_uri(uri).ok()?;
+        find(&token?).filter(|grant| matches!(grant.token.scope, Scope::Calendar | Scope::Read))
+    };
+    let (secret, sessions) = (bearer(headers), &gateway.tokens.sessions);
+    let session = secret.and_then(|secret| sessions.find(secret, caller.is_loopback));
+    let grant = secret.and_then(find).or_else(|| match path {
+        calendar::PATH => subscriber(),
+        sessions::PATH if request.method() == Method::POST => {
+            gateway.tokens.with_digest(&sessions.redeem(secret?)?, caller.is_loopback)
+        }
+        _ => None,
+    });
+    let has_place = caller.let_in(grant.as_ref(), &gateway.connections).await;
+
+    // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has
+    // already held the name to the certificate.
+    let host = header(HOST).unwrap_or_default();
+    let name =
+        host.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(host, |(name, _)| name);
+    if caller.is_loopback && !["127.0.0.1", "localhost", "[::1]"].contains(&name) {
+        return forbid("this gateway answers only to 127.0.0.1 and localhost: put one of those in the URL");
+    }
+    let scheme = if caller.is_loopback { "http://" } else { "https://" };
+    if header(ORIGIN).is_some_and(|origin| origin.strip_prefix(scheme) != Some(host)) {
+        return forbid("another site's page may not use this gateway: send the request from a program");
+    }
+    if path == DOCUMENT || console::has(path) || path == sessions::PATH && request.method() == Method::DELETE
+    {
+        return Ok(in_json(next.run(request).await).await);
+    }
+    let Some(grant) = grant else {
+        let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
+            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope calendar or read";
+        let why = secret.and_then(|secret| sessions.why_refused(secret, caller.is_loopback));
+        return Err(Refusal(StatusCode::UNAUTHORIZED, why.unwrap_or(advice).into()));
+    };
+    let must_be_checked = grant.is_from_disk && !WATCHED.contains(&path);
+    if must_be_checked && !gateway.tokens.revocations.is_checked(gateway.config.patience).await {
+        let why = "this peer has not been able to read the log since it started, so it cannot tell whether this token \
+            has been revoked: try again, or ask /v1/health why";
+        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()));
+    }
+    if grant.revoked.is_cancelled() {
+        return Err(Refusal::revoked());
+    }
+    let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
+    if !token.scope.includes(needed) {
+        let (name, scope) = (&token.name, token.scope);
+        return forbid(&format!(
+            "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
+        ));
+    }
+    if !has_place {
+        return Err(Refusal::too_many("connections"));
+    }
+    // The body stays paid for until the handler has done with it.
+    let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
+    request.extensions_mut().insert(room.clone());
+    request.extensions_mut().insert(grant.clone());
+    let is_read = request.method().is_safe();
+    let response = in_json(next.run(request).await).await;
+    if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
+        let signed_out = session.map(|session| session.ended).unwrap_or_default().cancelled_owned();
+        let until_revoked = |body: axum::body::Body| {
+            body.into_data_stream().take_until(grant.revoked.cancelled_owned()).take_until(signed_out)
+        };
+        return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
+    }
+    paid_until_read(response, gateway.body_bytes.share(&grant.body_bytes), is_read).await
+}
+
+/// Charges a long answer to `share` until its caller has taken it. Only a read is refused for want of room, since a
+/// writer must hear what became of its write.
+async fn paid_until_read(response: Response, mut share: Share, is_read: bool) -> Result<Response, Refusal> {
+    let length = response.body().size_hint().exact().map(|length| length as usize);
+    let Some(length) = length.filter(|length| *length > PIECE_BYTES) else { return Ok(response) };
+    if !is_read {
+        share.take(length);
+    } else if !share.grow(length, BODIES_BYTES_MAX) {
+        return Err(Refusal::too_many("unread answers"));
+    }
+    let (mut parts, body) = response.into_parts();
+    parts.headers.insert(CONTENT_LENGTH, length.into());
+    let whole = to_bytes(body, length).await;
+    let whole = whole.map_err(|why| Refusal(StatusCode::GATEWAY_TIMEOUT, why.to_string()))?;
+    // Each piece is a copy, since a slice would keep all of the answer after it had ceased to be paid for.
+    let pieces = (0..length).step_by(PIECE_BYTES).map(move |start| {
+        let _paid = &share;
+        Ok::<_, Infallible>(Bytes::copy_from_slice(&whole[start..length.min(start + PIECE_BYTES)]))
+    });
+    Ok(Response::from_parts(parts, axum::body::Body::from_stream(stream::iter(pieces))))
+}
+
+/// The router refuses some requests by itself, in plain text or with no words at all.
+async fn in_json(response: Response) -> Response {
+    let json = HeaderValue::from_static("application/json");
+    if !response.status().is_client_error() || response.headers().get(CONTENT_TYPE) == Some(&json) {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let words = to_bytes(body, 4096).await.unwrap_or_default();
+    let words =
+        if words.is_empty() { "there is no such request".into() } else { String::from_utf8_lossy(&words) };
+    parts.headers.remove(CONTENT_LENGTH);
+    parts.headers.insert(CONTENT_TYPE, json);
+    (parts, axum::Json(Problem { error: format!("{words}: see {DOCUMENT}") })).into_response()
+}
+
+impl Scope {
+    /// The least scope that may make this request. A route that is not named here needs `Read` or `Book`.
+    pub fn needed_for(method: &Method, path: &str) -> Self {
+        match path {
+            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" | sessions::PATH => Self::Metrics,
+            sessions::CODES_PATH => Self::Admin,
+            calendar::PATH if method.is_safe() => Self::Calendar,
+            _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
+            _ if method.is_safe() => Self::Read,
+            _ => Self::Book,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::shares::Total;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_answer_is_paid_for_until_it_is_read_and_only_a_reads_is_refused() {
+        let (all, own) = (Total::default(), Total::default());
+        let long = Vec::from_iter((0..3 * PIECE_BYTES + 1).map(|at| (at % 251) as u8));
+        let answer = |is_read| paid_until_read(long.clone().into_response(), all.share(&own), is_read);
+        let mut held = all.share(&own);
+        held.take(BODIES_BYTES_MAX / 2 - 1);
+        let (read, written) = (answer(true).await.unwrap(), answer(false).await.unwrap());
+        for unread in [read, written] {
+            assert_eq!(answer(true).await.unwrap_err().0, StatusCode::SERVICE_UNAVAILABLE);
+            assert_eq!(unread.headers()[CONTENT_LENGTH], long.len().to_string());
+            assert!(to_bytes(unread.into_body(), usize::MAX).await.unwrap() == long);
+        }
+        assert!(answer(true).await.is_ok());
+    }
+}

@@ -1,0 +1,125 @@
+//! What an operator watches. It all comes from what the peer knows already, so asking sends nothing to others.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use protocol::keeper::Progress;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::reads::{STUCK_AFTER, status_of};
+use super::shapes::{Status, Stuck};
+use super::{Gateway, Shared};
+
+pub const REVOKED: &str = "this peer has been revoked, or is not enrolled yet";
+
+/// How often the log repeats that a stall goes on.
+const REMINDER_GAP: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, ToSchema)]
+pub struct Health {
+    /// Why nothing can be booked through this peer now. Null while it is healthy.
+    error: Option<String>,
+    /// What to do about absent brokers, before they stop the log. Null while over 80% of the stake is present.
+    presence_warning: Option<String>,
+    /// When this peer's newest block was proposed, in Unix milliseconds by its leader's clock.
+    block_time: u64,
+    /// How long after that this peer had its certificate, by this machine's clock.
+    certified_after_ms: u64,
+    /// Whether the registry counts on this peer. One that is joining is given shards once it does.
+    present: bool,
+    in_pool: bool,
+    /// Whether it has shown, since it started, that it cannot vote twice.
+    may_vote: bool,
+    /// How many proofs it holds that another peer voted twice.
+    caught: usize,
+    /// Those that this peer keeps, in order.
+    shards: Vec<ShardHealth>,
+    shards_in_all: usize,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ShardHealth {
+    shard: usize,
+    state: ShardState,
+    /// How much of it has been copied. This is 0 while it is catching up, which it does before and after a copy.
+    percent: u8,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ShardState {
+    Copying,
+    CatchingUp,
+    Serving,
+}
+
+/// Why the peer is not healthy, if it is not. One that is still copying its shards can book, and so is healthy.
+pub fn fault(status: &Status) -> Option<String> {
+    let stuck = |Stuck { why, waiting_for, .. }: &Stuck| {
+        let (height, seconds) = (status.height, status.age_ms / 1000);
+        let names = waiting_for.join(", ");
+        let whom = if names.is_empty() { names } else { format!(". It is waiting for {names}") };
+        format!("the log is stuck at height {height}, which is {seconds} s old: {why}{whom}")
+    };
+    let revoked = || status.revoked.then(|| REVOKED.into());
+    status.trouble.clone().or_else(|| status.stuck.as_ref().map(stuck)).or_else(revoked)
+}
+
+/// Logs when the log stops moving, again while it stays so, and when it goes on.
+pub async fn log_stalls(gateway: Arc<Gateway>) {
+    // A peer that has just started has an old block, and has not yet had the time to hear of a newer one.
+    tokio::time::sleep(STUCK_AFTER).await;
+    let mut warned_at = None::<Instant>;
+    loop {
+        let status = status_of(&gateway);
+        let (height, age_ms) = (status.height, status.age_ms);
+        if let Some(fault) = fault(&status).filter(|_| status.stuck.is_some()) {
+            if warned_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
+                tracing::warn!(height, age_ms, "{fault}");
+                warned_at = Some(Instant::now());
+            }
+        } else if status.trouble.is_none() && warned_at.take().is_some() {
+            tracing::info!(height, "the log is moving again");
+        }
+        // The log cannot count as stuck before its newest block is that old, so an idle peer seldom wakes for this.
+        let left = STUCK_AFTER.saturating_sub(Duration::from_millis(age_ms));
+        tokio::time::sleep(left.max(STUCK_AFTER / 5)).await;
+    }
+}
+
+/// How this peer is doing in each of its roles. It fails while nothing can be booked through this peer.
+#[utoipa::path(get, path = "/v1/health", responses(
+    (status = 200, description = "It is healthy", body = Health),
+    (status = 503, description = "The log is stuck, or this peer has stopped or is revoked", body = Health),
+))]
+pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
+    let status = status_of(&gateway);
+    let error = fault(&status);
+    let code = if error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+    let peer::Status { node, still_for, .. } = gateway.peer.status();
+    let shards = gateway.peer.shards().into_iter().map(|(shard, progress)| {
+        let (state, percent) = match progress {
+            Progress::Copying { percent } => (ShardState::Copying, percent),
+            Progress::CatchingUp => (ShardState::CatchingUp, 0),
+            Progress::Serving => (ShardState::Serving, 100),
+        };
+        ShardHealth { shard: shard.0.into(), state, percent }
+    });
+    let health = Health {
+        error,
+        presence_warning: status.presence_warning,
+        block_time: node.tip.time.0,
+        certified_after_ms: home::now().since(node.tip.time).saturating_sub(still_for).as_millis() as u64,
+        present: node.enrolled.is_some_and(|own| own.entry.presence.is_present()),
+        in_pool: node.seat.round.is_some(),
+        may_vote: node.seat.may_vote,
+        caught: node.seat.evidence.len(),
+        shards: shards.collect(),
+        shards_in_all: gateway.config.genesis.federation().settings.shards.count(),
+    };
+    (code, Json(health))
+}

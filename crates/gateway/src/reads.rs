@@ -1,0 +1,347 @@
+//! Requests that change nothing.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use client::{At, Client};
+use proofs::committee::{QUORUM, SEATS};
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{Folder, Height};
+use protocol::resume::Doubt;
+use protocol::seat::SeatStatus;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
+
+use super::refusal::Refusal;
+use super::shapes::{self, Block, Listing, Reading, Status, Stuck};
+use super::{Gateway, Reply, Shared};
+
+/// Even an idle log, with a dead leader or two, has a newer block than this.
+pub const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// How long a status waits for the peer to get a block that its gateway has shown already.
+const LAG_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize, IntoParams)]
+pub struct Since {
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
+    pub min_height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Fresh {
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
+    min_height: Option<u64>,
+    /// Read at exactly this height, which must be one of the last 64.
+    height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Page {
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
+    min_height: Option<u64>,
+    /// Read at exactly this height, which must be one of the last 64.
+    height: Option<u64>,
+    /// Start after this key.
+    after: Option<String>,
+    /// The most rows to return. A page may end sooner.
+    #[param(minimum = 1, value_type = Option<u32>)]
+    limit: Option<std::num::NonZero<u32>>,
+}
+
+impl Gateway {
+    /// The highest that this peer or its client has shown. No read is lower.
+    pub fn floor(&self) -> Height {
+        let own = self.peer.status().node.tip.height.max(self.first_height().unwrap_or_default());
+        self.client.get().map_or(own, |client| client.tip().height.max(own))
+    }
+
+    /// The `min_height` to give the client for a read whose caller named `height`. If that names none then nor does
+    /// this, and the client proves the read fresh.
+    pub async fn least(&self, height: Option<u64>) -> Result<Height, Refusal> {
+        match height.map(Height) {
+            None | Some(Height(0)) => Ok(Height(0)),
+            Some(height) => Ok(self.soon(height).await?.max(self.floor())),
+        }
+    }
+
+    /// Makes a read at the height that was asked for.
+    async fn read<T>(
+        &self,
+        Fresh { min_height, height }: Fresh,
+        read: impl AsyncFnOnce(&Client, At) -> Result<T, client::Error>,
+    ) -> Result<T, Refusal> {
+        let client = self.client().await?;
+        let Some(exact) = height else {
+            return Ok(read(client, At::AtLeast(self.least(min_height).await?)).await?);
+        };
+        let wanted = self.soon(Height(exact)).await?;
+        if height < min_height {
+            return Err(Refusal(StatusCode::CONFLICT, "height is below min_height: give only one".into()));
+        }
+        let origin = self.config.genesis.federation().settings.origin;
+        let is_kept = || wanted >= self.floor().minus(WINDOW_BLOCKS).max(origin);
+        let found =
+            if is_kept() { read(client, At::Exactly(wanted)).await } else { Err(client::Error::NotHeld) };
+        found.map_err(|error| match error {
+            client::Error::NotHeld if !is_kept() => {
+                let why = format!(
+                    "height {wanted} is not among the last {WINDOW_BLOCKS}, and will never be served again: read \
+                     without `height`, or ask for a key's history"
+                );
+                Refusal(StatusCode::CONFLICT, why)
+            }
+            error => error.into(),
+        })
+    }
+
+    /// A read waits a moment for its height, which no answer can have given if the log is then proved to be below it.
+    async fn soon(&self, height: Height) -> Result<Height, Refusal> {
+        let advice = format!("the log is too far from height {height} to wait: name one that an answer gave");
+        if self.has_reached(height).await? { Ok(height) } else { Err(Refusal(StatusCode::CONFLICT, advice)) }
+    }
+
+    /// Refuses a height that the log has not reached, which would otherwise be waited for.
+    pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
+        let advice = format!("the log has not reached height {height}: ask again later");
+        if self.has_reached(height).await? { Ok(()) } else { Err(Refusal(StatusCode::NOT_FOUND, advice)) }
+    }
+
+    /// A gateway that is only behind cannot tell, and refuses.
+    pub async fn has_reached(&self, height: Height) -> Result<bool, Refusal> {
+        let client = self.client().await?;
+        if height <= self.floor() {
+            return Ok(true);
+        }
+        match client.reach(height).await {
+            Err(client::Error::TooNew { .. }) => Ok(false),
+            reached => Ok(reached.map(|()| true)?),
+        }
+    }
+}
+
+/// How far this peer has got, and why the log is stuck if it is.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
+pub async fn status(State(gateway): Shared) -> Json<Status> {
+    let (shown, deadline) = (gateway.floor(), Instant::now() + LAG_MAX);
+    while gateway.peer.status().node.tip.height < shown && Instant::now() < deadline {
+        sleep(LAG_MAX / 100).await;
+    }
+    let status = status_of(&gateway);
+    Json(Status { serving: status.serving && status.height >= shown.0, ..status })
+}
+
+/// What `/v1/status` says now.
+pub fn status_of(gateway: &Gateway) -> Status {
+    let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
+    let age = home::now().since(node.tip.time);
+    let attendance = node.pool.roster().attendance;
+    let outdated = node.outdated.map(|why| format!("This peer no longer votes or answers, since {why}."));
+    let trouble = trouble.or(outdated);
+    Status {
+        name: gateway.name.clone(),
+        broker: gateway.broker_name(gateway.broker),
+        federation: gateway.config.genesis.id().to_string(),
+        generation: Some(gateway.config.genesis.federation().generation.0),
+        closed_at: (node.registry.as_ref().and_then(|it| it.closed_at()).or(node.closed_at)).map(|at| at.0),
+        height: node.tip.height.0,
+        root: node.tip.id().root.to_string(),
+        age_ms: age.as_millis() as u64,
+        epoch: node.tip.epoch.0,
+        round: node.tip.round.0,
+        protocol: node.tip.protocol.0,
+        ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.readiness().0),
+        // A disk that was rolled back has every shard, as of some old block.
+        serving: serving && trouble.is_none() && gateway.first_height().is_some_and(|first| first <= node.tip.height),
+        mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
+        revoked: node.seems_revoked,
+        present_percent: attendance.percent(),
+        presence_warning: attendance.is_low().then(|| {
+            format!(
+                "only {}% of the stake is present, and under about 65% the log may stall. Ask the absent brokers \
+                 to start a voting peer, or remove them with `harborline resolution` while the log still moves",
+                attendance.percent()
+            )
+        }),
+        shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
+        archive: shapes::Archive {
+            archived_epoch: node.archive.health.archived.0,
+            weakest_places: node.archive.health.weakest,
+            repairing_vaults: node.archive.health.repairing,
+            fragile_vaults: node.archive.health.fragile,
+            snapshots: node.archive.health.snapshots,
+            bytes: node.archive.bytes,
+            filling: node.archive.filling,
+        },
+        // A peer that has stopped hears no one, and so knows nothing of the log.
+        stuck: (age > STUCK_AFTER && trouble.is_none()).then(|| {
+            let stuck = stuck(node.seat);
+            let moved = "some peers are now of another federation. If it was recovered, give this peer the new \
+                genesis with `harborline accept`. Otherwise, ";
+            if has_met_another { Stuck { why: moved.to_owned() + &stuck.why, ..stuck } } else { stuck }
+        }),
+        trouble,
+    }
+}
+
+/// All that this peer can tell from the votes that have reached it.
+fn stuck(seat: SeatStatus) -> Stuck {
+    let SeatStatus {
+        round,
+        may_vote,
+        doubt,
+        is_on_duty,
+        seats_heard,
+        seats_empty,
+        mut unheard,
+        mut abstaining,
+        ..
+    } = seat;
+    let Some(round) = round else {
+        let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
+        return Stuck { why: why.into(), ..Stuck::default() };
+    };
+    if !is_on_duty {
+        let holders: Vec<_> = unheard.iter().take(5).map(|(name, _)| name.to_string()).collect();
+        let why = format!(
+            "this peer has no seat in round {round}, so it hears no votes: ask one of {}",
+            holders.join(", ")
+        );
+        return Stuck { why, ..Stuck::default() };
+    }
+    let mut why = if seats_heard < QUORUM {
+        format!(
+            "round {round} needs {QUORUM} of its {SEATS} seats, and this peer has heard from only {seats_heard}"
+        )
+    } else {
+        format!(
+            "enough seats are up in round {round}, but they agree on no block: run `harborline doctor` on each"
+        )
+    };
+    if seats_empty > 0 {
+        why += &format!(". {seats_empty} seats are empty, since their brokers have no voting peer left");
+    }
+    if seats_empty > SEATS - QUORUM {
+        why += ". That is too many: see `harborline recover`";
+    }
+    if !may_vote && doubt.is_none() {
+        why +=
+            ". This peer has just started, and will vote once enough seats have told it how it voted before";
+    }
+    unheard.sort();
+    abstaining.sort();
+    for (doubt, reason) in
+        [(Doubt::Copied, "the folder was copied or moved"), (Doubt::Lost, "the data is old or was lost")]
+    {
+        let names = abstaining.iter().filter(|each| each.1 == doubt).map(|(name, _)| name.to_string());
+        let names = Vec::from_iter(names).join(", ");
+        if !names.is_empty() {
+            why += &format!(". Up, but not voting until the log has moved, because {reason}: {names}");
+        }
+    }
+    if !abstaining.is_empty() {
+        why += ". First start every peer that is down, since it may hold bookings that the others lack. If the log \
+            still waits, restart those that do not vote with --trust-disk, one at a time until it moves";
+    }
+    Stuck {
+        why,
+        waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect(),
+        abstaining: abstaining.iter().map(|(name, _)| name.to_string()).collect(),
+    }
+}
+
+/// A key's newest value, or that it has none.
+#[utoipa::path(
+    get,
+    path = "/v1/keys/{*key}",
+    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Fresh),
+    responses((status = 200, description = "What was proved", body = Reading))
+)]
+pub async fn key(
+    State(gateway): Shared,
+    Path(key): Path<String>,
+    Query(fresh): Query<Fresh>,
+) -> Reply<Reading> {
+    let key = shapes::key(&key)?;
+    let keys = std::slice::from_ref(&key);
+    let get = async |client: &Client, at| match at {
+        At::AtLeast(height) => client.get(keys, height).await,
+        At::Exactly(height) => client.get_at(keys, height).await,
+    };
+    let read = gateway.read(fresh, get).await?;
+    gateway.meet_writers(read.rows[0].row()).await?;
+    let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
+    Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
+}
+
+/// The keys that lie directly in a folder.
+#[utoipa::path(
+    get,
+    path = "/v1/folders/{*folder}",
+    params(("folder" = String, Path, example = "dock/ORD-17/2027-01-04/"), Page),
+    responses((status = 200, description = "One page, proved complete", body = Listing))
+)]
+pub async fn folder(
+    State(gateway): Shared,
+    Path(folder): Path<String>,
+    Query(page): Query<Page>,
+) -> Reply<Listing> {
+    let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
+    if after.as_ref().is_some_and(|after| !folder.holds(after)) {
+        return Err(Refusal(
+            StatusCode::CONFLICT,
+            format!("`after` is not in {folder}: give a page's `next`"),
+        ));
+    }
+    let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
+    let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
+    let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
+    gateway.meet_writers(&listing.rows).await?;
+    Ok(Json(Listing {
+        height: listing.header.height.0,
+        federation: gateway.config.genesis.id().to_string(),
+        covers: shapes::covers(&folder),
+        rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),
+        next: listing.next.map(|key| key.to_string()),
+    }))
+}
+
+/// A certified block, with its committee.
+#[utoipa::path(get, path = "/v1/blocks/{height}", responses((status = 200, description = "The block", body = Block)))]
+pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Block> {
+    let (height, origin) = (Height(height), gateway.config.genesis.federation().settings.origin);
+    let (header, committee) = match gateway.peer.block(height) {
+        _ if height < origin => {
+            let words =
+                format!("block {height} is from before the recovery at height {origin}: ask for a later one");
+            return Err(Refusal(StatusCode::NOT_FOUND, words));
+        }
+        _ if height == origin => (proofs::CertifiedHeader::genesis(&gateway.config.genesis), None),
+        Some((header, pool)) => (header.clone(), Some(pool.committee(header.sealed().votes.statement.round))),
+        // A receipt can be ahead of this peer, and a peer that joined late lacks the early blocks.
+        None => {
+            gateway.reached(height).await?;
+            let client = gateway.client().await?;
+            let header = client.header(height).await?;
+            (header.clone(), Some(client.committee(&header).await?))
+        }
+    };
+    let seats =
+        committee.iter().flat_map(|seats| seats.holders().map(|id| seats.pool().member(id).name.to_string()));
+    let (seats, votes) = (seats.collect::<Vec<_>>(), header.sealed().votes);
+    Ok(Json(Block {
+        height: height.0,
+        epoch: header.epoch.0,
+        round: votes.statement.round.0,
+        root: header.id().root.to_string(),
+        time: header.time.0,
+        transactions: header.transactions,
+        weight: header.weight,
+        body_bytes: header.body.len,
+        signed: (0..seats.len()).map(|seat| votes.seats.contains(seat)).collect(),
+        seats,
+        signed_seats: votes.seats.count(),
+    }))
+}

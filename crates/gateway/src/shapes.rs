@@ -1,0 +1,363 @@
+//! What the gateway takes and gives. The OpenAPI document and the command line both come from these types.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use proofs::{Folder, Key, Value};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use super::refusal::Problem;
+use super::refusal::Refusal;
+
+/// A value of at most 16 KiB: a string if it is UTF-8, and otherwise its bytes in base64.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields, expecting = "a value is a string, or {\"base64\": string}")]
+pub enum Content {
+    Text(String),
+    Bytes { base64: String },
+}
+
+/// A key's new value. Null deletes it.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Write(pub Option<Content>);
+
+/// During an upgrade this program's commands ask peers of release 882db9df, which name no version.
+fn first_protocol() -> u8 {
+    proofs::Protocol::V1.0
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub broker: String,
+    pub federation: String,
+    /// How many recoveries and restores the log has been through. A peer of release 882db9df does not say.
+    pub generation: Option<u32>,
+    /// Null unless this peer has learned that a resolution closed the log. Then it is the last height that can have a write.
+    pub closed_at: Option<u64>,
+    /// The newest certified block that this peer has.
+    pub height: u64,
+    /// The log's root at that height, in hex.
+    pub root: String,
+    /// How old that block is, by this machine's clock.
+    pub age_ms: u64,
+    pub epoch: u32,
+    pub round: u32,
+    /// The protocol version that the log runs at that height.
+    #[serde(default = "first_protocol")]
+    #[schema(required)]
+    pub protocol: u8,
+    /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
+    pub ready_for_protocol: Option<u8>,
+    /// Whether this peer has caught up, and answers for all of its shards. Until it has, `height` may be lower than
+    /// it was before the peer started.
+    pub serving: bool,
+    /// Whether it is still making good what its disk may have lost before it started. Until it has, an old or
+    /// empty disk counts as a faulty seat.
+    pub mending: bool,
+    /// Whether the registry seems not to have this peer: it has been revoked, or is not enrolled yet.
+    pub revoked: bool,
+    /// What is wrong with this peer itself, such as a full disk.
+    pub trouble: Option<String>,
+    /// Null while the log is moving, and while this peer has `trouble`, since it then cannot tell.
+    pub stuck: Option<Stuck>,
+    /// The share of the stake that was present when this epoch's pool was drawn.
+    pub present_percent: u8,
+    /// Null unless that share is 80% or less, and so near the point at which the log may stall.
+    pub presence_warning: Option<String>,
+    /// The shards that it is to keep.
+    pub shards: Vec<u16>,
+    pub archive: Archive,
+}
+
+/// How the archive stood when this peer last read the registry.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Archive {
+    /// Every epoch up to this one is held by 134 of its 200 places.
+    pub archived_epoch: u32,
+    /// The sound places of the weakest vault: it needs 50, and is repaired at 170. Null while there is no vault.
+    pub weakest_places: Option<u8>,
+    pub repairing_vaults: u16,
+    /// How many vaults the loss of one peer's disk would end. Those are not sound, however many places they have.
+    pub fragile_vaults: u16,
+    /// How many shards have a snapshot there.
+    pub snapshots: u16,
+    /// The disk that this peer's own part takes.
+    pub bytes: u64,
+    /// How many vaults this peer has work left in. Null until it knows its duties.
+    pub filling: Option<usize>,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Stuck {
+    pub why: String,
+    /// The names of the peers that the log is waiting for.
+    pub waiting_for: Vec<String>,
+    /// Those of them that are up, and do not vote because their data is old, lost or a copy.
+    pub abstaining: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub height: u64,
+    pub epoch: u32,
+    pub round: u32,
+    pub root: String,
+    /// Unix milliseconds.
+    pub time: u64,
+    pub transactions: u32,
+    /// How much of a block's room its transactions take.
+    pub weight: u32,
+    /// The size of the block as it is stored.
+    pub body_bytes: u32,
+    /// The peer in each of the round's 200 seats. Block 0 is the founding, and has none.
+    pub seats: Vec<String>,
+    /// For each seat, whether its signature is in this peer's copy of the certificate.
+    pub signed: Vec<bool>,
+    pub signed_seats: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub key: String,
+    /// Null if the key is absent.
+    pub value: Option<Content>,
+    /// The broker that last wrote or deleted the key. Null if none ever did.
+    pub writer: Option<String>,
+    /// The height at which it did so.
+    pub written_at: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    #[serde(flatten)]
+    pub row: Row,
+    /// The certified height that was read.
+    pub height: u64,
+    /// Whose log that height is of.
+    pub federation: String,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Listing {
+    pub height: u64,
+    /// Whose log that height is of.
+    pub federation: String,
+    /// Which keys a listing is of, in words.
+    pub covers: String,
+    /// The keys directly in the folder, in order of name, with none left out.
+    pub rows: Vec<Row>,
+    /// Null on the last page. Otherwise ask again with this as `after`, and with the same `height`.
+    pub next: Option<String>,
+}
+
+/// Every write that was made after the last event and up to `height`, in order.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Changes {
+    pub height: u64,
+    /// Which keys the watch is of, in words. Only a folder's first event has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub covers: Option<String>,
+    pub rows: Vec<Row>,
+}
+
+/// Another broker wrote over a key that this broker held.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Displaced {
+    pub was: Row,
+    pub now: Row,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Transaction {
+    /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
+    #[serde(default, deserialize_with = "freight::whole_or_none")]
+    pub read_height: Option<u64>,
+    /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
+    /// after a restore or a recovery that may have lost blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub federation: Option<String>,
+    /// Keys, and folders (which end in a slash), that must not have changed since.
+    #[serde(default)]
+    pub reads: Vec<String>,
+    #[serde(default)]
+    pub writes: BTreeMap<String, Write>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Booking {
+    /// 1 to 32 choices, best first. The first whose keys are all free is booked, and no other. If this broker has one
+    /// already, with the same value, that booking is the answer. A key to book is in NFC, and has no invisible character
+    /// and no space at the edge of a part.
+    pub any_of: Vec<Vec<String>>,
+    pub value: Content,
+    /// Written in the same transaction, if a choice is booked.
+    #[serde(default)]
+    pub also: BTreeMap<String, Write>,
+    /// An earlier booking, which is released only if this one is made. Unless this broker still has all of it, the
+    /// result is `skipped`.
+    pub replaces: Option<Held>,
+}
+
+/// The keys of a booking, and the value that they were booked with.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Held {
+    pub keys: Vec<String>,
+    pub value: Content,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    /// Unless this broker still has all of it, the result is `skipped`.
+    pub from: Held,
+    /// Where it may go, best first, which may overlap where it is. If none is free, it stays where it is.
+    pub any_of: Vec<Vec<String>>,
+}
+
+/// What became of a request to write.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    pub result: Ending,
+    /// Whether it was saved, why, and what to do next, in words.
+    pub message: String,
+    /// The last transaction that was signed for the request, and what became of that.
+    pub id: Option<String>,
+    pub outcome: Outcome,
+    /// For `/v1/outcomes`, which can settle an `unknown` later. Under an `Idempotency-Key` an `unknown` has none.
+    pub ticket: Option<String>,
+    /// The certified block that holds the outcome, the place in that block, and the log's root there.
+    pub height: Option<u64>,
+    pub index: Option<u32>,
+    pub root: Option<String>,
+    /// Which of `any_of` was booked, from 0.
+    pub choice: Option<usize>,
+    /// For `taken`, who holds the keys that were asked for.
+    pub holders: Vec<Row>,
+    /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking.
+    pub repeat: bool,
+    /// For a repeated booking or move that no longer stands whole, each of its keys as it is now. If the keys could not
+    /// be read, this is absent and `message` says so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub current: Vec<Row>,
+}
+
+/// Only `booked` and `done` saved anything, and only `unknown` still might.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Booked,
+    Done,
+    Taken,
+    Skipped,
+    Denied,
+    Failed,
+    Unknown,
+}
+
+/// `read` means that nothing was submitted, and `refused` that it is certainly not in the log.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Read,
+    Committed,
+    Conflict,
+    TooOld,
+    Denied,
+    Refused,
+    Unknown,
+}
+
+impl Answer {
+    pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
+        let (id, ticket, height, index, root, choice, holders, repeat, current) = Default::default();
+        Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat, current }
+    }
+
+    pub fn unknown(message: String) -> Self {
+        Self::new(Ending::Unknown, Outcome::Unknown, message)
+    }
+}
+
+impl From<&Value> for Content {
+    fn from(value: &Value) -> Self {
+        match str::from_utf8(value.as_bytes()) {
+            Ok(text) => Self::Text(text.into()),
+            Err(_) => Self::Bytes { base64: BASE64_STANDARD.encode(value.as_bytes()) },
+        }
+    }
+}
+
+impl Content {
+    pub fn into_value(self) -> Result<Value, Refusal> {
+        let malformed = |why| Refusal::bad(format!("a value is not base64 ({why}): encode it again"));
+        Ok(Value::new(match self {
+            Self::Text(text) => text.into_bytes(),
+            Self::Bytes { base64 } => BASE64_STANDARD.decode(base64).map_err(malformed)?,
+        })?)
+    }
+}
+
+/// A rival wrote this, so what could command a terminal is escaped.
+impl fmt::Display for Content {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) => write!(f, "{text:?}"),
+            Self::Bytes { base64 } => write!(f, "base64:{base64}"),
+        }
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.value {
+            Some(value) => write!(f, "{} = {value}", self.key)?,
+            None => write!(f, "{} is absent", self.key)?,
+        }
+        let verb = if self.value.is_some() { "written" } else { "deleted" };
+        match self.writer.as_ref().zip(self.written_at) {
+            Some((writer, height)) => write!(f, ", {verb} by {writer} at height {height}"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Folders lie in different shards, and nothing lists those beneath one.
+pub fn covers(folder: &Folder) -> String {
+    format!("This covers the keys directly in {folder}, and none in the folders beneath it.")
+}
+
+pub fn key(text: &str) -> Result<Key, Refusal> {
+    Key::new(text)
+        .map_err(|why| Refusal::bad(format!("{:?}: {why}", text.chars().take(60).collect::<String>())))
+}
+
+pub fn keys(texts: &[String]) -> Result<Vec<Key>, Refusal> {
+    texts.iter().map(|text| key(text)).collect()
+}
+
+pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>)>, Refusal> {
+    let write = |(text, Write(value)): (String, Write)| {
+        Ok((key(&text)?, value.map(Content::into_value).transpose()?))
+    };
+    writes.into_iter().map(write).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_status_of_a_peer_of_the_last_release_is_read() {
+        let old = r#"{"name": "p0", "broker": "b0", "federation": "f", "height": 1, "root": "r", "age_ms": 1, "epoch": 1,
+            "round": 1, "serving": true, "mending": false, "revoked": false, "present_percent": 100, "shards": [],
+            "archive": {"archived_epoch": 0, "repairing_vaults": 0, "fragile_vaults": 0, "snapshots": 0, "bytes": 0,
+            "filling": 0}}"#;
+        let status: super::Status = serde_json::from_str(old).unwrap();
+        assert_eq!((status.protocol, status.generation), (1, None));
+    }
+}

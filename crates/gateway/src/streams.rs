@@ -1,0 +1,43 @@
+//! What every stream of server-sent events needs in order to pass through proxies and to suit `EventSource`.
+
+use std::convert::Infallible;
+
+use axum::extract::{MatchedPath, Request};
+use axum::http::header::ACCEPT;
+use axum::http::{HeaderValue, Method};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response, Sse};
+use futures::stream;
+
+use super::cursor::{self, event};
+use super::refusal::Refusal;
+use super::shapes::Problem;
+
+/// The routes that answer with a stream, as the OpenAPI document spells them.
+pub const PATHS: [&str; 3] = ["/v1/watch/{path}", "/v1/appointment-changes", "/v1/facilities/{id}/changes"];
+
+/// An `EventSource` never reconnects after a status other than 200. So when one asks, a trouble that will pass is an
+/// `error` event, whether the handler met it or the check of the token did.
+pub async fn keep_resumable(route: Option<MatchedPath>, request: Request, next: Next) -> Response {
+    let is_stream = |route: MatchedPath| PATHS.contains(&route.as_str().replace("{*", "{").as_str());
+    if request.method() != Method::GET || !route.is_some_and(is_stream) {
+        return next.run(request).await;
+    }
+    let headers = request.headers();
+    let [last_id, accepted] = ["last-event-id", ACCEPT.as_str()].map(|name| headers.get(name)?.to_str().ok());
+    let last_id = last_id.filter(|id| cursor::parse("Last-Event-ID", id).is_ok()).map(str::to_owned);
+    let reconnects = last_id.is_some() || accepted.is_some_and(|kinds| kinds.contains("text/event-stream"));
+
+    let mut response = next.run(request).await;
+    if reconnects
+        && response.status().is_server_error()
+        && let Some(Refusal(_, error)) = response.extensions_mut().remove()
+    {
+        // By the standard, a stream's first event clears the reader's last id unless it has one.
+        let ending = last_id.into_iter().fold(event("error", Problem { error }), |ending, id| ending.id(id));
+        response = Sse::new(stream::iter([Ok::<_, Infallible>(ending)])).into_response();
+    }
+    // nginx would otherwise hold events back until they fill a buffer.
+    response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+    response
+}

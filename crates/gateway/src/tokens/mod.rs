@@ -1,0 +1,214 @@
+//! Named tokens, each with a scope, that can be revoked one at a time.
+//!
+//! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
+//! is on disk before it is confirmed. [`Revocations`] keeps an old copy of the file from undoing it.
+
+pub(super) mod revocations;
+pub mod sessions;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use axum::Json;
+use axum::extract::{Extension, Path, State};
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use self::revocations::Revocations;
+use self::sessions::Sessions;
+use crate::body::Body;
+use crate::grant::{CALENDAR_PREFIX, Grant, check_name, digest, new_secret};
+pub use crate::grant::{Revoked, Scope, Token};
+use crate::refusal::Refusal;
+use crate::stored::Stored;
+use crate::{Reply, Shared, webhooks};
+
+/// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
+const OWNER: &str = "owner";
+pub(super) const TOKENS_MAX: usize = 1024;
+/// Lets a scanner of leaked secrets tell what it has found.
+const PREFIX: &str = "hlt_";
+
+/// What to make a token of.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    /// Whom or what the token is for.
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
+    pub name: String,
+    pub scope: Scope,
+}
+
+/// A new token with its secret, which is never shown again.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Issued {
+    pub name: String,
+    pub scope: Scope,
+    pub token: String,
+}
+
+/// Every named token, in order of name.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    pub tokens: Vec<Token>,
+}
+
+/// Who is asking, and what they may do.
+#[derive(Serialize, ToSchema)]
+pub struct Me {
+    /// The name of the token that was shown.
+    name: String,
+    scope: Scope,
+    broker: String,
+    /// Whether the token may write, and this peer too. A kiosk's peer may not.
+    may_write: bool,
+}
+
+/// The tokens that a gateway accepts.
+pub struct Tokens {
+    pub(super) owner: Grant,
+    by_digest: Stored<Grant>,
+    pub(super) revocations: Revocations,
+    pub(super) sessions: Sessions,
+}
+
+impl Tokens {
+    /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
+    pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
+        let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
+        let revocations = Revocations::open(file.with_file_name("revoked.toml"))?;
+        let sessions = Sessions::open(file.with_file_name("sessions.toml"))?;
+        let by_digest = Stored::<Grant>::open(file)?;
+        for (digest, grant) in by_digest.rows().iter_mut() {
+            (grant.digest, grant.is_from_disk) = (digest.clone(), true);
+            if digest.starts_with(CALENDAR_PREFIX) {
+                grant.token.scope = Scope::Calendar;
+            }
+        }
+        Ok(Self { owner: Grant::new(token, owner, String::new()), by_digest, revocations, sessions })
+    }
+
+    pub(super) fn digests(&self) -> Vec<String> {
+        self.by_digest.rows().keys().cloned().collect()
+    }
+
+    pub(super) fn named(&self, name: &str) -> Result<Grant, Refusal> {
+        let found = self.by_digest.rows().values().find(|grant| grant.token.name == name).cloned();
+        let advice = format!("there is no token named {name}: list them to see their names");
+        found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))
+    }
+
+    pub(super) fn with_digest(&self, digest: &str, is_loopback: bool) -> Option<Grant> {
+        if is_loopback && digest == self.owner.digest {
+            return Some(self.owner.clone());
+        }
+        self.by_digest.rows().get(digest).cloned()
+    }
+
+    /// What `secret`, which is a token or a session, grants.
+    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
+        let session = self.sessions.find(secret, is_loopback);
+        self.with_digest(&session.map_or_else(|| digest(secret), |session| session.token), is_loopback)
+    }
+}
+
+/// Takes the tokens that pass `is_revoked` out of `all`, with those made with them, in which a thief would outlast its
+/// revocation.
+fn take_with_heirs(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) -> bool) -> Vec<Grant> {
+    let (mut makers, mut taken) =
+        (Vec::from_iter(all.extract_if(.., |digest, _| is_revoked(digest))), Vec::new());
+    while let Some((_, maker)) = makers.pop() {
+        maker.revoked.cancel();
+        makers.extend(all.extract_if(.., |_, made| made.made_by == maker.token.name));
+        taken.push(maker);
+    }
+    taken
+}
+
+/// Drops the tokens and webhooks that old files have brought back: those noted as revoked, those among `logged`, and
+/// all that was made with them. A disk that cannot be written does not keep any of them.
+pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
+    let revocations = &tokens.revocations;
+    let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
+    let gone = tokens.by_digest.change_in_memory(|all| take_with_heirs(all, is_revoked));
+    let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
+    digests.extend(gone.into_iter().map(|grant| grant.digest));
+    digests.retain(|digest| !revocations.has(digest));
+    revocations.note(&digests);
+}
+
+/// Who is asking, and what they may do.
+#[utoipa::path(get, path = "/v1/me", responses((status = 200, description = "The caller", body = Me)))]
+pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> Json<Me> {
+    let (Token { name, scope, .. }, node) = (grant.token, gateway.peer.status().node);
+    let peer_may_write = !node.seems_revoked && node.enrolled.is_some_and(|own| own.entry.peer.may_write);
+    let may_write = peer_may_write && scope >= Scope::Book;
+    Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write })
+}
+
+/// List the named tokens.
+#[utoipa::path(get, path = "/v1/tokens", responses((status = 200, description = "The tokens", body = TokenList)))]
+pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
+    gateway.tokens.revocations.settle().await;
+    let mut tokens =
+        Vec::from_iter(gateway.tokens.by_digest.rows().values().map(|grant| grant.token.clone()));
+    tokens.sort_by(|one, other| one.name.cmp(&other.name));
+    Json(TokenList { tokens })
+}
+
+/// Make a token.
+#[utoipa::path(post, path = "/v1/tokens", request_body = NewToken, responses((status = 200, description = "The token", body = Issued)))]
+pub async fn create_token(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Body(NewToken { name, scope }): Body<NewToken>,
+) -> Reply<Issued> {
+    check_name(&name)?;
+    gateway.tokens.revocations.check_room()?;
+    let secret = new_secret(if scope == Scope::Calendar { CALENDAR_PREFIX } else { PREFIX });
+    gateway.tokens.by_digest.change(|all| {
+        let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
+        if by.revoked.is_cancelled() {
+            return Err(Refusal::revoked());
+        }
+        if name == OWNER || all.values().any(|grant| grant.token.name == name) {
+            return refuse(format!("there is a token named {name} already: choose another name"));
+        }
+        if all.len() >= TOKENS_MAX {
+            return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
+        }
+        let token = Token { name: name.clone(), scope, created: home::date(home::now()) };
+        all.insert(digest(&secret), Grant::new(token, &secret, by.token.name.clone()));
+        Ok(())
+    })?;
+    tracing::info!(name, %scope, by = by.token.name, "made a token");
+    Ok(Json(Issued { name, scope, token: secret }))
+}
+
+/// Revoke a token. Its open watches end too, and the tokens and webhooks that were made with it are removed.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Revoked<Token>)))]
+pub async fn revoke_token(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Path(name): Path<String>,
+) -> Reply<Revoked<Token>> {
+    let Grant { token, digest, .. } = gateway.tokens.named(&name)?;
+    let revocations = &gateway.tokens.revocations;
+    let digests = gateway.tokens.by_digest.change(|all| {
+        // The tokens are saved last, so that a revocation that is cut short can be repeated.
+        let gone = take_with_heirs(all, |each| each == digest);
+        let made = gateway.webhooks.change(|all| Ok(webhooks::take_revoked(all, &gone, |_| false)))?;
+        revocations.note(&made);
+        Ok(Vec::from_iter(gone.into_iter().map(|grant| grant.digest)))
+    })?;
+    revocations.note(&digests);
+    tracing::info!(name, by = by.token.name, "revoked a token");
+    Ok(Json(Revoked { what: token, logged: revocations.is_soon_logged(&digest).await }))
+}
+
+/// Reads `file` if it exists, but for the webhooks that have been removed since it was written.
+pub fn open_webhooks(file: PathBuf, tokens: &Tokens) -> anyhow::Result<webhooks::Webhooks> {
+    let webhooks = webhooks::Webhooks::open(file)?;
+    drop_revoked(tokens, &webhooks, &[]);
+    Ok(webhooks)
+}

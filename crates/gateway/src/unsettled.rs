@@ -1,0 +1,50 @@
+//! When a call with a request key does not reach the client library, nothing is known of its request, and this says so.
+
+use axum::Json;
+use axum::extract::{Extension, Request};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+
+use super::door::Caller;
+use super::grant::Scope;
+use super::once::HEADER;
+use super::refusal::Refusal;
+use super::shapes::Answer;
+use super::{Shared, guard};
+
+/// Stands around all else, so that no route can tell a request that has a key that nothing changed because of some
+/// trouble of this gateway's, or of the caller's token.
+pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request, next: Next) -> Response {
+    // Tokens and webhooks are not in the log, and take no key.
+    let writes_log = Scope::needed_for(request.method(), request.uri().path()) == Scope::Book;
+    let key = request.headers().get(HEADER).filter(|_| writes_log).cloned();
+    // A `PUT` answers with what it saved, and so has no `result` to look at.
+    let status = if [Method::PUT, Method::PATCH].contains(request.method()) {
+        StatusCode::GATEWAY_TIMEOUT
+    } else {
+        StatusCode::OK
+    };
+    let admitted = guard::admit(gateway, caller, request, next).await;
+    let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
+    let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
+    let mut response = admitted.into_response();
+    let Some(key) = key else { return response };
+    response.headers_mut().insert(HEADER, key);
+    let words = match response.extensions_mut().remove::<Refusal>() {
+        Some(Refusal(StatusCode::GATEWAY_TIMEOUT, words)) => words,
+        Some(Refusal(status, why)) if status.is_server_error() || !was_admitted => {
+            client::Error::unsettled(why).to_string()
+        }
+        _ => return response,
+    };
+    let mut body = json!(Answer::unknown(words.clone()));
+    if was_admitted {
+        *response.status_mut() = status;
+    }
+    if !response.status().is_success() {
+        body["error"] = words.into();
+    }
+    response.map(|_| Json(body).into_response().into_body())
+}

@@ -1,0 +1,187 @@
+//! A peer's keys, settings, tokens and webhooks in one file, which only its broker's root key opens.
+//!
+//! Old voting keys can help to forge the log, so no copy of them should lie in the clear. A backup is a random key that
+//! is sealed to the root key, as a grant is, and then an `age` file under that key. So making one needs only the public key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use age::scrypt;
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use freight::SealingKey;
+use home::Home;
+use operator::members::root::Keys;
+use proofs::registry::Topic;
+use proofs::{BrokerId, PeerKey, Value};
+
+use super::Which;
+
+const FORMAT: &[u8] = b"harborline backup 1\n";
+/// What the sealed key is bound to, so that no row of the log can pass for one. No namespace has this name.
+const PURPOSE: &str = "@/backup";
+/// The passphrase is 256 random bits, so it needs no stretching.
+const WORK: u8 = 1;
+const SETTINGS: &str = "settings.toml";
+
+/// In the order in which they are restored: the settings mark a folder as whole. `data`, and the notes of how the peer
+/// has voted, are left out, since an old copy of those could have it vote twice. So are browsers' sessions.
+const FILES: [&str; 13] = [
+    "secrets.toml",
+    "genesis",
+    "pin",
+    "enrolled",
+    "tokens.toml",
+    "webhooks.toml",
+    "revoked.toml",
+    "revoked.stamp",
+    "https.toml",
+    "https.crt",
+    "https.key",
+    "socket.toml",
+    SETTINGS,
+];
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Write a new backup, whether or not the peer is running
+    #[command(after_help = "Example:\n  harborline backup save office.backup --dir ~/peer")]
+    Save {
+        file: PathBuf,
+        /// Encrypt it to the root key in this file, with no network [default: the root key that the log has]
+        #[arg(long)]
+        root: Option<PathBuf>,
+        #[command(flatten)]
+        peer: Which,
+    },
+    /// Make a peer's folder again from a backup. The peer then fetches its data
+    #[command(
+        after_help = "Example:\n  harborline backup restore office.backup --root acme.root --dir ~/peer"
+    )]
+    Restore {
+        file: PathBuf,
+        /// The file with the root key that the broker had when the backup was made
+        #[arg(long, env = "HARBORLINE_ROOT")]
+        root: PathBuf,
+        #[command(flatten)]
+        peer: Which,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Save { file, root, peer } => {
+            let home = peer.home()?;
+            home::check_absent(&file)?;
+            home.check_secrets(&home.secrets()?, &home::read_front(home.dir())?)?;
+            let root = match root {
+                Some(root) => Keys::read(&root)?.root().peer_key(),
+                None => present_root(&home)
+                    .await
+                    .context("cannot learn the root key from the log: give --root")?,
+            };
+            let files = collect(&home)?;
+            home::write_new(&file, &lock(&files, root)?)?;
+            let names = Vec::from_iter(files.into_keys()).join(", ");
+            say!("{} has {names}. Only the root key {root} opens it.", file.display());
+        }
+        Command::Restore { file, root, peer } => {
+            let files = unlock(&home::read(&file)?, Keys::read(&root)?);
+            restore(
+                &files.with_context(|| format!("nothing changed: cannot open {}", file.display()))?,
+                &peer.dir,
+            )?;
+            let home = Home::at(&peer.dir);
+            say!(
+                "{} has peer {} again, whose key is {}. Make sure that it runs nowhere else before you start it.",
+                peer.dir.display(),
+                home.settings()?.name,
+                home.secrets()?.key()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// It is proved fresh, since a root key that has been replaced may be a thief's.
+async fn present_root(home: &Home) -> Result<PeerKey> {
+    let ((client, _), broker) = (operator::caught_up(home.dir()).await?, BrokerId(home.settings()?.broker));
+    let registry = client.registry(Topic::Broker(broker)).await?;
+    ensure!(
+        registry.find(&home.secrets()?.key()).is_some_and(|(_, it)| it.broker == broker),
+        "this peer is not enrolled"
+    );
+    Ok(registry.broker(broker).context("there is no such broker")?.root)
+}
+
+fn collect(home: &Home) -> Result<Files> {
+    let mut files = Files::new();
+    for (name, path) in FILES.map(|name| (name, home.dir().join(name))) {
+        if path.try_exists()? {
+            files.insert(name.into(), home::read(&path)?);
+        }
+    }
+    Ok(files)
+}
+
+fn lock(files: &Files, root: PeerKey) -> Result<Vec<u8>> {
+    let key = SealingKey::from_seed(links::entropy());
+    let mut recipient = scrypt::Recipient::new(hex::encode(key.seed()).into());
+    recipient.set_work_factor(WORK);
+    let sealed_key = borsh::to_vec(&key.wrap(&PURPOSE.parse()?, root)?)?;
+    Ok([FORMAT, &sealed_key, &age::encrypt(&recipient, &borsh::to_vec(files)?)?].concat())
+}
+
+fn unlock(backup: &[u8], keys: Keys) -> Result<Files> {
+    let mut rest = backup.strip_prefix(FORMAT).context("it is no backup, or is of a newer release")?;
+    let sealed_key = Value::deserialize(&mut rest).context("it is damaged")?;
+    let key = SealingKey::from_seed(keys.root().seed()).unwrap(&PURPOSE.parse()?, &sealed_key);
+    let key = key.context("it was made for another root key, or is damaged")?;
+    let mut identity = scrypt::Identity::new(hex::encode(key.seed()).into());
+    identity.set_max_work_factor(WORK);
+    unpack(&age::decrypt(&identity, rest).ok().context("it is damaged")?)
+}
+
+/// Anyone can encrypt to a root key, so what is inside is not trusted.
+pub fn unpack(bytes: &[u8]) -> Result<Files> {
+    let files: Files = borsh::from_slice(bytes).context("it is damaged")?;
+    ensure!(
+        files.keys().all(|name| FILES.contains(&&**name)) && files.contains_key(SETTINGS),
+        "it does not have a peer's files"
+    );
+    Ok(files)
+}
+
+/// Writes over no file. If that is cut short, it can be run again.
+fn restore(files: &Files, dir: &Path) -> Result<()> {
+    for (name, found) in collect(&Home::at(dir))? {
+        ensure!(
+            name != SETTINGS && files.get(&name) == Some(&found),
+            "nothing changed: {} has a peer's {name} already. Choose another --dir",
+            dir.display()
+        );
+    }
+    home::make_private(dir)?;
+    let mut files = FILES.iter().filter_map(|name| Some((name, files.get(*name)?)));
+    files.try_for_each(|(name, bytes)| home::write_private(&dir.join(name), bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_opens_only_whole_and_names_no_file_but_a_peers() {
+        let keys = Keys([1; 32]);
+        let mut files = Files::from([(SETTINGS.into(), b"name".into())]);
+        let backup = lock(&files, keys.root().peer_key()).unwrap();
+        assert_eq!(unlock(&backup, keys).unwrap(), files);
+        assert!((0..backup.len()).all(|length| unlock(&backup[..length], keys).is_err()));
+
+        files.insert("../.profile".into(), Vec::new());
+        let forged = lock(&files, keys.root().peer_key()).unwrap();
+        assert!(unlock(&forged, keys).unwrap_err().to_string().contains("a peer's files"));
+    }
+}

@@ -1,0 +1,105 @@
+//! The commands that look after one peer.
+
+pub mod backup;
+mod doctor;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use home::Home;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Check a peer's folder, disk, port, federation and clock, and say how to mend what is wrong
+    #[command(after_help = "Example:\n  harborline doctor --dir ~/peer")]
+    Doctor {
+        #[command(flatten)]
+        peer: Which,
+        /// Print JSON
+        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+        json: bool,
+    },
+    /// Keep a peer's keys, settings, tokens and webhooks in a file that only its broker's root key opens
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  harborline backup save office.backup --dir ~/peer\n  \
+        harborline backup restore office.backup --root acme.root --dir ~/peer"
+    )]
+    Backup(backup::Command),
+    /// Stop a peer, and wait until it has gone
+    #[command(after_help = "Example:\n  harborline stop --dir ~/peer")]
+    Stop {
+        #[command(flatten)]
+        peer: Which,
+        /// Stop a revoked peer even if the log still needs its votes, or the archive its pieces
+        #[arg(long)]
+        force: bool,
+    },
+    /// Print a systemd unit that keeps a peer running
+    #[command(
+        after_help = "Example:\n  harborline service --dir ~/peer > ~/.config/systemd/user/harborline.service"
+    )]
+    Service(Which),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Which {
+    /// The peer's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+}
+
+impl Which {
+    fn home(&self) -> Result<Home> {
+        let home = Home::at(std::path::absolute(&self.dir)?);
+        ensure!(home.exists(), "{} holds no peer: give --dir", self.dir.display());
+        Ok(home)
+    }
+}
+
+pub async fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Doctor { peer, json } => return Ok(doctor::run(&peer.home()?, json).await),
+        Command::Backup(command) => backup::run(command).await?,
+        Command::Stop { peer, force } => {
+            let home = peer.home()?;
+            if !force {
+                operator::members::retire::check_may_stop(&home).await?;
+            }
+            operator::stop::stop_strays(vec![home.dir()]).await
+        }
+        Command::Service(peer) => say!("{}", unit(&std::env::current_exe()?, peer.home()?.dir())?),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn unit(program: &Path, dir: &Path) -> Result<String> {
+    let quoted = |path: &Path| {
+        let text =
+            path.to_str().filter(|text| !text.contains(|c: char| c.is_control() || "\"\\$%".contains(c)));
+        text.map(|text| format!("\"{text}\""))
+            .with_context(|| format!("systemd would misread {}: move it", path.display()))
+    };
+    let (program, dir) = (quoted(program)?, quoted(dir)?);
+    Ok(format!(
+        "[Unit]
+Description=Harborline peer
+# It never gives up, since the log may be waiting for it.
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart={program} peer --dir {dir}
+Restart=on-failure
+RestartSec=2
+# A member of the pool has a link to every other.
+LimitNOFILE=65536
+# A core dump would hold its keys.
+LimitCORE=0
+UMask=0077
+NoNewPrivileges=yes
+
+[Install]
+WantedBy=default.target"
+    ))
+}

@@ -1,0 +1,110 @@
+//! `harborline trailer`.
+
+use std::process::ExitCode;
+
+use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
+
+use super::{Over, Sealed, listing_on, load_in_words, target, when};
+use crate::cli::kv::{HowFresh, HowOnce};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Offer a trailer's run that your broker will own, or change the size of one that it owns
+    #[command(after_help = "Example:\n  harborline trailer put T7 2027-01-04 --pallets 26")]
+    Put {
+        trailer: String,
+        day: String,
+        #[arg(long)]
+        pallets: u16,
+        #[command(flatten)]
+        over: Over,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Book pallets on a run, all or none
+    #[command(after_help = "Example:\n  harborline trailer book T7 2027-01-04 --pallets 4 --load L123")]
+    Book {
+        trailer: String,
+        day: String,
+        #[arg(long)]
+        pallets: u16,
+        #[command(flatten)]
+        sealed: Sealed,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Give back the pallets of one booking
+    Release {
+        trailer: String,
+        day: String,
+        /// As `book` or `show` printed it
+        id: String,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Show a run, and who has space on it
+    Show {
+        trailer: String,
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: HowFresh,
+    },
+    /// List every run on one day
+    List {
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: HowFresh,
+    },
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Put { trailer, day, pallets, over, how } => how.run(|gateway| {
+            let show = |run: TrailerRun| how.how.saved(&run, format!("Saved. {}", in_words(&run)));
+            how.on_day(&day, |day| {
+                let target = format!("{}?replaces={}", target(&["trailers", &trailer, day]), over.replaces);
+                how.send(gateway, ("PUT", &target), &Capacity { pallets }, show)
+            })
+        }),
+        Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
+            how.run(|gateway| {
+                how.on_day(&day, |day| {
+                    let target = target(&["trailers", &trailer, day, "space"]);
+                    how.book(gateway, ("POST", &target), &SpaceRequest { pallets, load, details })
+                })
+            })
+        }
+        Command::Release { trailer, day, id, how } => how.run(|gateway| {
+            how.on_day(&day, |day| {
+                how.book(gateway, ("DELETE", &target(&["trailers", &trailer, day, "space", &id])), &())
+            })
+        }),
+        Command::Show { trailer, day, how } => how.run(|gateway| {
+            let run: TrailerRun =
+                gateway.get(&format!("/v1/trailers/{trailer}/{}", when::day_here(&day)?), &[])?;
+            how.show(&run, in_words(&run))
+        }),
+        Command::List { day, how } => how.run(|gateway| {
+            let day = when::day_here(&day)?;
+            let all: TrailerRuns = gateway.get("/v1/trailers", &[("day", Some(day.clone()))])?;
+            let lines = (all.trailers.iter())
+                .map(|run| format!("{}  {} pallets, owned by {}", run.trailer, run.pallets, run.owner));
+            how.show(&all, listing_on(&day, lines, all.height))
+        }),
+    }
+}
+
+fn in_words(run: &TrailerRun) -> String {
+    let TrailerRun { trailer, day, owner, pallets, free, bookings, version, .. } = run;
+    let mut words = format!(
+        "{trailer} on {day}, owned by {owner}, has {free} of its {pallets} pallets free. This is version {version}."
+    );
+    for space in bookings {
+        let load = load_in_words(space.load.as_deref(), space.details.as_ref());
+        let id = space.id.as_deref().unwrap_or("(no id)");
+        words += &format!("\n{id}  {} pallets  {}{load}", space.pallets, space.holder);
+    }
+    words
+}

@@ -1,0 +1,334 @@
+//! The commands that change the registry: who is a broker, and which peers each has.
+//!
+//! They speak to the federation directly, and not through a gateway, since they sign with a broker's root key and
+//! no peer is ever given that.
+
+mod feasible;
+mod pending;
+mod resolve;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use operator::members::code::Rights;
+use operator::members::names::no_peer_named;
+use operator::members::root::{Root, Signer};
+use operator::members::{PROOF_TIME_MAX, code, join, retire, root, sibling};
+use operator::{Newest, Unfinished, newest};
+use proofs::PeerId;
+use proofs::registry::{Applicant, Card, Order, Peer, Topic};
+
+use self::pending::PendingRevocation;
+
+/// A newcomer that uses its invitation at the last moment asks for the sealing key a little later.
+const ASKING_TIME_MAX: Duration = Duration::from_secs(600);
+
+const RESEALED: &str =
+    "the sealing key is replaced: no revoked peer can open a load that is booked from now on";
+const NOT_RESEALED: Unfinished = Unfinished(
+    "the peer is revoked, but may still be able to open new loads. Run `harborline rekey --sealing-only`",
+);
+
+const NONE_REPLACED: Unfinished = Unfinished(
+    "this run has replaced no key, since the card's was enrolled before it. If an earlier run replaced the peer, \
+     nothing is left to do. If not, its old key is still enrolled: `harborline revoke` it, or replace it by a card \
+     from a new folder",
+);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Print a code that lets one new peer join your broker. The peer in --dir then hands it the sealing key
+    #[command(
+        after_help = "Examples:\n  harborline invite --root acme.root --dir ~/peer\n  harborline invite --broker b1 --kiosk"
+    )]
+    Invite {
+        /// How long the code lasts
+        #[arg(long, default_value_t = 24.0)]
+        hours: f32,
+        /// The peer may read and keep rows, but neither write, vote nor open loads
+        #[arg(long)]
+        kiosk: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    Join(join::Args),
+    Apply(join::Apply),
+    /// Enrol the peer whose card this is
+    #[command(
+        after_help = "Examples:\n  harborline enrol \"$CARD\" --root acme.root\n  harborline enrol \"$CARD\" --replacing ann-laptop"
+    )]
+    Enrol {
+        /// As `harborline apply` printed it
+        card: String,
+        /// Give this peer the card's keys instead. It keeps its number, and fetches its shards anew. Leave the old
+        /// peer running until `harborline stop` no longer refuses. The sealing key is replaced, as by `revoke`
+        #[arg(long, value_name = "PEER")]
+        replacing: Option<String>,
+        /// Replace it even if that may lose rows
+        #[arg(long, requires = "replacing")]
+        force: bool,
+        /// The old keys are still in your hands, so replace no sealing key, as with `retire`
+        #[arg(long, requires = "replacing")]
+        retire: bool,
+        /// The peer may neither write nor open loads
+        #[arg(long, conflicts_with = "replacing")]
+        read_only: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Give the keys for sealed loads to each of your peers that may write, or to one peer, which may be a kiosk
+    #[command(
+        after_help = "Examples:\n  harborline grant --root acme.root\n  harborline grant gate-kiosk --root acme.root"
+    )]
+    Grant {
+        /// Its name or its number
+        peer: Option<String>,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Take away a lost or stolen peer's rights from the next block on, and replace the key that loads are sealed to
+    #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
+    Revoke(Removal),
+    /// Take away the rights of a peer that is still in your hands, and replace no key
+    #[command(after_help = "Example:\n  harborline retire old-office --root acme.root")]
+    Retire(Removal),
+    /// List a broker's peers. This needs no root key
+    #[command(after_help = "Example:\n  harborline peers --broker b1")]
+    Peers {
+        /// Print a line of JSON for each
+        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+        json: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Make a broker's root key, and print the card that others admit it by
+    #[command(after_help = "Example:\n  harborline keygen acme.root --name acme")]
+    Keygen {
+        file: PathBuf,
+        #[arg(long)]
+        name: proofs::registry::Name,
+    },
+    /// Replace your broker's root key, and its key for sealed loads
+    #[command(after_help = "Example:\n  harborline rekey new.root --root acme.root")]
+    Rekey {
+        /// A file that `harborline keygen` made
+        #[arg(required_unless_present = "sealing_only")]
+        file: Option<PathBuf>,
+        /// Keep the root key, and replace only the key for sealed loads, as `revoke` does
+        #[arg(long, conflicts_with = "file")]
+        sealing_only: bool,
+        /// Whether every booking that is sealed to your broker must first prove that it has your newest key. That
+        /// doubles its wait. Otherwise a proof lasts a minute. The choice stays until you give this flag again
+        // Off by default, since it costs each booking a second trip through the log. Turn it on if a partner's frozen
+        // machine must never seal to a stolen key: see journal/decisions/one-trip.md.
+        #[arg(long, conflicts_with = "file", value_name = "BOOL")]
+        fresh_proofs: Option<bool>,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Change the brokers, their stake or the namespaces, with over two-thirds of the stake
+    #[command(
+        subcommand,
+        after_help = "Example:\n  harborline resolution propose change --declare gate\n  \
+        harborline resolution sign change --root acme.root\n  harborline resolution submit change"
+    )]
+    Resolution(resolve::Command),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Removal {
+    /// Its name or its number. If that could mean two peers, write id:NUMBER
+    peer: String,
+    /// Go ahead even if that stops the log, or may lose rows
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    signer: Signer,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Invite { hours, kiosk, signer } => {
+            let lasts =
+                Duration::try_from_secs_f32(hours * 3600.0).context("--hours must be a positive number")?;
+            let rights = if kiosk { Rights::Kiosk } else { Rights::All };
+            let root = signer.open().await?;
+            let mut code = root.invite(lasts, rights).await?;
+            if !kiosk {
+                for home in signer.siblings(&root).await? {
+                    sibling::expect_newcomer(&home, code.invitation.terms.expires + ASKING_TIME_MAX)?;
+                    code.has_sibling = true;
+                }
+                if !code.has_sibling {
+                    warn!(
+                        "--dir has no peer of yours to hand on the sealing key: run `harborline grant` after the join"
+                    );
+                }
+            }
+            say!("{}", code::write(&code));
+        }
+        Command::Join(args) => join::run(args).await?,
+        Command::Apply(args) => join::apply(args).await?,
+        Command::Enrol { card, replacing, force, retire, read_only, signer } => {
+            let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
+            let (name, key) = (card.name.clone(), card.key);
+            ensure!(
+                card.is_for(root.client.genesis().id(), root.broker),
+                "nothing changed: that card was made for another broker or another federation"
+            );
+            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            let is_enrolled = |(_, peer): (_, &Peer)| {
+                peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
+            };
+            let is_enrolled = own.find(&key).is_some_and(is_enrolled);
+            // A run that was cut short leaves this, but so does a wrong name, or a card from the stolen folder itself.
+            let replaces_no_key = replacing.is_some() && own.find(&key).is_some();
+            let mut may_write = own.find(&key).map_or(!read_only, |(_, peer)| peer.may_write);
+            let reseals = replacing.is_some() && !retire;
+            let has_the_key = |id: &PeerId| own.peer(*id).is_some_and(|peer| peer.key == key);
+            let order = match replacing {
+                // A run that was cut short has given that peer the card's name and key.
+                Some(old) if is_enrolled && root.peers_named(&old, &own).iter().all(has_the_key) => None,
+                Some(old) => {
+                    let id = root.peer(&old).await?;
+                    if !force {
+                        root.check_rows_outlive(id).await?;
+                    }
+                    may_write = own.peer(id).is_some_and(|peer| peer.may_write);
+                    Some(Order::Rotate(id, card))
+                }
+                None if is_enrolled => None,
+                None => Some(Order::Enrol { card, may_write: !read_only }),
+            };
+            let height = match order {
+                order if may_write => root.enrol(key, order).await?,
+                Some(order) => Some(root.order(order).await?),
+                None => None,
+            };
+            match height {
+                Some(height) => say!("{name} is enrolled, at height {height}"),
+                None if may_write => say!("{name} is enrolled already, and has the sealing keys"),
+                None => say!("{name} is enrolled already"),
+            }
+            if reseals {
+                shut_out(&root).await?;
+            }
+            ensure!(!replaces_no_key, NONE_REPLACED);
+        }
+        Command::Grant { peer, signer } => {
+            let root = signer.open().await?;
+            let id = if let Some(name) = &peer { Some(root.peer(name).await?) } else { None };
+            root.grant(id).await?;
+            say!("{} has the sealing keys", peer.as_deref().unwrap_or("every peer that may write"));
+        }
+        Command::Revoke(removal) => removal.revoke().await?,
+        Command::Retire(removal) => {
+            let root = removal.open().await?;
+            removal.order(&root, root.peer(&removal.peer).await?).await?;
+            check_none_is_named(&root, &removal.peer).await?;
+        }
+        Command::Peers { json, signer } => {
+            let (client, broker) = signer.look().await?;
+            let Newest { height, is_proved } = newest(&client, PROOF_TIME_MAX).await?;
+            if !is_proved {
+                warn!(
+                    "the log has not been seen to move. This list is of height {height}, and may be out of date"
+                );
+            }
+            for (id, entry) in client.known_registry(Topic::Broker(broker)).await?.peers_of(broker) {
+                let (name, present, shards) =
+                    (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
+                if json {
+                    say!(
+                        "{}",
+                        serde_json::json!({"id": id.0, "name": name, "present": present, "shards": shards, "height": height.0})
+                    );
+                } else {
+                    say!("{id}\t{name}\t{}\t{shards} shards", if present { "present" } else { "absent" });
+                }
+            }
+        }
+        Command::Keygen { file, name } => {
+            let keys = root::Keys::create(&file)?;
+            say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));
+        }
+        Command::Rekey { file: None, fresh_proofs, signer, .. } => {
+            let root = signer.open().await?;
+            if let Some(is_demanded) = fresh_proofs {
+                root.demand_fresh_proofs(is_demanded).await?;
+            }
+            root.replace_sealing_key().await?;
+            say!("{RESEALED}");
+        }
+        Command::Rekey { file: Some(file), signer, .. } => {
+            let keys = root::Keys::read(&file)?;
+            let (root, old) = signer.open_or_as(Some(keys)).await?;
+            say!("the keys are replaced, at height {}", root.rekey(old, keys).await?);
+            warn!("Only the old root key opens the backups that you have. Make new ones, and destroy those");
+        }
+        Command::Resolution(command) => resolve::run(command).await?,
+    }
+    Ok(())
+}
+
+impl Removal {
+    async fn open(&self) -> Result<Root> {
+        let root = self.signer.open_in_the_roots_turns().await?;
+        if !self.force {
+            root.see_the_present().await?;
+        }
+        Ok(root)
+    }
+
+    async fn revoke(&self) -> Result<()> {
+        let (peer, root) = (&self.peer, self.open().await?);
+        let pending = PendingRevocation::of(&self.signer.dir, &root, peer);
+        match root.find_peer(peer).await? {
+            Some(id) => {
+                pending.begin();
+                self.order(&root, id).await?;
+            }
+            None if pending.has_begun() => say!("{peer} is revoked already"),
+            None => bail!(
+                "{}. If a `revoke` of it was cut short, run `harborline rekey --sealing-only`",
+                no_peer_named(peer)
+            ),
+        }
+        shut_out(&root).await.map(|()| pending.end()).and(check_none_is_named(&root, peer).await)
+    }
+
+    /// Takes the peer out of the registry.
+    async fn order(&self, root: &Root, id: PeerId) -> Result<()> {
+        let Self { peer, force, .. } = self;
+        let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
+        let height = match force {
+            true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
+            false => root.retire(id).await?,
+        };
+        say!("{peer} is revoked: nothing that it signs is saved after height {height}");
+        own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
+        Ok(())
+    }
+}
+
+/// Replaces the sealing key, once a key that had it is out of the registry.
+async fn shut_out(root: &Root) -> Result<()> {
+    // Only its words are kept: an undecided write here must not make the revocation look undecided.
+    root.replace_sealing_key().await.map_err(|why| anyhow!("{why:#}")).context(NOT_RESEALED)?;
+    say!("{RESEALED}");
+    Ok(())
+}
+
+/// A name may have been looked up in an old registry. Once an order is saved, no member can show one from before it.
+async fn check_none_is_named(root: &Root, name: &str) -> Result<()> {
+    let check = async {
+        match root.peers_named(name, &root.client.known_registry(Topic::Broker(root.broker)).await?)[..] {
+            [] => Ok(()),
+            [id, ..] => bail!(
+                "id:{id} is named {name} too, and is not revoked. `harborline peers` lists those that are left"
+            ),
+        }
+    };
+    check.await.context(Unfinished("another of that name may be enrolled"))
+}

@@ -1,0 +1,218 @@
+//! Resolutions, passed from broker to broker as a file until enough of the stake has signed.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use operator::members::code;
+use operator::members::root::Signer;
+use operator::{Unfinished, broker_named};
+use proofs::codec::List;
+use proofs::registry::{
+    Action, Applicant, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Refusal, Resolution, Sharing,
+    Topic,
+};
+use proofs::{BrokerId, SecretKey};
+
+type Paper = (Resolution, List<Approval, BROKERS_MAX>);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Write a resolution to a file, for brokers to sign
+    #[command(
+        after_help = "Examples:\n  harborline resolution propose change --admit \"$CARD=10\" --stake b0=5\n  \
+        harborline resolution propose change --declare gate --remove b3"
+    )]
+    Propose {
+        file: PathBuf,
+        /// The card that `harborline keygen` printed, and the new broker's stake
+        #[arg(long, value_name = "CARD=STAKE", value_parser = with_stake)]
+        admit: Vec<(String, u32)>,
+        #[arg(long, value_name = "BROKER=STAKE", value_parser = with_stake)]
+        stake: Vec<(String, u32)>,
+        #[arg(long, value_name = "BROKER")]
+        remove: Vec<String>,
+        /// A namespace that any broker may write
+        #[arg(long, value_name = "NAME")]
+        declare: Vec<Name>,
+        /// One where only a key's holder, or the steward, may write over it
+        #[arg(long, value_name = "NAME")]
+        declare_held: Vec<Name>,
+        #[arg(long, value_name = "BROKER", requires = "declare_held")]
+        steward: Option<String>,
+        /// End all writes for good, so that an export has every one. Reads go on. This cannot be undone
+        #[arg(long)]
+        close: bool,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Show what a resolution does, and who has signed it
+    Show {
+        file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Add your broker's signature
+    #[command(after_help = "Example:\n  harborline resolution sign change --root acme.root")]
+    Sign {
+        file: PathBuf,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Put a resolution into effect
+    #[command(after_help = "Example:\n  harborline resolution submit change")]
+    Submit {
+        file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct At {
+    /// A peer's folder, or a test federation's
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+}
+
+fn with_stake(text: &str) -> Result<(String, u32)> {
+    let (what, stake) = text.rsplit_once('=').context("end it with '=' and a stake")?;
+    Ok((what.to_owned(), stake.parse()?))
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Propose { file, admit, stake, remove, declare, declare_held, steward, close, at } => {
+            home::check_absent(&file)?;
+            let ((client, _), mut decrees) = (operator::caught_up(&at.dir).await?, Vec::new());
+            for (card, stake) in admit {
+                let mut applicant: Applicant = code::read(&card)?;
+                applicant.broker.stake = stake;
+                decrees.push(Decree::Admit(applicant));
+            }
+            for (name, stake) in stake {
+                decrees.push(Decree::Stake(broker_named(&client, &name).await?, stake));
+            }
+            for name in remove {
+                decrees.push(Decree::Remove(broker_named(&client, &name).await?));
+            }
+            let steward =
+                if let Some(name) = steward { Some(broker_named(&client, &name).await?) } else { None };
+            for (names, sharing) in [(declare, Sharing::Open), (declare_held, Sharing::Held { steward })] {
+                decrees.extend(names.into_iter().map(|name| Decree::Declare(Namespace { name, sharing })));
+            }
+            decrees.extend(close.then_some(Decree::Close));
+            ensure!(
+                !decrees.is_empty(),
+                "it would change nothing: give --admit, --stake, --remove, --declare or --close"
+            );
+            check_applicants(&decrees)?;
+            let registry = client.registry(Topic::Brokers).await?;
+            super::feasible::check(&client, &registry, &decrees).await.context("nothing was proposed")?;
+            let sequence = registry.resolutions();
+            save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
+                .await
+        }
+        Command::Show { file, at } => show(&operator::caught_up(&at.dir).await?.0, &load(&file)?).await,
+        Command::Sign { file, signer } => {
+            let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
+            let mut approvals: Vec<_> =
+                approvals.into_iter().filter(|other| other.broker != root.broker).collect();
+            approvals.push(resolution.approve(root.client.genesis().id(), root.broker, &root.keys.root()));
+            approvals.sort_by_key(|approval| approval.broker);
+            save(&root.client, &file, (resolution, List::new(approvals)?)).await
+        }
+        Command::Submit { file, at } => {
+            let ((resolution, approvals), (client, _)) = (load(&file)?, operator::caught_up(&at.dir).await?);
+            // No peer lets in a transaction with a signature that is wrong, and none can prove that it has not.
+            let (good, wrong): (Vec<_>, Vec<_>) =
+                approvals.into_iter().partition(|approval| resolution.has(client.genesis().id(), approval));
+            if !wrong.is_empty() {
+                let why = "are from before a recovery, of another federation, or forged";
+                ensure!(
+                    !good.is_empty(),
+                    "nothing changed: its signatures {why}. Have the brokers sign it again"
+                );
+                warn!("some of its signatures are left out: they {why}");
+            }
+            let anyone = client.broker(SecretKey::from_seed(rand::random()));
+            let action = Action::Resolve(resolution, List::new(good)?);
+            if client.tip().protocol < action.protocol() {
+                client.fresh_height().await?;
+                ensure!(
+                    client.tip().protocol >= action.protocol(),
+                    client::Error::Refused(Refusal::NotUpgraded)
+                );
+            }
+            let receipt = anyone.act(action).await?;
+            say!("it is in effect after height {}", receipt.position().height);
+            Ok(())
+        }
+    }
+}
+
+fn load(file: &Path) -> Result<Paper> {
+    let paper: Paper = code::read(&home::read_text(file)?)?;
+    check_applicants(&paper.0.decrees).map(|()| paper)
+}
+
+/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign landmarks with its stake.
+fn check_applicants(decrees: &[Decree]) -> Result<()> {
+    for decree in decrees {
+        if let Decree::Admit(Applicant { broker, .. }) = decree {
+            ensure!(
+                broker.witness.is_none(),
+                "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
+                 card from that broker, and propose it anew",
+                broker.name.escape_debug()
+            );
+        }
+    }
+    Ok(())
+}
+
+async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
+    std::fs::write(file, code::write(&paper) + "\n")
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    show(client, &paper).await.context(Unfinished("the file is written, but cannot be shown"))
+}
+
+async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
+    let registry = client.registry(Topic::Brokers).await?;
+    let name = |id: &BrokerId| home::broker_name(&registry, *id);
+    for decree in &resolution.decrees {
+        let words = match decree {
+            Decree::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
+                format!("admit {name}, whose root key is {root}, with stake {stake}")
+            }
+            Decree::Close => "close the log, so that no broker can ever write to it again".into(),
+            Decree::Remove(id) => format!("remove {}", name(id)),
+            Decree::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
+            Decree::Declare(Namespace { name: space, sharing }) => match sharing {
+                Sharing::Open => format!("declare {space}/, open to all"),
+                Sharing::Held { steward } => format!(
+                    "declare {space}/, held, with steward {}",
+                    steward.as_ref().map_or("no one".into(), name)
+                ),
+            },
+        };
+        say!("{words}");
+    }
+    let stake = |broker: &Broker| u64::from(broker.stake);
+    let is_good = |approval: &&Approval| {
+        let has_root = |broker: &Broker| broker.root == approval.root;
+        registry.broker(approval.broker).is_some_and(has_root)
+            && resolution.has(client.genesis().id(), approval)
+    };
+    let signers = BTreeSet::from_iter(approvals.iter().filter(is_good).map(|approval| approval.broker));
+    let signed: u64 = signers.iter().filter_map(|id| registry.broker(*id)).map(stake).sum();
+    let needed = registry.brokers().map(|(_, broker)| stake(broker)).sum::<u64>() * 2 / 3 + 1;
+    say!("signed by {} brokers, with stake {signed}. It needs {needed}", signers.len());
+    if signers.len() < approvals.len() {
+        warn!(
+            "its other signatures do not count: they are forged, repeated, from before a recovery, or by root keys that have been replaced"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! An export as a file on this machine. It appears whole, or not at all, and never in place of another.
+
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
+use client::Client;
+use client::export::{self, MAGIC};
+use proofs::Height;
+use proofs::row::Row;
+use tempfile::{NamedTempFile, tempfile_in};
+
+pub async fn export(client: &Client, min_height: Option<Height>, path: &Path) -> Result<()> {
+    home::check_absent(path)?;
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let write = async {
+        let mut file = NamedTempFile::new_in(&folder)?;
+        client.export::<anyhow::Error>(min_height, tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path).map_err(io::Error::from)?;
+        anyhow::Ok(File::open(&folder)?.sync_all()?)
+    };
+    match write.await {
+        Err(error) if error.is::<io::Error>() => {
+            Err(error.context(format!("cannot write in {}", folder.display())))
+        }
+        done => done,
+    }
+}
+
+/// See [`export::read`].
+pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<export::Front> {
+    export::read(open(path)?, found)
+}
+
+pub fn open(path: &Path) -> Result<BufReader<File>> {
+    Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
+}
+
+/// Whether the file claims to be a snapshot, of any version. A pipe is taken for none, since it can be read only once.
+pub fn is_one(path: &Path) -> bool {
+    path.is_file()
+        && File::open(path)
+            .and_then(|mut file| <[u8; MAGIC.len()]>::deserialize_reader(&mut file))
+            .is_ok_and(|start| start[..MAGIC.len() - 1] == MAGIC[..MAGIC.len() - 1])
+}

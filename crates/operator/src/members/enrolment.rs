@@ -1,0 +1,45 @@
+//! A peer's own record that it was once enrolled, and the proofs that it no longer is.
+
+use std::future::ready;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use home::Home;
+use proofs::registry::Topic;
+use proofs::{BrokerId, FederationId, Height, PeerKey, codec};
+
+use super::ASKED_AT_ONCE;
+
+/// That a key was one of a broker's at some height. The registry cannot tell a revoked key from one that is yet to be enrolled.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Enrolment {
+    pub(super) of: (FederationId, PeerKey),
+    pub(super) broker: BrokerId,
+    pub(super) height: Height,
+}
+
+impl Enrolment {
+    pub(super) const FILE: &str = "enrolled";
+
+    /// There is one once the peer has seen itself in the registry.
+    pub(super) fn stored(home: &Home, of: (FederationId, PeerKey)) -> Option<Self> {
+        let bytes = home::read(&home.dir().join(Self::FILE)).ok()?;
+        codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
+    }
+
+    /// Whether a later list of that broker's peers is proved to lack the key, which may have been enrolled again since.
+    pub(super) async fn has_ended(self, client: &Client) -> Result<bool> {
+        Ok(client.latest().await?.height >= self.height
+            && client.known_registry(Topic::Broker(self.broker)).await?.find(&self.of.1).is_none())
+    }
+
+    /// Whether every broker's list is proved to lack the key, since any of them may have enrolled it again. `client`
+    /// must have had a proof of freshness.
+    pub(super) async fn is_unrenewed(self, client: &Client) -> Result<bool> {
+        let brokers = Vec::from_iter(client.known_registry(Topic::Brokers).await?.brokers().map(|it| it.0));
+        let lists = stream::iter(brokers).map(|id| client.known_registry(Topic::Broker(id)));
+        Ok(lists.buffered(ASKED_AT_ONCE).try_all(|list| ready(list.find(&self.of.1).is_none())).await?)
+    }
+}

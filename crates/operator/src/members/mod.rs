@@ -1,0 +1,22 @@
+//! A broker's peers: how they join, get their keys and leave.
+//!
+//! All of this speaks to the federation directly, since a broker's root key signs it and no peer is ever given that key.
+
+pub mod code;
+mod enrolment;
+pub mod erase;
+mod grant;
+pub mod handover;
+pub mod join;
+pub mod names;
+mod passphrase;
+mod reseal;
+pub mod retire;
+pub mod root;
+pub mod sibling;
+
+use std::time::Duration;
+
+/// How long `peers` waits for the log to prove its list fresh.
+pub const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
+const ASKED_AT_ONCE: usize = 16;

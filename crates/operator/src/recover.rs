@@ -1,0 +1,296 @@
+//! Starting again when a third of the seats are gone for good. [`protocol::recovery`] decides what is kept.
+//!
+//! A peer that has given its salvage never runs in the old federation again, so once a third of the seats have,
+//! the old log can confirm nothing that the new one lacks. Nothing is deleted: the old data is set aside.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use clap::ValueEnum;
+use home::Home;
+use proofs::committee::ONE_HONEST;
+use proofs::genesis::Founding;
+use proofs::pieces::Share;
+use proofs::registry::{Dropped, Name, Peer};
+use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
+use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
+
+/// The files that brokers send each other start with this. The last byte is the format's version.
+const MAGIC: &[u8] = proofs::version::RECOVERY;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Drops {
+    /// Revoke these peers, each given by its name or its key
+    #[arg(long = "drop-peer", value_name = "PEERS", value_delimiter = ',')]
+    pub peers: Vec<String>,
+    /// Remove these brokers, with their stake and their peers. Their rows stay
+    #[arg(long = "drop-broker", value_name = "BROKERS", value_delimiter = ',')]
+    pub brokers: Vec<String>,
+    /// Go ahead despite these losses, which a draft without this flag names
+    #[arg(long = "accept-loss", value_name = "KINDS", value_delimiter = ',')]
+    losses: Vec<LossKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+enum LossKind {
+    /// Blocks that may have been confirmed without any survivor knowing
+    Unseen,
+    /// Blocks and shards that are safe only if the other peers' salvages tell the truth
+    Unproved,
+    /// A last block that may have been confirmed, and cannot be rebuilt
+    Notarized,
+    /// Confirmed blocks that cannot be rebuilt
+    Blocks,
+    /// Shards that neither a surviving keeper nor the survivors' archive can supply
+    Shards,
+}
+
+fn write(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    home::write_private(path, &[MAGIC, &codec::encode(value)].concat())
+}
+
+fn read<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    let found = home::read(path)?.strip_prefix(MAGIC).and_then(|bytes| codec::decode(bytes).ok());
+    found.with_context(|| {
+        format!("{} is damaged, or of another kind or version: get it again", path.display())
+    })
+}
+
+pub fn salvage(home: &Home) -> Result<Salvage> {
+    let (file, secrets) = (home.salvage()?, home.secrets()?);
+    if !file.exists() {
+        let genesis = home.genesis(&secrets.key())?;
+        let salvage = gather(home, &genesis)?;
+        let retired = home.retired()?;
+        if !retired.exists() {
+            // Any other folder may be a backup from before a recovery that is over.
+            if salvage.has_every_vote {
+                home.mark_never_voted(&secrets)?;
+            }
+            fs::create_dir(&retired)?;
+        }
+        write(&file, &salvage)?;
+    }
+    fs::create_dir_all(home.retired()?)?;
+    check_salvage(read(&file)?, &file, &home::read_front(home.dir())?)
+}
+
+fn gather(home: &Home, genesis: &Genesis) -> Result<Salvage> {
+    let secret = SecretKey::from_seed(home.secrets()?.identity);
+    Ok(peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?)
+}
+
+fn check_salvage(salvage: Salvage, file: &Path, old: &Genesis) -> Result<Salvage> {
+    ensure!(
+        salvage.is_of(old.id()),
+        "{} has been changed since its peer signed it, or is not from federation {}: get it again",
+        file.display(),
+        old.id()
+    );
+    Ok(salvage)
+}
+
+/// Writes the unsigned genesis to `out`, and the last blocks beside it. Only the word of this peer and of those that
+/// are `trusted` is taken. With a new `name`, it is not the genesis that anyone else drafts.
+pub fn draft(
+    home: &Home,
+    files: &[PathBuf],
+    trusted: &[PeerKey],
+    name: Option<Name>,
+    drops: &Drops,
+    out: &Path,
+) -> Result<Genesis> {
+    ensure!(
+        home.salvage()?.exists(),
+        "nothing changed: run `harborline recover salvage` for this peer first"
+    );
+    let (old, own) = (home::read_front(home.dir())?, salvage(home)?);
+    let (mut salvages, mut used) = (vec![own], Vec::new());
+    for file in files {
+        let salvage: Salvage = read(file)?;
+        // A peer's folder keeps the salvage that it gave for each earlier recovery.
+        if !salvage.is_of(old.id()) && old.lineage().any(|(earlier, _)| salvage.is_of(earlier)) {
+            warn!("{} is left out, since it was given for an earlier recovery", file.display());
+            continue;
+        }
+        salvages.push(check_salvage(salvage, file, &old)?);
+        used.push(file);
+    }
+    let mut remains = Remains::of(&old, &salvages[0], &salvages).map_err(|why| {
+        let mut sent = used.iter().zip(&salvages[1..]);
+        match sent.find(|(_, it)| matches!(why, CannotRecover::Unreached { peer, .. } if peer == it.peer)) {
+            Some((file, _)) => anyhow!("nothing was drafted, because of {}: {why}", file.display()),
+            None => why.into(),
+        }
+    })?;
+    remains.trusted.extend(trusted);
+    let mut genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    if let Some(name) = name {
+        // The name goes into the draw of the first pool, on which the losses depend.
+        genesis = Genesis::new(Founding { name, ..genesis.founding().clone() })?;
+    }
+    let (accepted, refused): (Vec<_>, Vec<_>) =
+        remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
+    let (kinds, reasons): (BTreeSet<_>, Vec<_>) = refused.into_iter().unzip();
+    let names = kinds.iter().filter_map(|kind| Some(kind.to_possible_value()?.get_name().to_owned()));
+    ensure!(
+        kinds.is_empty(),
+        "nothing was drafted, since confirmed bookings could be lost:\n  {}\nGet more salvages. If there are none, \
+         `--accept-loss {}` goes ahead",
+        reasons.join("\n  "),
+        Vec::from_iter(names).join(",")
+    );
+    write(&out.with_extension("blocks"), &remains.last_blocks)?;
+    home::write_private(out, &genesis.to_file())?;
+
+    let [certified, kept] = [remains.certified, remains.kept].map(|state| state.id.height);
+    say!("The log is certified up to height {certified}, and is kept up to height {kept}.");
+    for (kind, reason) in accepted {
+        say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
+    }
+    Ok(genesis)
+}
+
+fn explain(loss: &Loss) -> (LossKind, String) {
+    fn list(all: &[impl ToString]) -> String {
+        Vec::from_iter(all.iter().map(ToString::to_string)).join(", ")
+    }
+    match loss {
+        Loss::Unseen(seats) => (
+            LossKind::Unseen,
+            format!(
+                "The salvages of peers that have their journals speak for only {seats} seats of a last round. With \
+                 fewer than {ONE_HONEST}, a block may have been confirmed without any of them knowing."
+            ),
+        ),
+        Loss::Hidden(seats) => (
+            LossKind::Unproved,
+            format!(
+                "If other peers with under a third of the seats lie, the true salvages speak for only {seats} seats of \
+                 a last round. With fewer than {ONE_HONEST}, a false one could hide confirmed blocks."
+            ),
+        ),
+        Loss::Shards(Missing::Perhaps(shards)) => (
+            LossKind::Unproved,
+            format!(
+                "This peer's disk and the last blocks do not add up to these shards, and there is only the other \
+                 peers' word that they hold the rest: {}.",
+                list(shards)
+            ),
+        ),
+        Loss::Notarized(height) => (
+            LossKind::Notarized,
+            format!("Block {height} may have been confirmed, but too few of its pieces are here."),
+        ),
+        Loss::Blocks(heights) => (
+            LossKind::Blocks,
+            format!("These confirmed blocks have too few pieces here to be handed on: {}.", list(heights)),
+        ),
+        Loss::Shards(Missing::Surely(shards)) => (
+            LossKind::Shards,
+            format!(
+                "These shards cannot be put together from the surviving keepers' disks, the last blocks and the \
+                 survivors' pieces of the archive, so they cannot be read unless a peer that has them comes back: {}.",
+                list(shards)
+            ),
+        ),
+    }
+}
+
+/// A peer chooses its own name, which may be another's key. So a key goes first.
+fn peers_meant<'a>(peers: impl Iterator<Item = (PeerId, &'a Peer)>, name: &str) -> Vec<PeerId> {
+    let (by_key, others): (Vec<_>, Vec<_>) = peers.partition(|(_, peer)| peer.key.to_string() == name);
+    let by_name = others.iter().filter(|(_, peer)| by_key.is_empty() && *peer.name == *name);
+    by_key.iter().chain(by_name).map(|(id, _)| *id).collect()
+}
+
+impl Drops {
+    fn find(&self, remains: &Remains) -> Result<Dropped> {
+        let (registry, mut dropped) = (&remains.kept.registry, Dropped::default());
+        for name in &self.peers {
+            match peers_meant(registry.peers(), name)[..] {
+                [id] => dropped.peers.push(id),
+                [] => bail!("there is no peer named {name}"),
+                _ => bail!(
+                    "several peers are named {name}: give its key, which a draft without this flag shows"
+                ),
+            }
+        }
+        for name in &self.brokers {
+            let found = registry.brokers().find(|(_, broker)| *broker.name == **name);
+            dropped.brokers.push(found.with_context(|| format!("there is no broker named {name}"))?.0);
+        }
+        Ok(dropped)
+    }
+}
+
+/// Whether a federation can have run already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    /// This process made its genesis, with something random in it.
+    JustMade,
+    Unknown,
+}
+
+/// Moves a stopped peer to the recovered federation. If that is cut short, it can be run again.
+pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -> Result<()> {
+    let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
+    home.check_secrets(&secrets, &old)?;
+    let tip = match home.salvage()?.exists() {
+        true => salvage(home)?.tip,
+        false => gather(home, &old)?.tip,
+    };
+    let refused = "nothing changed: that genesis cannot be accepted";
+    genesis.check_succeeds(old.id(), &tip).context(refused)?;
+    genesis.check_signed().context(refused)?;
+    genesis.registry().find(&secrets.key()).context("it drops this peer").context(refused)?;
+    let file = blocks.context("nothing changed: a recovery needs --blocks")?;
+    let blocks = LastBlocks::check(genesis, &read::<Vec<(Leaf, Share)>>(file)?).with_context(|| {
+        format!("nothing changed: {} does not have the blocks that go with that genesis", file.display())
+    })?;
+
+    let retired = home.retired()?;
+    fs::create_dir_all(&retired)?;
+    salvage(home)?;
+    if retired.join("data").symlink_metadata().is_err() {
+        home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
+        home.set_data_aside(old.id(), genesis.id())
+            .with_context(|| format!("cannot move {}", home.data().display()))?;
+    }
+    home.make_data(genesis.id(), |data| {
+        let has_never_voted = age == Age::JustMade || crate::accept::has_never_voted(home, genesis)?;
+        Ok(peer::inherit(data, genesis, secrets.key(), blocks, has_never_voted)?)
+    })?;
+    let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
+    if old_rows.exists() && !rows.exists() {
+        fs::rename(old_rows, rows)?;
+        fs::File::open(home.data())?.sync_all()?;
+    }
+    _ = fs::remove_file(home.dir().join("pin"));
+    crate::accept::enter(home, genesis)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_is_named_by_anothers_key_does_not_keep_that_one_from_being_dropped() {
+        let peer = |key, name: &str| Peer {
+            name: name.parse().unwrap(),
+            key: PeerKey([key; 32]),
+            broker: proofs::BrokerId(0),
+            address: None,
+            may_write: true,
+            voter: None,
+        };
+        let first = PeerKey([1; 32]).to_string();
+        let peers = [peer(1, "laptop"), peer(2, &first), peer(3, "laptop")];
+        let meant = |name: &str| peers_meant((0..).map(PeerId).zip(&peers), name);
+        assert_eq!(meant(&first), [PeerId(0)]);
+        assert_eq!(meant("laptop"), [PeerId(0), PeerId(2)]);
+    }
+}

@@ -1,0 +1,27 @@
+//! Stops peer processes: in good order if they will, and by force if not.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+/// How long a peer may take to stop before it is killed, which costs it only a slower start.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// Stops the peers that still run from `dirs`, as they do after whatever started them was killed.
+pub async fn stop_strays(dirs: Vec<&Path>) {
+    stop(|| dirs.iter().filter_map(|dir| home::lock_holder(dir)).collect()).await;
+}
+
+pub async fn stop(running: impl Fn() -> Vec<u32>) {
+    // A paused peer must wake to hear that it should stop.
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in running().into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
+        }
+        let deadline = Instant::now() + GRACE;
+        while !running().is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}

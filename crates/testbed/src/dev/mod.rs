@@ -1,0 +1,282 @@
+//! A test federation of real peer processes: all of it, or this machine's share.
+//!
+//! This only starts and stops them. They need nothing from it, and go on if it is killed.
+
+mod found;
+mod grow;
+mod process;
+mod ready;
+mod recover;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use home::Home;
+pub(crate) use operator::list::{self, Listed, homes, peer_home, writer};
+pub(crate) use operator::ports::{self, Claims};
+use operator::signals::Signals;
+use proofs::{BrokerId, Genesis, Height};
+use protocol::resume::Doubt;
+
+pub use self::grow::Grower;
+use self::process::Processes;
+
+/// Start a test federation of real peer processes, or resume one, and stay until interrupted
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    after_help = "\
+Examples:
+  harborline dev
+  harborline dev --dir /tmp/big --peers 300 --brokers 3000
+  harborline dev --peers 48 --hosts ann,bob,cat --host-index 1 --base-port 7400 --seed harbour"
+)]
+pub struct Args {
+    #[command(subcommand)]
+    pub command: Option<Command>,
+    /// The federation's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    pub dir: PathBuf,
+    /// Peers p0, p1, ..., on all machines together [default: 4]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=200_000))]
+    pub peers: Option<u32>,
+    /// Brokers b0, b1, ... Peer i belongs to broker i mod this [default: one for each peer]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=65_535))]
+    pub brokers: Option<u32>,
+    /// The share of the stake that misbehaves in every role: the last brokers, as many as fit within it
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
+    pub liars: f64,
+    #[command(flatten)]
+    pub rows: operator::import::Source,
+    /// Import an export despite this loss, which a run without this flag names
+    #[arg(long, value_name = "KIND", requires = "import")]
+    pub accept_loss: Option<operator::import::Loss>,
+    /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
+    #[arg(long)]
+    pub epoch_blocks: Option<u64>,
+    /// Shards, a power of two [default: one for every four peers, from 64 to 1024]
+    #[arg(long)]
+    pub shards: Option<usize>,
+    /// Keepers for each shard [default: 20]
+    #[arg(long)]
+    pub keepers: Option<u8>,
+    /// Blocks from one of a shard's draws of a new keeper to the next [default: 16384]
+    #[arg(long)]
+    pub keeper_term_blocks: Option<u32>,
+    /// Candidates for each seat in an epoch [default: 5, or 2 with over 300 peers]
+    #[arg(long)]
+    pub crew: Option<u8>,
+    /// Blocks between one fold of a shard and the next [default: 32 for a busy shard, and up to 512 for a quiet one]
+    #[arg(long)]
+    pub fold_period: Option<u64>,
+    /// A payload goes through relays if sending it whole to every seat would take more than this [default: 4096]
+    #[arg(long, value_name = "KIB")]
+    pub whole_payloads_kib: Option<u16>,
+    /// For tests: the number of the broker that is the steward of the held namespaces
+    #[arg(long, hide = true)]
+    pub steward: Option<u32>,
+    /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
+    pub churn: Option<u32>,
+    /// Every machine, in the same order on each. Peer i runs on machine i mod their number
+    #[arg(long, value_delimiter = ',', requires_all = ["host_index", "base_port", "seed"], help_heading = MACHINES)]
+    pub hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0. One past their end runs no peers, and can offer load
+    #[arg(long, requires = "hosts", help_heading = MACHINES)]
+    pub host_index: Option<usize>,
+    /// Each machine's peers listen on this port and the ones after it
+    #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = MACHINES)]
+    pub base_port: Option<u16>,
+    /// Any text. All the keys are made from it, so whoever knows it can act as any broker
+    #[arg(long, env = "HARBORLINE_SEED", hide_env_values = true, help_heading = MACHINES)]
+    pub seed: Option<String>,
+    /// What `harborline roots` printed for these rows. Without it, each machine hashes every shard
+    #[arg(long, value_name = "FILE", help_heading = MACHINES)]
+    pub roots: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    Add(grow::Add),
+    Recover(recover::Args),
+}
+
+const MACHINES: &str = "On several machines";
+
+/// The peers that this process started.
+pub struct Federation {
+    pub genesis: Arc<Genesis>,
+    pub peers: Vec<Listed>,
+    dir: PathBuf,
+    processes: Processes,
+    _claims: Claims,
+}
+
+pub async fn run(args: &Args) -> Result<()> {
+    match &args.command {
+        Some(Command::Add(add)) => return grow::add(add).await,
+        Some(Command::Recover(recover)) => return recover::run(recover).await,
+        None => {}
+    }
+    let mut signals = Signals::watch()?;
+    let Some(founded) = signals.until_stopped(Federation::found(args)).await else { return Ok(()) };
+    let mut federation = Federation::resume(args, founded?).await?;
+    let serve = async {
+        let height = federation.ready().await?;
+        let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
+        say!("ready at height {height}: {count} peers, listed in {}", list.display());
+        let deaths = async {
+            loop {
+                let (pid, death) = federation.processes.next_death().await;
+                // One that has been replaced is off the list before it is stopped.
+                if args.churn.is_none() || list::read(&federation.dir)?.iter().any(|peer| peer.pid == pid) {
+                    warn!("{death}");
+                }
+            }
+        };
+        match args.churn.filter(|_| count > 0) {
+            Some(percent) => {
+                tokio::select! { never = deaths => never, ended = grow::churn(&federation.dir, percent.into()) => ended }
+            }
+            None => deaths.await,
+        }
+    };
+    let result = signals.until_stopped(serve).await.unwrap_or(Ok(()));
+    federation.stop().await;
+    result
+}
+
+impl Federation {
+    /// Founds the federation if `args.dir` holds none, and starts its peers. If one cannot start, none does.
+    pub async fn start(args: &Args) -> Result<Self> {
+        Self::resume(args, Self::found(args).await?).await
+    }
+
+    /// Returns the federation's folder, locked, and any ports that were chosen for it. This may wait for another machine.
+    async fn found(args: &Args) -> Result<(PathBuf, Claims)> {
+        let dir = std::path::absolute(&args.dir)?;
+        fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
+        home::lock(&dir)?;
+        let mut claims = Claims::default();
+        // Only a federation that has run has this list, and one that has run is never founded over.
+        if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
+            found::found(args, &dir, &mut claims).await?;
+        }
+        Ok((dir, claims))
+    }
+
+    async fn resume(args: &Args, (dir, mut claims): (PathBuf, Claims)) -> Result<Self> {
+        let genesis = Arc::new(home::read_genesis(&dir)?);
+        found::check_flags(args, &dir, &genesis)?;
+
+        let (mut local, files) = (homes(&dir)?, [genesis.to_file(), genesis.to_front()]);
+        // A founder's folder that lacks its settings is damaged. A newcomer's was never finished, or its key never enrolled.
+        let found::Share { founders, machines, .. } = found::Share::read(&dir)?;
+        local.retain(|(number, home)| *number < founders || home.exists() && !grow::joining(home).exists());
+        let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
+        for (_, home) in &local {
+            home.check_genesis(&files)?;
+            peers.push(Listed::of(home, liars.contains(&BrokerId(home.settings()?.broker)))?);
+        }
+        process::stop_strays(local.iter().map(|(_, home)| home.dir()).collect()).await;
+        let mut ports = BTreeSet::new();
+        for peer in &peers {
+            ports.extend(
+                peer.home()
+                    .settings()?
+                    .free_ports()
+                    .with_context(|| format!("{} cannot start", peer.name))?,
+            );
+        }
+        claims.renew(&ports);
+
+        // The folders on other machines cannot be seen from here, and may hold bookings that these lack.
+        let vouched = if machines == 1 { vouch_for_copies(&peers, &genesis) } else { BTreeSet::new() };
+        let processes = Processes::default();
+        let mut federation = Self { genesis, peers, dir, processes, _claims: claims };
+        let started = federation.peers.iter_mut().try_for_each(|peer| {
+            let mut command = peer.command.clone();
+            command.extend(vouched.contains(&peer.name).then(|| "--trust-disk".into()));
+            peer.pid = federation.processes.start(&peer.name, &command, peer.home().log())?;
+            Ok(())
+        });
+        match started.and_then(|()| list::write(&federation.dir, &federation.peers)) {
+            Ok(()) => Ok(federation),
+            Err(error) => {
+                federation.stop().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Waits until a new block is certified, every shard can be read, and every live peer here is serving.
+    pub async fn ready(&mut self) -> Result<Height> {
+        let config = client::Config {
+            contacts: load::bench::contacts(&self.dir)?,
+            reader: Some(writer(&self.dir, 0)?),
+            ..client::Config::new(self.genesis.clone())
+        };
+        let mut ready = std::pin::pin!(ready::wait(config, &self.peers, self.processes.live()));
+        loop {
+            tokio::select! {
+                height = &mut ready => return height,
+                (_, death) = self.processes.next_death() => warn!("{death}"),
+                () = tokio::time::sleep(Duration::from_secs(30)) => warn!("still starting: `harborline status` says why"),
+            }
+            if self.processes.live().lock().is_empty() && !self.peers.is_empty() {
+                bail!("every peer stopped before the federation was ready");
+            }
+        }
+    }
+
+    /// Also stops the peers that were added since.
+    pub async fn stop(self) {
+        let mut added = homes(&self.dir).unwrap_or_default();
+        added.retain(|(_, home)| self.peers.iter().all(|peer| peer.data != home.data()));
+        tokio::join!(
+            self.processes.stop(),
+            process::stop_strays(added.iter().map(|(_, home)| home.dir()).collect())
+        );
+    }
+}
+
+/// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and goes on
+/// from there. If any is not, the copies may be backups that lack a booking.
+fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
+    // A peer whose data cannot be opened says why when it starts.
+    let doubt =
+        |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
+    let doubts: Vec<_> = peers.iter().map(doubt).collect::<Option<_>>().unwrap_or_default();
+    let copies: BTreeSet<_> =
+        doubts.into_iter().filter_map(|(name, doubt)| (doubt == Doubt::Copied).then_some(name)).collect();
+    if !copies.is_empty() {
+        say!(
+            "every peer's folder is a copy, so {} of {} get --trust-disk, for this start only. \
+             Whatever was booked after the copy was made is not in it",
+            copies.len(),
+            peers.len()
+        );
+    }
+    copies
+}
+
+fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {
+    ensure!((0.0..=100.0).contains(&percent), "--liars is a percentage, from 0 to 100");
+    let voters = genesis.registry().line();
+    let mut room = voters.iter().map(|each| f64::from(each.stake)).sum::<f64>() * percent / 100.0;
+    let fitting = voters.iter().rev().take_while(|each| {
+        room -= f64::from(each.stake);
+        room >= 0.0
+    });
+    let liars: BTreeSet<_> = fitting.map(|each| each.broker).collect();
+    if percent > 0.0 && liars.is_empty() {
+        warn!("no peer lies, since each broker has more than {percent}% of the stake: use more peers");
+    }
+    Ok(liars)
+}
