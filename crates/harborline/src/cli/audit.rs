@@ -163,11 +163,11 @@ fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
 
 pub fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     let mut keys = 0u64;
-    let count = |_| {
+    let mut count = |_| {
         keys += 1;
         Ok(())
     };
-    let front = snapshot::read(file, count)?;
+    let front = snapshot::read(file, &mut count)?;
     let later = match front.registry.closed_at() {
         Some(height) => format!("The log was closed at height {height}, so it can have no later write."),
         None => "The log is not closed there, so it may have later writes.".into(),

@@ -8,11 +8,21 @@ use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use client::Client;
 use client::export::{self, MAGIC};
+use futures::future::LocalBoxFuture;
 use proofs::Height;
 use proofs::row::Row;
 use tempfile::{NamedTempFile, tempfile_in};
 
-pub async fn export(client: &Client, min_height: Option<Height>, path: &Path) -> Result<()> {
+/// The future is boxed so that its loop over every row is compiled here, and not in a caller's less optimized crate.
+pub fn export<'a>(
+    client: &'a Client,
+    min_height: Option<Height>,
+    path: &'a Path,
+) -> LocalBoxFuture<'a, Result<()>> {
+    Box::pin(write(client, min_height, path))
+}
+
+async fn write(client: &Client, min_height: Option<Height>, path: &Path) -> Result<()> {
     home::check_absent(path)?;
     let folder = std::path::absolute(path)?.with_file_name("");
     let write = async {
@@ -30,8 +40,8 @@ pub async fn export(client: &Client, min_height: Option<Height>, path: &Path) ->
     }
 }
 
-/// See [`export::read`].
-pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<export::Front> {
+/// See [`export::read`]. This is not generic, so that it too is compiled here.
+pub fn read(path: &Path, found: &mut dyn FnMut(Row) -> Result<()>) -> Result<export::Front> {
     export::read(open(path)?, found)
 }
 

@@ -55,7 +55,7 @@ pub async fn check_export(client: &Client, file: &Path, read_back: &[Record], im
     let attempts = read_back.iter().flat_map(|record| &record.attempts);
     let mut expected: BTreeMap<_, _> = attempts.flat_map(|attempt| attempt.reads.clone()).collect();
     let mut unwritten = 0;
-    let compare = |row: Row| {
+    let mut compare = |row: Row| {
         unwritten += u64::from(row.position.height == Height(0));
         let read = expected.remove(row.key.as_str()).filter(|read| *read != value(&row));
         ensure!(
@@ -66,7 +66,7 @@ pub async fn check_export(client: &Client, file: &Path, read_back: &[Record], im
         );
         Ok(())
     };
-    snapshot::read(file, compare)?.verify(client.genesis(), Witnesses::Believed)?;
+    snapshot::read(file, &mut compare)?.verify(client.genesis(), Witnesses::Believed)?;
     expected.retain(|_, read| read.is_some());
     ensure!(expected.is_empty(), "the export lacks {:?}", expected.keys().next());
     ensure!(unwritten == imported, "the export has {unwritten} of the first rows");
