@@ -11,8 +11,8 @@ use proofs::bundle::{Bundle, Catalog};
 use proofs::pieces::Gathered;
 use proofs::registry::Topic;
 use proofs::{BadProof, CertifiedHeader, Epoch, Hash, Height};
-use protocol::archive::{self, Gathering, View};
-use protocol::message::{Answer, Question};
+use protocol::archive::{Gathering, View};
+use protocol::wire::{Answer, Question, archive};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use proofs::PeerKey;
-use protocol::message::Cannot;
+use protocol::wire::Cannot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::client::Core;

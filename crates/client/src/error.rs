@@ -8,7 +8,7 @@ use proofs::certificate::BlockId;
 use proofs::registry::Refusal;
 use proofs::transaction::{BadTransaction, WINDOW_BLOCKS};
 use proofs::{BadKey, BadProof, Height, Key};
-use protocol::message::Cannot;
+use protocol::wire::Cannot;
 
 use crate::Ticket;
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
 use proofs::{FederationId, Genesis, Hash, Height, Key};
-use protocol::message::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::time::Instant;
 
 use crate::ask::Pace;

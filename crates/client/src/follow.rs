@@ -18,7 +18,7 @@ use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Epoch, Height};
 use protocol::archive::Part;
-use protocol::message::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Question};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::Pace;

@@ -9,7 +9,7 @@ use proofs::pieces::Gathered;
 use proofs::registry::Topic;
 use proofs::{CertifiedHeader, Contact, Height, Shard};
 use protocol::archive::{ASKED_AT_ONCE, Part, Trail, View, survivors};
-use protocol::message::{Answer, Question};
+use protocol::wire::{Answer, Question};
 use tokio::time::Instant;
 
 use crate::Error;

@@ -1,4 +1,4 @@
-//! The holder's side of handing over what is left of former epochs. `protocol::archive::Handover` is the archivists' side.
+//! The holder's side of handing over what is left of former epochs. `protocol::wire::archive::Handover` is the archivists' side.
 //!
 //! One block is in memory at a time, and a block is read only if no quorum has rebuilt it, so liars alone cause no work.
 
@@ -15,8 +15,11 @@ use proofs::committee::Seats;
 use proofs::pieces::Share;
 use proofs::{Height, Leaf, PeerKey, Shard};
 use protocol::Stored;
-use protocol::archive::{self, ASKED_AT_ONCE, Handover, Leaves, Part, Remnant, Trail, View, Volume};
-use protocol::message::{Answer, Cannot, Question};
+use protocol::archive::{self, ASKED_AT_ONCE, Leaves, Part, Trail, View};
+use protocol::storage::archive::Volume;
+use protocol::wire;
+use protocol::wire::archive::{Handover, Remnant};
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
@@ -217,7 +220,7 @@ impl Holder<'_> {
         let view =
             self.core.vault(bundle.vault(self.core.settings().shards), self.core.deadline()).await.ok()?;
         let (heirs, question) =
-            (self.heirs_in(&view), archive::Question::Former { block, with_pieces: false });
+            (self.heirs_in(&view), wire::archive::Question::Former { block, with_pieces: false });
         let answers =
             join_all(heirs.iter().map(|it| self.ask(it, Question::Archive(question), ANSWER_TIME_MAX)));
         let answers = heirs.iter().zip(answers.await);

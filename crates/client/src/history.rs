@@ -13,8 +13,8 @@ use proofs::read::{HistoryProof, ProvenHistory};
 use proofs::row::Row;
 use proofs::transaction::TransactionId;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
-use protocol::keeper::{self, At};
-use protocol::message::{Answer, Cannot, Question};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, Cannot, Question, keeper};
 use tokio::time::Instant;
 
 use crate::ask::Pace;

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use proofs::read::KnownRuns;
 use proofs::registry::Topic;
 use proofs::{Contact, Shard, Shards};
-use protocol::message::Cannot;
+use protocol::wire::Cannot;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 

@@ -13,8 +13,8 @@ use proofs::bundle::Catalog;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Contact, Epoch, Height, Leaf};
-use protocol::message::{Answer, Cannot, Question};
 use protocol::seconding::{self, Seconding};
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;

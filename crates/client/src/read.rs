@@ -9,9 +9,10 @@ use proofs::codec::List;
 use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
 use proofs::row::Row;
 use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
-pub use protocol::keeper::At;
-use protocol::keeper::{Answer, Question};
-use protocol::message::{self, Cannot};
+use protocol::wire;
+use protocol::wire::Cannot;
+pub use protocol::wire::keeper::At;
+use protocol::wire::keeper::{Answer, Question};
 use tokio::time::Instant;
 
 use crate::ask::{EXCUSES_MAX, GRACE, Pace};
@@ -268,8 +269,8 @@ impl Core {
         let (mut at, mut is_second_try) = (at, false);
         loop {
             let ask = |from: Arc<Remote>| async move {
-                let reply = self.ask(&from, message::Question::Keeper(question(at))).await?;
-                let message::Answer::Keeper(answer) = reply.answer else {
+                let reply = self.ask(&from, wire::Question::Keeper(question(at))).await?;
+                let wire::Answer::Keeper(answer) = reply.answer else {
                     return Err(Trouble::OFF_THE_POINT);
                 };
                 let height = height_of(&answer).ok_or(Trouble::OFF_THE_POINT)?;

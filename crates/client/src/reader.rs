@@ -7,7 +7,7 @@ use links::{Lane, Links};
 use parking_lot::Mutex;
 use proofs::pass::Pass;
 use proofs::{FederationId, PeerKey, SecretKey, codec};
-use protocol::message::Message;
+use protocol::wire::Message;
 
 /// Only real peers ask who reads, so only the real network shows the pass.
 #[derive(Default)]

@@ -15,8 +15,8 @@ use proofs::succession::Handed;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Epoch, FederationId, Height, codec};
 use protocol::archive::Part;
-use protocol::message::{Answer, Question};
 use protocol::recovery::open_inherited;
+use protocol::wire::{Answer, Question};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 

@@ -9,7 +9,7 @@ use proofs::outcome::Receipt;
 use proofs::registry::{Action, Card, Invitation, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Key, PeerId, PeerKey, Writer};
-use protocol::message::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::time::{Instant, timeout};
 
 use crate::ask::Pace;

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
-use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 

@@ -9,7 +9,7 @@ use proofs::read::{ListProof, ProvenRow};
 use proofs::row::Path;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height, Key};
-use protocol::keeper::At;
+use protocol::wire::keeper::At;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;

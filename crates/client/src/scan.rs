@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::row::Row;
 use proofs::{CertifiedHeader, Height};
-use protocol::keeper::{Answer, At, Question};
+use protocol::wire::keeper::{Answer, At, Question};
 use tokio::time::Instant;
 
 use crate::ask::Pace;

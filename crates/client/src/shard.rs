@@ -8,8 +8,10 @@ use proofs::registry::{Registry, Topic};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::{BadProof, CertifiedHeader, Key, Shard};
-use protocol::keeper::{self, At};
-use protocol::message::{Answer, Question};
+use protocol::keeper;
+use protocol::wire;
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, Question};
 use tokio::time::Instant;
 
 use crate::ask::{EXCUSES_MAX, Pace};
@@ -39,15 +41,16 @@ impl Client {
             let (after, mut last, mut all) = (proof.entry.folded.height, proof.entry.head, Vec::new());
             while last.height > after {
                 let check = |answer| match answer {
-                    keeper::Answer::Runs { before, runs } if !runs.is_empty() => {
+                    wire::keeper::Answer::Runs { before, runs } if !runs.is_empty() => {
                         let leads_there = runs.iter().fold(before, |link, run| run.link(link)) == last;
                         BadProof::unless(leads_there, "those are not the shard's runs")
                             .map(|()| (before, runs))
                     }
                     _ => Err(BadProof("it sent no runs")),
                 };
-                let (before, runs) =
-                    core.copy(shard, keeper::Question::Runs { shard, after, last }, deadline, check).await?;
+                let (before, runs) = core
+                    .copy(shard, wire::keeper::Question::Runs { shard, after, last }, deadline, check)
+                    .await?;
                 all.splice(..0, runs.into_iter().filter(|run| run.height() > after));
                 last = before;
             }
@@ -62,14 +65,19 @@ impl Client {
         persist(deadline, || async {
             let tree = core.newest_entry(shard, deadline).await?.entry.tree;
             let check = |answer| match answer {
-                keeper::Answer::Chunk(chunk) => {
+                wire::keeper::Answer::Chunk(chunk) => {
                     let chunk = chunk.check(tree, after)?;
                     BadProof::unless(keeper::is_ample(&chunk), "the chunk is cut short").map(|()| chunk)
                 }
                 _ => Err(BadProof("it sent no chunk")),
             };
-            core.copy(shard, keeper::Question::Chunk { shard, tree, after: after.cloned() }, deadline, check)
-                .await
+            core.copy(
+                shard,
+                wire::keeper::Question::Chunk { shard, tree, after: after.cloned() },
+                deadline,
+                check,
+            )
+            .await
         })
         .await
     }
@@ -92,9 +100,9 @@ impl Core {
     async fn copy<T>(
         &self,
         shard: Shard,
-        question: keeper::Question,
+        question: wire::keeper::Question,
         deadline: Instant,
-        check: impl Fn(keeper::Answer) -> Result<T, BadProof>,
+        check: impl Fn(wire::keeper::Answer) -> Result<T, BadProof>,
     ) -> Result<T, Error> {
         let (question, check) = (&question, &check);
         let ask = |from: Arc<Remote>| async move {

@@ -8,7 +8,7 @@ use proofs::read::{KeyRange, ListProof, ProvenChanges, Scan, Watched};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Folder, Height, Key};
-use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
+use protocol::wire::keeper::{Answer, Question, WATCH_PATIENCE};
 
 use crate::ask::Pace;
 use crate::{At, Client, Error, Listing, Place, Trouble};

@@ -13,7 +13,7 @@ use proofs::codec::List;
 use proofs::outcome::{OutcomeProof, Receipt};
 use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
-use protocol::message::{Advance, Message, Submission, TurnedBack};
+use protocol::wire::{Advance, Message, Submission, TurnedBack};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::bundle::{Bundle, Catalog};
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
-use protocol::message::{Answer, Question};
+use protocol::wire::{Answer, Question};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 

@@ -12,8 +12,8 @@ use proofs::read::{ChangesProof, Watched};
 use proofs::row::Row;
 use proofs::transaction::Transaction;
 use proofs::{CertifiedHeader, Height, Key};
-use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
-use protocol::message::Cannot;
+use protocol::wire::Cannot;
+use protocol::wire::keeper::{Answer, Question, WATCH_PATIENCE};
 use tokio::time::Instant;
 
 use crate::ask::Pace;

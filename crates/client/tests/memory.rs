@@ -15,8 +15,8 @@ use proofs::outcome::OutcomeProof;
 use proofs::read::ReadProof;
 use proofs::row::Row;
 use proofs::{Epoch, Height, Value};
-use protocol::message::{Advance, Answer, Question};
-use protocol::{Message, keeper};
+use protocol::Message;
+use protocol::wire::{Advance, Answer, Question, keeper};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 

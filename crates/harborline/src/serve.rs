@@ -102,7 +102,7 @@ async fn serve(
 ) -> Result<()> {
     let mut signals = Signals::watch()?;
     let secret = SecretKey::from_seed(secrets.identity);
-    let options = protocol::node::Options {
+    let options = protocol::runtime::Options {
         contacts: settings.contacts()?,
         pin: home.pin()?,
         witness: Some(VotingSecret::from_seed(secrets.voting)),

@@ -11,10 +11,10 @@ use proofs::erasure::Code;
 use proofs::genesis::Founding;
 use proofs::pass::Pass;
 use proofs::{Epoch, Genesis, Height, Round};
-use protocol::effect::{Disk, SyncId};
 use protocol::keeper::Lane;
-use protocol::message::Message;
-use protocol::record::{Record, Shelved};
+use protocol::runtime::{Disk, SyncId};
+use protocol::storage::{Record, Shelved};
+use protocol::wire::Message;
 use store::{Files, Simulated, Store};
 
 use crate::history::{HISTORY, TIP};

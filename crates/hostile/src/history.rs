@@ -10,9 +10,8 @@ use proofs::genesis::Settings;
 use proofs::pieces::{Coded, Gathered};
 use proofs::{CertifiedHeader, Key, PeerKey, Round, Shard};
 use protocol::dissemination::Sealed;
-use protocol::keeper::Feed;
-use protocol::message::{Message, SeatMessage};
-use protocol::seat::{Content, Proposal};
+use protocol::wire::keeper::Feed;
+use protocol::wire::{Content, Message, Proposal, SeatMessage};
 
 pub const TIP: u64 = 6;
 /// A key that was written, folded and written again. Its folder holds two more.

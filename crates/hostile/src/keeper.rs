@@ -10,9 +10,11 @@ use proofs::read::{
     ChangesProof, HistoryProof, KeyRange, KnownRuns, ListProof, ReadProof, Scan, ScanProof, Stretch, Watched,
 };
 use proofs::{Height, PeerId, PeerKey, Time};
-use protocol::keeper::{Answer, At, Effect, Feed, Input, Keeper, Lane, MemoryDisk, Question};
-use protocol::message::{self as wire, AskId, Message};
-use protocol::time::{Now, Tick, ms};
+use protocol::keeper::{Effect, Input, Keeper, Lane, MemoryDisk};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::wire;
+use protocol::wire::keeper::{Answer, At, Feed, Question};
+use protocol::wire::{AskId, Message};
 
 use crate::history::{HISTORY, KEY, TIP, key};
 use crate::script;

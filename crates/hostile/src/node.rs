@@ -13,13 +13,14 @@ use proofs::codec::List;
 use proofs::registry::{Action, Decree, Order, Terms, Topic};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
-use protocol::archive::{self, Parcel, Volume};
 use protocol::ledger::{Gap, Patch};
-use protocol::mempool::{Part, Taken};
-use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
-use protocol::seat::Proposal;
-use protocol::time::{Now, Tick, ms};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::storage::archive::Volume;
+use protocol::wire::archive::Parcel;
+use protocol::wire::{
+    Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Submission, Taken, TurnedBack, archive,
+};
 use protocol::{Effect, Effects, Node};
 use store::{Simulated, Store};
 
@@ -318,7 +319,7 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
-        SeatMessage::Abstaining { epoch, doubt: protocol::resume::Doubt::Copied },
+        SeatMessage::Abstaining { epoch, doubt: protocol::storage::Doubt::Copied },
     ];
     let submission = Submission { transaction, insist: true };
     let others = [

@@ -5,7 +5,7 @@ use fixtures::Log;
 use harborline_hostile::TARGETS;
 use proofs::codec::encode;
 use proofs::{Hash, Protocol};
-use protocol::record::{Record, Shelved};
+use protocol::storage::{Record, Shelved};
 
 const PINNED: &str = "tests/encodings.txt";
 
@@ -41,7 +41,7 @@ fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
     let votes = log.sealed(7).votes;
     let records = [
         Record::Complete,
-        Record::Doubted(protocol::resume::Doubt::Lost),
+        Record::Doubted(protocol::storage::Doubt::Lost),
         Record::Floor(proofs::Height(7)),
         Record::Vote(votes.statement),
         Record::Certificate(votes),

@@ -6,11 +6,10 @@ use fixtures::{Log, found, secret, settings};
 use proofs::body::Runs;
 use proofs::genesis::Settings;
 use proofs::{Height, SealedHeader};
-use protocol::effect::Effect;
-use protocol::keeper::Feed;
-use protocol::message::{Answer, AskId, Message, Question};
-use protocol::node::{Config, Input};
-use protocol::time::{Now, Tick, ms};
+use protocol::node::{Config, Effect, Input};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::wire::keeper::Feed;
+use protocol::wire::{Answer, AskId, Message, Question};
 use protocol::{Effects, Node};
 use store::{Simulated, Store};
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use proofs::PeerKey;
-use protocol::message::AskId;
+use protocol::wire::AskId;
 
 /// A question is forgotten only once this many later ones are unanswered too.
 const QUESTIONS_KEPT: usize = 1 << 15;

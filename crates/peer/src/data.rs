@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use links::CannotListen;
 use proofs::{CertifiedHeader, FederationId, Genesis, PeerKey, SecretKey};
-use protocol::effect::Disk;
-use protocol::record::{Record, Shelved};
 use protocol::recovery::{LastBlocks, Salvage};
-use protocol::resume::Doubt;
+use protocol::runtime::Disk;
+use protocol::storage::{Doubt, Record, Shelved};
 use protocol::{Stored, keeper};
 use store::{CannotOpen, Directory, Files, Store};
 

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use protocol::message::{Answer, Message, Question, SeatMessage};
+use protocol::wire::{Answer, Message, Question, SeatMessage};
 
 use crate::Status;
 

@@ -17,8 +17,8 @@ use proofs::pool::Pool;
 use proofs::registry::Presence;
 use proofs::{CertifiedHeader, Genesis, Height, Protocol, SecretKey, Shard};
 use protocol::keeper::Progress;
-use protocol::node;
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
+use protocol::{node, runtime};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -56,7 +56,7 @@ pub struct Config {
     pub lies: Option<protocol::liar::Habits>,
     /// Whether keys that are not enrolled may read from it too.
     pub answers_strangers: bool,
-    pub options: node::Options,
+    pub options: runtime::Options,
 }
 
 #[derive(Clone, Debug)]
@@ -167,7 +167,7 @@ impl Peer {
     /// Tells the log that this peer is going, and waits a little for that to be saved. It goes on working meanwhile.
     pub async fn leave(&self) {
         self.shared.roles().post.node.put(Rank::Own, node::Input::Leave);
-        let is_counted_on = |own: Arc<node::Enrolled>| matches!(own.entry.presence, Presence::Present(_));
+        let is_counted_on = |own: Arc<runtime::Enrolled>| matches!(own.entry.presence, Presence::Present(_));
         let said = async {
             while self.status().node.enrolled.is_some_and(is_counted_on) {
                 tokio::time::sleep(LEAVING_TIME_MAX / 100).await;

@@ -11,8 +11,8 @@ use links::{Caller, Event, Fault, Lane, Links};
 use parking_lot::Mutex;
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
-use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
-use protocol::{keeper, node};
+use protocol::wire::{Answer, Cannot, Message, Question, TurnedBack};
+use protocol::{keeper, node, wire};
 use tokio::sync::Semaphore;
 
 use crate::asked::Asked;
@@ -193,8 +193,9 @@ impl Post {
         let rank = if is_known || caller.is_some() { rank } else { Rank::Strangers };
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
-                if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
-                    message
+                if let Message::Ask {
+                    question: Question::Keeper(wire::keeper::Question::Chunk { .. }), ..
+                } = message
                 {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
@@ -294,7 +295,7 @@ mod tests {
     use links::{Config, Listener};
     use proofs::genesis::Settings;
     use proofs::{Contact, Hash, Height, SecretKey};
-    use protocol::message::AskId;
+    use protocol::wire::AskId;
 
     use super::*;
 

@@ -15,7 +15,7 @@ use proofs::pass::Pass;
 use proofs::pool::Pool;
 use proofs::registry::{Registry, Topic};
 use proofs::{BrokerId, Height, PeerKey};
-use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question};
 use protocol::{Stored, node};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;

@@ -12,12 +12,11 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use proofs::{Genesis, Time};
 use protocol::Stored;
-use protocol::effect::{Disk, Effect, Effects, Job, Urgency};
 use protocol::keeper::{self, Keeper};
 use protocol::liar::Liar;
-use protocol::message::Message;
-use protocol::node::{self, Node};
-use protocol::time::{Now, Tick};
+use protocol::node::{self, Effect, Effects, Job, Node};
+use protocol::runtime::{Disk, Now, Tick, Urgency};
+use protocol::wire::Message;
 use store::Store;
 
 use crate::data::{Data, open_retired};

@@ -13,7 +13,7 @@ use proofs::pass::Pass;
 use proofs::registry::{self, Action, Broker, Card, NewRoot, Order, Registry, Voter};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Contact, FederationId, Genesis, Height, PeerId, SecretKey, Shards, Time, codec};
-use protocol::message::{AskId, Message, Question, Submission};
+use protocol::wire::{AskId, Message, Question, Submission};
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};

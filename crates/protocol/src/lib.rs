@@ -3,30 +3,35 @@
 //! Time and messages come in as arguments and [`Effects`] go out, so the same code runs in a real peer and,
 //! from a seed, in the simulator. A [`Node`] follows the log and takes its turns in a seat; a
 //! [`keeper`] holds rows beside it.
+//!
+//! A module uses only those on lower lines, or to its right:
+//!
+//! ```text
+//! liar  node                      the only modules that name every role
+//! recovery  archive  seat  keeper  mempool  dissemination  consensus
+//! runtime                         time, effects, and the context in which a role runs
+//! recent  seconding  wire         every message, and the proofs of height that go with answers
+//! storage                         what is kept on disk
+//! ledger  agreement               how a block is decided, and which votes are allowed
+//! ```
 
 pub mod agreement;
 pub mod archive;
-mod chain;
 pub mod consensus;
 pub mod dissemination;
-pub mod effect;
 pub mod keeper;
 pub mod ledger;
 pub mod liar;
 pub mod mempool;
-pub mod message;
 pub mod node;
 pub mod recent;
-pub mod record;
 pub mod recovery;
-pub mod resume;
+pub mod runtime;
 pub mod seat;
 pub mod seconding;
-pub mod time;
-mod vote_checker;
+pub mod storage;
+pub mod wire;
 
-pub use chain::Stored;
-pub use effect::{Effect, Effects};
-pub use message::Message;
-pub use node::Node;
-pub use vote_checker::VoteChecker;
+pub use node::{Effect, Effects, Node};
+pub use storage::{Stored, VoteChecker};
+pub use wire::Message;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use proofs::log::{ConsistencyProof, Subtree};
 use proofs::{CertifiedHeader, Hash, Height};
 
-use crate::message::Advance;
+use crate::wire::Advance;
 
 const HEADERS_MAX: usize = 320;
 

@@ -15,7 +15,7 @@ use proofs::committee::QUORUM;
 use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Contact, Epoch, PeerKey, Round};
 
-use crate::message::Advance;
+use crate::wire::Advance;
 
 /// How long those who are asked get to answer.
 pub const PATIENCE: Duration = Duration::from_millis(1500);

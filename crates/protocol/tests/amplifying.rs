@@ -1,7 +1,7 @@
 //! A small message must not cost its receiver a great deal.
 
 use fixtures::Log;
-use harborline_protocol::keeper::Feed;
+use harborline_protocol::wire::keeper::Feed;
 use proofs::codec::{List, encoded_len};
 use proofs::read::{HolderProof, ReadProof, View};
 use proofs::registry::Decree;

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
-use harborline_protocol::effect::{Disk, Effect};
-use harborline_protocol::keeper::Feed;
 use harborline_protocol::ledger::{Gap, Patch, Sources};
-use harborline_protocol::message::{Message, SeatMessage};
-use harborline_protocol::node::{Config, Input};
-use harborline_protocol::record::Record;
-use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::node::{Config, Effect, Input};
+use harborline_protocol::runtime::{Disk, Now, Tick, ms};
+use harborline_protocol::storage::Record;
+use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::{Message, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;

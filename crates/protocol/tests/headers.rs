@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
-use harborline_protocol::effect::Effect;
-use harborline_protocol::keeper::Feed;
-use harborline_protocol::message::{Answer, AskId, Message, Question};
-use harborline_protocol::node::{Config, Input};
-use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::node::{Config, Effect, Input};
+use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::{Answer, AskId, Message, Question};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;

@@ -6,10 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
-use harborline_protocol::archive::{self, FormerBlock, Leaves, Page, Part, Trail, Volume};
+use harborline_protocol::archive::{Leaves, Part, Trail};
 use harborline_protocol::keeper::{Change, Disk as _, MemoryDisk, Save};
-use harborline_protocol::record::{Record, Shelf};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
+use harborline_protocol::storage::archive::{Page, Volume};
+use harborline_protocol::storage::{Record, Shelf, archive};
+use harborline_protocol::wire::archive::FormerBlock;
 use proofs::bundle::{BLANK, Bundle, Contents};
 use proofs::certificate::{Aggregate, BlockId, Motion};
 use proofs::codec::{List, decode, encode};

@@ -15,9 +15,8 @@ use proofs::table::EntryProof;
 use proofs::transaction::Offer;
 use proofs::tree::Tree;
 use proofs::{BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards};
-use protocol::archive;
 use protocol::keeper::Disk as _;
-use protocol::message::{Answer, Message, Question, Submission};
+use protocol::wire::{Answer, Message, Question, Submission, archive};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 

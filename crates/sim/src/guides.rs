@@ -23,8 +23,7 @@ use proofs::{
     CertifiedHeader, Contact, Epoch, Genesis, Hash, Header, Height, Key, Leaf, PeerKey, Round, SealedHeader,
     Shard, Shards, Time,
 };
-use protocol::keeper;
-use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage, keeper};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 

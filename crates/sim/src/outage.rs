@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofs::PeerKey;
 use proofs::certificate::Motion;
-use protocol::message::{Message, SeatMessage};
+use protocol::wire::{Message, SeatMessage};
 use tokio::time::sleep;
 
 use crate::network::Place;

@@ -17,9 +17,10 @@ use proofs::run::Run;
 use proofs::{
     CertifiedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, SealedHeader, Shard, Shards, Time,
 };
-use protocol::keeper::{self, At, Effect, Input, Keeper, Lane, import, in_order};
-use protocol::message::{Answer, AskId, Message, Question, SeatMessage};
-use protocol::time::{Now, Tick, ms};
+use protocol::keeper::{Effect, Input, Keeper, Lane, import, in_order};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, AskId, Message, Question, SeatMessage, keeper};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value as Json;
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode};
 use proofs::{Epoch, FederationId, Height, Shard};
-use protocol::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Page, Volume};
 
 use crate::Files;
 use crate::checksum::{seal, unseal};

@@ -16,7 +16,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
-use protocol::record::{Shelf, Shelved};
+use protocol::storage::{Shelf, Shelved};
 
 use crate::Files;
 use crate::archive::Volumes;
@@ -136,7 +136,7 @@ impl Shelf for Reader {
         if let Shelved::Roster(roster) = self.find(Title::Roster(epoch))? { Some(*roster) } else { None }
     }
 
-    fn archive(&self) -> &dyn protocol::archive::Disk {
+    fn archive(&self) -> &dyn protocol::storage::archive::Disk {
         &self.archive
     }
 

@@ -14,9 +14,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::{Epoch, FederationId, Genesis, Height, PeerKey, codec};
 use protocol::Stored;
-use protocol::effect::{Disk, SyncId};
-use protocol::record::{Record, Shelf, Shelved};
-use protocol::resume::Doubt;
+use protocol::runtime::{Disk, SyncId};
+use protocol::storage::{Doubt, Record, Shelf, Shelved};
 
 use crate::journal::Journal;
 use crate::note::{Found, Note, Stamp};

@@ -13,11 +13,10 @@ use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
 use proofs::{Epoch, FederationId, Hash, Header, Height, Leaf, Round, SealedHeader, Time};
 use protocol::Stored;
-use protocol::effect::{Disk, SyncId};
 use protocol::keeper::MemoryDisk;
-use protocol::record::{Record, Shelved};
 use protocol::recovery::Salvage;
-use protocol::resume::Doubt;
+use protocol::runtime::{Disk, SyncId};
+use protocol::storage::{Doubt, Record, Shelved};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -11,7 +11,7 @@ use proofs::codec::List;
 use proofs::transaction::{BadTransaction, TransactionId};
 use proofs::{FederationId, Hash, Height};
 use protocol::Message;
-use protocol::message::{Answer, Cannot, Question, TurnedBack};
+use protocol::wire::{Answer, Cannot, Question, TurnedBack};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};

@@ -17,8 +17,8 @@ use proofs::claims::{
 };
 use proofs::codec::List;
 use proofs::{BrokerId, Height};
-use protocol::message::Question;
-use protocol::{Message, keeper};
+use protocol::Message;
+use protocol::wire::{Question, keeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;

@@ -11,8 +11,8 @@ use proofs::genesis::{Founding, Settings};
 use proofs::registry::{self, Card, Namespace, Order, Peer, Registry, Sharing, Voter};
 use proofs::{BrokerId, Contact, Genesis, Hash, Height, Key, PeerKey, SecretKey, Shards, Time, Value, codec};
 use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
-use protocol::time::{Now, Tick};
-use protocol::{Effect, Effects, Message, Node, node};
+use protocol::runtime::{Now, Tick};
+use protocol::{Effect, Effects, Message, Node, node, runtime};
 use store::{Simulated, Store};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -208,7 +208,7 @@ impl Federation {
             voting: Some(voting(number)),
             entropy: Hash::of("entropy", &number).0,
             trust_disk: false,
-            options: node::Options { witness: Some(witness(number)), ..Default::default() },
+            options: runtime::Options { witness: Some(witness(number)), ..Default::default() },
         };
         let (mut effects, mut kept) = (Effects::default(), Vec::new());
         let mut node = Node::start(self.now(), config, journal, store.shelf(), &mut effects);

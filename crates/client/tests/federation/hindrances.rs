@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use harborline_client::{Client, Config, Watched};
 use proofs::Height;
-use protocol::message::{Answer, AskId, Cannot, Question};
-use protocol::{Message, keeper};
+use protocol::Message;
+use protocol::wire::{Answer, AskId, Cannot, Question, keeper};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 

@@ -10,7 +10,7 @@ use proofs::log::ConsistencyProof;
 use proofs::provenance::Witnesses;
 use proofs::{Contact, Epoch, Header, Height, Leaf, PeerKey, SealedHeader, codec};
 use protocol::Message;
-use protocol::message::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Question};
 
 use crate::harness::{Federation, PEERS, Wire, get, peer_key, put};
 

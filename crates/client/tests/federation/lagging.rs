@@ -6,8 +6,8 @@ use harborline_client::{Booked, Booking, Broker, Won};
 use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
-use protocol::keeper::{self, At};
-use protocol::message::Question;
+use protocol::wire::keeper::At;
+use protocol::wire::{Question, keeper};
 
 use crate::harness::{Federation, booking, get, key, put, value};
 

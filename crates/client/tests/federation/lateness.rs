@@ -8,7 +8,7 @@ use harborline_client::{Client, Error};
 use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
-use protocol::message::{Answer, Question};
+use protocol::wire::{Answer, Question};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, broker_of, key, put};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use harborline_client::{At, Client, Config, Error};
 use parking_lot::Mutex;
 use proofs::{Height, Position, codec};
-use protocol::message::{Answer, Question};
-use protocol::{Message, keeper};
+use protocol::Message;
+use protocol::wire::{Answer, Question, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, PEERS, Wire, broker_of, get, key, put, spoil, value};

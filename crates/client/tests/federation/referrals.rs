@@ -10,7 +10,7 @@ use proofs::codec::List;
 use proofs::outcome::Outcomes;
 use proofs::{Contact, Hash, Height, PeerKey, Time, codec};
 use protocol::Message;
-use protocol::message::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Question};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, peer_key};

@@ -10,8 +10,8 @@ use proofs::registry::{Card, Order};
 use proofs::transaction::Read;
 use proofs::{BrokerId, Height, SecretKey};
 use protocol::Message;
-use protocol::keeper::{self, At};
-use protocol::message::{Answer, AskId, Cannot, Question, TurnedBack};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, AskId, Cannot, Question, TurnedBack, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, root_of, spoil, value, won};

@@ -10,8 +10,8 @@ use harborline_client::{Booked, Broker, Client, Config, Error, Won};
 use proofs::registry::{Card, Excerpt, Order, Topic};
 use proofs::{BrokerId, Hash, Height, SecretKey, codec};
 use protocol::Message;
-use protocol::keeper::{self, At};
-use protocol::message::{Advance, Answer, Question};
+use protocol::wire::keeper::At;
+use protocol::wire::{Advance, Answer, Question, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value};

@@ -12,7 +12,7 @@ use proofs::registry::{Order, Topic};
 use proofs::transaction::TransactionId;
 use proofs::{BrokerId, Hash, Height, PeerId, Writer};
 use protocol::Message;
-use protocol::message::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, PEERS, booking, put, root_of, spoil};

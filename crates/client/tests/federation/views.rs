@@ -10,7 +10,7 @@ use proofs::provenance::Witnesses;
 use proofs::registry::{Action, Decree, Resolution};
 use proofs::{BadProof, BrokerId, Height};
 use protocol::Message;
-use protocol::message::Answer;
+use protocol::wire::Answer;
 
 use crate::doors::{DAY, Dock, area, desk_of, place, time};
 use crate::harness::{put, root_of};

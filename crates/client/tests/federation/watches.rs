@@ -9,8 +9,8 @@ use harborline_client::{Client, Error, Watch, Witness};
 use proofs::read::Watched;
 use proofs::{Height, Value};
 use protocol::Message;
-use protocol::keeper::Question::Changes;
-use protocol::message::{Answer, Cannot, Question};
+use protocol::wire::keeper::Question::Changes;
+use protocol::wire::{Answer, Cannot, Question};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, key, put, value};

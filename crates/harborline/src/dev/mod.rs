@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use proofs::{BrokerId, Genesis, Height, SecretKey};
-use protocol::resume::Doubt;
+use protocol::storage::Doubt;
 
 pub use self::grow::Grower;
 pub use self::list::Listed;

@@ -15,7 +15,7 @@ use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
 use protocol::Stored;
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
 use tokio::time::sleep;
 
 use super::handover::hand_over;

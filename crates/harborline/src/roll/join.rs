@@ -15,7 +15,7 @@ use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
 use proofs::registry::{Card, Name, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
-use protocol::message::{Advance, Answer, AskId, Message, Question};
+use protocol::wire::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
 
 use super::code::{self, Code};

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofs::genesis::Settings;
 use proofs::registry::{Entry, Order, Refusal, Topic, Vault};
 use proofs::{Epoch, Height, PeerId, PeerKey, Shard};
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -202,8 +202,8 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
 mod tests {
     use fixtures::{Log, secret};
     use proofs::pieces::Share;
-    use protocol::effect::Disk;
-    use protocol::record::Shelved;
+    use protocol::runtime::Disk;
+    use protocol::storage::Shelved;
     use store::{Directory, Store};
 
     use super::*;

@@ -10,7 +10,7 @@ use links::{Event, Lane, Links};
 use proofs::codec::{self, List};
 use proofs::transaction::{self, BadTransaction, Offer, Part, Transaction};
 use proofs::{FederationId, Genesis, Hash, Height, PeerId, SecretKey};
-use protocol::message::{Message, Submission, TurnedBack};
+use protocol::wire::{Message, Submission, TurnedBack};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

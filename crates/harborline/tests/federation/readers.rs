@@ -10,8 +10,8 @@ use proofs::codec::{self, List};
 use proofs::pass::Pass;
 use proofs::read::Watched;
 use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
-use protocol::keeper::{self, At};
-use protocol::message::{Answer, AskId, Cannot, Message, Question};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, AskId, Cannot, Message, Question, keeper};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -91,14 +91,14 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
     ];
     let of_others = [
         Question::Share(CertifiedHeader::genesis(genesis).id()),
-        Question::Archive(protocol::archive::Question::Former {
+        Question::Archive(protocol::wire::archive::Question::Former {
             block: CertifiedHeader::genesis(genesis).id(),
             with_pieces: true,
         }),
         Question::Inherited(CertifiedHeader::genesis(genesis).id()),
         Question::Feed { height: Height(1), shards: List::first_of([shard]) },
-        Question::Archive(protocol::archive::Question::Contents(Bundle::Snapshot(shard, Height(1)))),
-        Question::Archive(protocol::archive::Question::Pieces {
+        Question::Archive(protocol::wire::archive::Question::Contents(Bundle::Snapshot(shard, Height(1)))),
+        Question::Archive(protocol::wire::archive::Question::Pieces {
             bundle: Bundle::Epoch(Epoch(1)),
             first: 0,
             count: 1,
@@ -119,7 +119,7 @@ fn a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_blo
     federation.resume();
     let mut block = genesis.predecessor().unwrap().last.id();
     block.root = Hash::ZERO;
-    let question = Question::Archive(protocol::archive::Question::Former { block, with_pieces: true });
+    let question = Question::Archive(protocol::wire::archive::Question::Former { block, with_pieces: true });
     let runtime = Runtime::new().unwrap();
     let _inside = runtime.enter();
     let [sound, unsure] = ["p0", "p1"].map(|name| {

@@ -21,7 +21,7 @@ use proofs::registry::{Missing, Post, Topic, Vault};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
 use protocol::Stored;
-use protocol::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Page, Volume};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use store::{Directory, Store, Volumes};

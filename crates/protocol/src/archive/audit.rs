@@ -11,10 +11,11 @@ use proofs::{Contact, PeerKey};
 
 use super::fill::are_whole;
 use super::view::View;
-use super::{Pieces, Question, fetch};
-use crate::message::AskId;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use super::{Host, fetch};
+use crate::runtime::{Context, Tick, ms};
+use crate::storage::archive::Pieces;
+use crate::wire::AskId;
+use crate::wire::archive::Question;
 
 /// A holder that is busy or restarting is asked this often, this far apart.
 const TRIES: u8 = 3;
@@ -31,7 +32,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub fn new(cx: &mut Context, id: AskId, view: &View, catalog: Arc<Catalog>) -> Self {
+    pub fn new(cx: &mut Context<impl Host>, id: AskId, view: &View, catalog: Arc<Catalog>) -> Self {
         let items = cx.pick(catalog.stripes()).expect("a bundle has a stripe").clone();
         let holders =
             view.vault.posts.iter().filter(|post| !post.is_relieved && view.holds(post, catalog.bundle()));
@@ -41,7 +42,7 @@ impl Audit {
     }
 
     /// The places that have failed, once that is known.
-    pub fn advance(&mut self, cx: &mut Context) -> Option<Seats> {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>) -> Option<Seats> {
         let is_over = self.doubted.is_empty() || cx.is_time(self.ask_at) && self.tries == TRIES;
         if !is_over && cx.is_time(self.ask_at) {
             (self.tries, self.ask_at) = (self.tries + 1, cx.wake_by(cx.now.tick + PATIENCE));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofs::{Contact, PeerKey};
 
 use super::former::ASKED_AT_ONCE;
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
 
 /// How long a few that are silent keep the next few from being asked.
 pub const PACE: Duration = ms(1000);

@@ -14,18 +14,16 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height, PeerId, Shard};
 
 use super::audit::Audit;
-use super::disk::{Disk, Page, Volume};
 use super::fill::Step;
 use super::leftovers::thin;
-use super::snapshot::Commission;
 use super::tasks::{Held, Holdings, Left, Tasks};
 use super::view::View;
-use super::{Done, Tools};
-use crate::effect::{Effect, Urgency};
+use super::{Done, Host, Tools};
 use crate::keeper;
+use crate::keeper::Commission;
 use crate::ledger::State;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Effect, Tick, Urgency, ms};
+use crate::storage::archive::{Disk, Page, Volume};
 
 /// How long a report gets to reach the log.
 const REPORT_BLOCKS: u64 = 4;
@@ -89,7 +87,11 @@ impl Chore {
         }
     }
 
-    fn work(&mut self, cx: &mut Context, work: impl FnOnce(&dyn Disk) -> Outcome + Send + 'static) {
+    fn work(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        work: impl FnOnce(&dyn Disk) -> Outcome + Send + 'static,
+    ) {
         let (number, shelf) = (self.number, cx.chain.stored.shelf.clone());
         self.is_working = true;
         cx.out.work(Urgency::Archive, move || Done::Chore(number, work(shelf.archive())));
@@ -102,7 +104,7 @@ impl Chore {
     /// Returns what is left to do. Anything but a backlog counts as news, until the log shows that it is done.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         state: Option<&State>,
         me: PeerId,
@@ -151,7 +153,7 @@ impl Chore {
         if is_settled { left } else { Left::News }
     }
 
-    fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId, held: &mut Holdings) {
+    fn sweep(&mut self, cx: &mut Context<impl Host>, view: &View, me: PeerId, held: &mut Holdings) {
         let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
@@ -180,7 +182,7 @@ impl Chore {
         }
     }
 
-    fn make_snapshot(&mut self, cx: &mut Context, view: &View, me: PeerId) -> bool {
+    fn make_snapshot(&mut self, cx: &mut Context<impl Host>, view: &View, me: PeerId) -> bool {
         let asked = view.vault.renewal.filter(|renewal| renewal.keeper == me && renewal.digest.is_none());
         let Some(since) = asked.map(|renewal| renewal.since) else { return true };
         if self.snapshot.commission.strong_count() > 0 {
@@ -209,7 +211,7 @@ impl Chore {
             .then_some(since)
     }
 
-    fn audit(&mut self, cx: &mut Context, tools: &mut Tools, view: &View, me: PeerId) -> bool {
+    fn audit(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools, view: &View, me: PeerId) -> bool {
         let is_new = |since: &Height| self.faults.is_none_or(|(done, _)| done != *since);
         let Some(since) = Self::open_audit(view, me).filter(is_new) else { return true };
         if self.audit.is_none() {
@@ -307,7 +309,13 @@ impl Chore {
         }))
     }
 
-    pub fn done(&mut self, cx: &mut Context, tools: &mut Tools, held: &mut Holdings, outcome: Outcome) {
+    pub fn done(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        tools: &mut Tools,
+        held: &mut Holdings,
+        outcome: Outcome,
+    ) {
         self.is_working &= matches!(outcome, Outcome::Filled(..));
         match outcome {
             Outcome::Swept(Ok(())) => {}

@@ -1,59 +1,18 @@
-//! Where an archivist's pieces rest, and how it answers from there.
+//! How an archivist answers from the pieces on its disk.
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Contents, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
 use proofs::committee::Seats;
 use proofs::pieces::{PIECES_NEEDED, Share};
-use proofs::{CertifiedHeader, Height, Leaf, Shard};
+use proofs::{CertifiedHeader, Leaf};
 
-use super::{Pieces, Question, former};
+use super::former;
 use crate::Stored;
-use crate::message::Answer;
-
-/// One post's part of one bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Volume {
-    pub vault: Shard,
-    pub bundle: Bundle,
-    /// The height at which the post was given.
-    pub post: Height,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
-pub enum Page {
-    Contents,
-    /// The stripe that starts with this item.
-    Stripe(u32),
-    /// One item of a former epoch that could not be had whole, with its header.
-    Block(u32),
-}
-
-/// Any thread may use it. What was damaged is never returned, and writing it again repairs it.
-pub trait Disk: Send + Sync {
-    /// These three do not touch the disk.
-    fn bytes(&self) -> u64;
-    fn vaults(&self) -> Vec<Shard>;
-    fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume>;
-
-    fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>>;
-    /// How many reads of this peer's pieces or headers have given nothing because of an error, so far.
-    fn failed_reads(&self) -> u64 {
-        0
-    }
-    fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()>;
-    fn sync(&self, volume: Volume) -> io::Result<()>;
-    fn remove(&self, volume: Volume) -> io::Result<()>;
-}
-
-impl Volume {
-    /// Where a keeper puts the snapshot that it was asked for, until the archivists have it.
-    pub(super) fn own_snapshot(shard: Shard, since: Height) -> Self {
-        Self { vault: shard, bundle: Bundle::Snapshot(shard, since), post: Height(0) }
-    }
-}
+use crate::storage::archive::{Disk, Page, Pieces, Volume};
+use crate::wire::Answer;
+use crate::wire::archive::Question;
 
 pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
     stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()

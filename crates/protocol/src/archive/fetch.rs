@@ -20,13 +20,13 @@ use super::former::{Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
 use super::read::lately;
 use super::view::View;
-use super::{Done, FIRST_ASK, Question};
+use super::{Done, FIRST_ASK, Host};
 use crate::Stored;
-use crate::effect::{Effect, Urgency};
 use crate::ledger::State;
-use crate::message::{self, Answer, AskId, Cannot, Message};
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Effect, Tick, Urgency, ms};
+use crate::wire;
+use crate::wire::archive::Question;
+use crate::wire::{Answer, AskId, Cannot, Message};
 
 const ASK_AGAIN: Duration = ms(1000);
 /// After a refusal or a lie the next peer is asked at once, but only so many times.
@@ -98,17 +98,17 @@ struct Cataloguing {
     checks: usize,
 }
 
-pub fn ask(cx: &mut Context, peers: Vec<Contact>, id: AskId, question: Question) {
+pub fn ask(cx: &mut Context<impl Host>, peers: Vec<Contact>, id: AskId, question: Question) {
     let keys: Vec<_> = peers.iter().map(|peer| peer.key).collect();
     learn(cx, peers);
     cx.out.send_all(
         keys,
-        Message::Ask { id, known: cx.chain.tip().height, question: message::Question::Archive(question) },
+        Message::Ask { id, known: cx.chain.tip().height, question: wire::Question::Archive(question) },
     );
 }
 
 /// An old roster's address must not displace the one in the newest.
-pub fn learn(cx: &mut Context, peers: impl IntoIterator<Item = Contact>) {
+pub fn learn(cx: &mut Context<impl Host>, peers: impl IntoIterator<Item = Contact>) {
     let others = peers.into_iter().filter(|peer| !cx.chain.is_member(&peer.key));
     others.collect::<Vec<_>>().into_iter().for_each(|peer| cx.out.push(Effect::Learn(peer)));
 }
@@ -135,7 +135,7 @@ impl Fetcher {
     /// The vault as of `least` or later, with its archivists as of `met` or later. `state` is the seat's, if it has one.
     pub fn view(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         state: Option<&State>,
         number: Shard,
         (least, met): (Height, Height),
@@ -174,7 +174,7 @@ impl Fetcher {
             own.asked = Some((member, topic));
             cx.out.send(
                 member,
-                Message::Ask { id: fetch.id, known: tip, question: message::Question::Registry(topic) },
+                Message::Ask { id: fetch.id, known: tip, question: wire::Question::Registry(topic) },
             );
         }
         None
@@ -183,7 +183,7 @@ impl Fetcher {
     /// Seeks the vault as of `least`, and meanwhile gives the newest that there is, or calls could outrun the answers.
     pub fn newer_view(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         state: Option<&State>,
         old: Arc<View>,
         least: Height,
@@ -194,7 +194,12 @@ impl Fetcher {
     }
 
     /// This peer's own disk is tried first, since it nearly always has a new epoch's headers.
-    pub fn catalog(&mut self, cx: &mut Context, view: &View, bundle: Bundle) -> Option<Arc<Catalog>> {
+    pub fn catalog(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        view: &View,
+        bundle: Bundle,
+    ) -> Option<Arc<Catalog>> {
         let digest = view.digest(bundle)?;
         let new = || Cataloguing {
             digest,
@@ -236,7 +241,7 @@ impl Fetcher {
     /// Enough pieces of each of `items`. `is_filed` says whether the archivists are likely to have them yet.
     pub fn stripe(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         (view, catalog): (&View, &Catalog),
         items: &Range<u32>,
         is_filed: bool,
@@ -267,7 +272,7 @@ impl Fetcher {
     /// A block from before a recovery. Its pieces are forgotten once they have been returned.
     pub fn former(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         height: Height,
         part: Part,
     ) -> Option<(CertifiedHeader, Gathered)> {
@@ -277,7 +282,7 @@ impl Fetcher {
     /// Likewise, where each peer has at least `patience` in which to answer, before the search is in vain.
     pub fn former_within(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         height: Height,
         part: Part,
         patience: Duration,
@@ -328,7 +333,7 @@ impl Fetcher {
     }
 
     /// The way to a block from before a recovery, from the nearest header that is known.
-    pub fn trail(&self, cx: &Context, height: Height, part: Part) -> Option<Trail> {
+    pub fn trail(&self, cx: &Context<impl Host>, height: Height, part: Part) -> Option<Trail> {
         Trail::new(&cx.me.genesis, &self.leaves, height, part)
     }
 
@@ -366,7 +371,7 @@ impl Fetcher {
         self.stripes.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
+    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
             fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
@@ -438,7 +443,7 @@ fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog>
 }
 
 /// Only the members of an epoch's own pool are sure to have checked all of its votes.
-fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
+fn origin(cx: &mut Context<impl Host>, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
     let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
     member.unwrap_or_else(|| cx.some_member())
@@ -461,13 +466,15 @@ mod tests {
 
     use super::super::glean::tests::OnePage;
     use super::super::parcels::Parcels;
-    use super::super::{Disk, Page, Parcel, Pieces, Volume};
     use super::*;
-    use crate::chain::Chain;
-    use crate::effect::Effects;
-    use crate::node::Me;
-    use crate::record::Shelf;
-    use crate::time::Now;
+    use crate::Node;
+    use crate::runtime::Chain;
+    use crate::runtime::Effects;
+    use crate::runtime::Me;
+    use crate::runtime::Now;
+    use crate::storage::Shelf;
+    use crate::storage::archive::{Disk, Page, Pieces, Volume};
+    use crate::wire::archive::Parcel;
 
     /// A column with 2^`forks` long branches, in which two bytes make one node.
     fn bushy(forks: u32, level: u32) -> Vec<u8> {
@@ -511,7 +518,8 @@ mod tests {
         if !is_alone("liars_records_of_vaults") {
             return;
         }
-        let (genesis, secret, out) = (Log::default().genesis, secret("archivist"), &mut Effects::default());
+        let (genesis, secret, out) =
+            (Log::default().genesis, secret("archivist"), &mut Effects::<Node>::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
         let (tick, (voting, serving, favours, options)) = (Tick::default(), Default::default());
         let chain = &mut Chain::start(tick, key, stored, Height(0), out);
@@ -646,12 +654,13 @@ mod tests {
         /// Whether a peer with an empty disk gets what it `seeks` within a minute.
         fn is_got(
             &self,
-            mut seeks: impl FnMut(&mut Context, &mut Fetcher) -> bool,
+            mut seeks: impl FnMut(&mut Context<Node>, &mut Fetcher) -> bool,
             reply: impl Fn(PeerKey, Question) -> Option<Answer>,
         ) -> bool {
             let (genesis, secret) = (self.log.genesis.clone(), secret("archivist"));
             let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
-            let (out, (voting, serving, favours, options)) = (&mut Effects::default(), Default::default());
+            let (out, (voting, serving, favours, options)) =
+                (&mut Effects::<Node>::default(), Default::default());
             let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
             let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
             let mut fetcher = Fetcher::default();
@@ -660,7 +669,7 @@ mod tests {
                 let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
                 for effect in effects {
                     if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect
-                        && let message::Question::Archive(question) = question
+                        && let wire::Question::Archive(question) = question
                     {
                         let answers = peers.into_iter().filter_map(|to| Some((to, reply(to, question)?)));
                         answers.for_each(|(from, answer)| fetcher.hear(cx, from, id, answer));
@@ -679,7 +688,7 @@ mod tests {
             (secret(&format!("b{nth}.0")).peer_key(), closed.holder(50 * nth..50 * (nth + 1), nth..nth + 1))
         };
         let holders = BTreeMap::from([0, 1, 2].map(holder));
-        let seeks = |cx: &mut Context, fetcher: &mut Fetcher| {
+        let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
             fetcher.stripe(cx, (&closed.view, &closed.catalog), &(0..8), false).is_some()
         };
         let reply = |to, question| super::super::answer(holders.get(&to)?, question);
@@ -693,7 +702,7 @@ mod tests {
         let shards = closed.view.shards;
         let mut later = View::of(&closed.log.tip.registry, Height(9), Shard(0), shards).unwrap();
         later.contacts.values_mut().for_each(|(contact, _)| contact.key = heir);
-        let seeks = |cx: &mut Context, fetcher: &mut Fetcher| {
+        let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
             let view = if cx.now.tick < Tick(ms(10_000)) { &closed.view } else { &later };
             fetcher.stripe(cx, (view, &closed.catalog), &(0..8), true).is_some()
         };
@@ -704,7 +713,7 @@ mod tests {
 
     #[test]
     fn false_contents_do_not_keep_those_that_were_asked_for_from_being_checked() {
-        let (log, liar, out) = (Log::default(), secret("liar").peer_key(), &mut Effects::default());
+        let (log, liar, out) = (Log::default(), secret("liar").peer_key(), &mut Effects::<Node>::default());
         let (genesis, secret) = (log.genesis.clone(), secret("archivist"));
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
         let (tick, (voting, serving, favours, options)) = (Tick::default(), Default::default());
@@ -719,7 +728,7 @@ mod tests {
         let (mut fetcher, bundle) = (Fetcher::default(), Bundle::Snapshot(Shard(0), Height(1)));
         fetcher.catalog(cx, &view, bundle);
         fetcher.catalogued(tick, bundle, None);
-        let mut ask_next = |cx: &mut Context| {
+        let mut ask_next = |cx: &mut Context<Node>| {
             cx.now.tick = cx.now.tick + ASK_AGAIN;
             fetcher.catalog(cx, &view, bundle);
             cx.out.drain().find_map(|effect| match effect {

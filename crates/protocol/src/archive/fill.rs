@@ -18,17 +18,18 @@ use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
 use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
-use super::disk::{Disk, Page, Volume, check_room};
+use super::disk::check_room;
 use super::glean::{Lack, Pass};
 use super::parcels::Packed;
 use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
-use super::{BYTES_A_SECOND, Parcel, Pieces, Tools, fetch, time_for};
+use super::{BYTES_A_SECOND, Host, Tools, fetch, time_for};
 use crate::consensus::BLOCK_GAP;
-use crate::message::Message;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, ms};
+use crate::storage::archive::{Disk, Page, Pieces, Volume};
+use crate::wire::Message;
+use crate::wire::archive::Parcel;
 
 const COURIER_TURNS: u8 = 3;
 /// A courier has at least this many bytes to itself, since each costs a link to every archivist.
@@ -163,7 +164,7 @@ impl Filling {
     }
 
     /// The next job, if one can be started.
-    pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools) -> Option<Work> {
         let (catalog, volumes) =
             (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
         let (is_safe, is_small) = (self.is_safe(), self.is_small());
@@ -202,7 +203,7 @@ impl Filling {
     }
 
     /// Returns whether the bundle is now safely on disk.
-    pub fn done(&mut self, cx: &mut Context, tools: &mut Tools, step: Step) -> bool {
+    pub fn done(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools, step: Step) -> bool {
         let (now, stripes) = (cx.now.tick, self.catalog.stripes().len());
         let (is_safe, is_small) = (self.is_safe(), self.is_small());
         match (step, &mut self.stage) {
@@ -300,7 +301,7 @@ impl Filling {
             .map(|nth| stripes[nth].clone())
     }
 
-    fn rebuild(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+    fn rebuild(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools) -> Option<Work> {
         let Stage::Receiving { mut turn, mut quiet_since, ref rebuilding } = self.stage else { return None };
         let (catalog, bundle) = (self.catalog.clone(), self.bundle());
         let lacks = |items: &Range<u32>| {

@@ -19,25 +19,17 @@ use proofs::pool::Pool;
 use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
-use super::disk::{Page, Volume, gleaned, kept_contents, volumes};
-use super::{Pieces, Question};
+use super::disk::{gleaned, kept_contents, volumes};
 use crate::Stored;
-use crate::message::{Answer, Cannot};
+use crate::storage::archive::{Page, Pieces, Volume};
+use crate::wire::archive::{FormerBlock, Question};
+use crate::wire::{Answer, Cannot};
 
 /// How many peers are asked about one block at once.
 pub const ASKED_AT_ONCE: usize = 8;
 const LEAVES_MAX: usize = 256;
 /// A salvage looks through this many blocks on the shelf, or four epochs. Older ones have long been archived.
 const SHELVED_MIN: u64 = 4096;
-
-/// What one peer has of a block from before a recovery.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct FormerBlock {
-    leaf: Leaf,
-    shares: List<Share, SEATS>,
-    /// A read failed, so it may have more.
-    is_unsure: bool,
-}
 
 impl FormerBlock {
     /// The pieces that its sender has, if it knows.

@@ -9,8 +9,9 @@ use proofs::pieces::{Coding, Gathered, PIECES_NEEDED};
 use proofs::{Contact, PeerKey};
 
 use super::view::Source;
-use super::{Pieces, Question};
-use crate::time::ms;
+use crate::runtime::ms;
+use crate::storage::archive::Pieces;
+use crate::wire::archive::Question;
 
 pub struct Gathering {
     pub question: Question,

@@ -16,14 +16,14 @@ use proofs::pieces::{Coded, Gathered, Share};
 use proofs::registry::{Missing, PostId};
 use proofs::{CertifiedHeader, Height, PeerKey};
 
-use super::Tools;
 use super::canvass::PACE;
-use super::disk::{Disk, Page, Volume, check_room, gleaned};
+use super::disk::{check_room, gleaned};
 use super::fetch::Shown;
 use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use super::{Host, Tools};
+use crate::runtime::{Context, Tick, ms};
+use crate::storage::archive::{Disk, Page, Volume};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// Before those that were missed are sought again.
@@ -93,7 +93,7 @@ impl Gleaning {
     /// The next job, if one can be started. If that fails, this must be begun anew.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         forerunners: impl FnOnce() -> Vec<Forerunner>,
     ) -> Option<Work> {
@@ -214,12 +214,14 @@ pub(super) mod tests {
     use proofs::{Epoch, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
-    use crate::chain::{Chain, Stored};
-    use crate::effect::{Effect, Effects};
-    use crate::message::{Answer, Cannot, Message, Question};
-    use crate::node::Me;
-    use crate::record::Shelf;
-    use crate::time::Now;
+    use crate::Node;
+    use crate::Stored;
+    use crate::runtime::Chain;
+    use crate::runtime::Me;
+    use crate::runtime::Now;
+    use crate::runtime::{Effect, Effects};
+    use crate::storage::Shelf;
+    use crate::wire::{Answer, Cannot, Message, Question};
 
     const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
 
@@ -324,7 +326,7 @@ pub(super) mod tests {
     ) -> (bool, Vec<Pass>) {
         let ((genesis, leaf, coded), disk) = (recovered(members, blocks), Arc::new(OnePage::default()));
         assert_eq!(genesis.pool().members().len(), members);
-        let (secret, out) = (secret("archivist"), &mut Effects::default());
+        let (secret, out) = (secret("archivist"), &mut Effects::<Node>::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
         let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
         let (voting, serving, favours, options) = Default::default();
@@ -422,7 +424,7 @@ pub(super) mod tests {
     /// What a holder with that `disk` says when it is asked for the block.
     fn answer_from(disk: OnePage) -> Answer {
         let (genesis, leaf, _) = recovered(8, 1);
-        let question = super::super::Question::Former { block: leaf.id(), with_pieces: true };
+        let question = crate::wire::archive::Question::Former { block: leaf.id(), with_pieces: true };
         let answer = super::super::disk::answer(&Stored::new(&genesis, Arc::new(disk)), question);
         answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
     }

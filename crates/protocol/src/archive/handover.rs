@@ -11,44 +11,23 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::Bundle;
 use proofs::codec::{List, encode};
 use proofs::committee::Seats;
-use proofs::genesis::Settings;
 use proofs::pieces::{PIECES_NEEDED, Share};
 use proofs::registry::Missing;
 use proofs::{CertifiedHeader, Genesis, Height, Leaf};
 
-use super::disk::{Disk, Page, Volume, check_room, gleaned};
+use super::disk::{check_room, gleaned};
 use super::former::{Leaves, Part, Trail};
-use crate::message::{Answer, Cannot};
+use crate::storage::archive::{Disk, Page, Volume};
+use crate::wire::archive::{Handover, Remnant, Wants};
+use crate::wire::{Answer, Cannot};
 
 /// A revoked holder is a stranger to the archivists, and a stranger's message may have 1 MiB.
 const REMNANT_BYTES_MAX: usize = 512 << 10;
 /// A page cannot grow, so each remnant of a block goes in another volume. Only the first can come without a new piece.
 const LAYERS: u64 = PIECES_NEEDED as u64 + 1;
-
-/// From a holder to the archivist whose post has `volume`. An archivist is busy until it has sought every block of that
-/// former epoch itself, so no one can make it store the pieces of a block that it could rebuild.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Handover {
-    /// Answered by [`Answer::Wants`].
-    Wants(Volume),
-    /// Answered by [`Answer::Kept`], once the remnant is synced or is not wanted.
-    Keep(Volume, Box<Remnant>),
-}
-
-/// The blocks of one former epoch that an archivist has not rebuilt, each with the pieces that it has if it has the header.
-pub type Wants = List<(Height, Option<Seats>), { Settings::EPOCH_BLOCKS_MAX as usize + 1 }>;
-
-/// Some pieces of one block, or its header alone.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Remnant {
-    /// The headers on the [`Trail`] from genesis, of which the block's own is the last.
-    path: List<Leaf, 65>,
-    share: Share,
-}
 
 /// What an archivist has been handed in one vault since it started: the pieces of each block that it has synced.
 /// Only jobs take the lock, which also keeps two of them from writing the same page.

@@ -9,8 +9,8 @@ use std::io;
 use proofs::codec::decode;
 use proofs::committee::Seats;
 
-use super::Pieces;
-use super::disk::{Disk, Page, Volume, gleaned};
+use super::disk::gleaned;
+use crate::storage::archive::{Disk, Page, Pieces, Volume};
 
 /// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no gleaned ones, since
 /// a stripe has a blank for a block that was given up as lost. An item with none has its header alone.

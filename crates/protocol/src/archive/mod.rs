@@ -20,43 +20,37 @@ mod read;
 mod snapshot;
 mod tasks;
 mod view;
+mod wanted;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Catalog};
-use proofs::certificate::BlockId;
-use proofs::codec::List;
-use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
 use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
-pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
 pub(crate) use self::former::pieces_at;
 pub use self::former::{
-    ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, all_pieces_at, has_former_volumes, survivors,
+    ASKED_AT_ONCE, Inventory, Leaves, Part, Trail, all_pieces_at, has_former_volumes, survivors,
 };
 pub use self::gather::Gathering;
 use self::handover::Receiver;
-pub use self::handover::{Handover, Remnant, Wants};
 use self::parcels::Parcels;
 use self::read::Reader;
-pub use self::read::{Bookmark, Restored};
-pub use self::snapshot::Commission;
 use self::tasks::{Holdings, Left};
 pub use self::view::View;
-use crate::effect::Effect;
+pub(crate) use self::wanted::{Rebuilt, Wanted};
 use crate::keeper;
 use crate::ledger::State;
-use crate::message::{Answer, AskId, Cannot, Message};
-use crate::node::{self, Context, Enrolled, Finished, Wanted};
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Effect, Enrolled, RoleHost, Tick, ms};
+use crate::storage::Shelved;
+use crate::wire::archive::{Bookmark, Handover, Parcel};
+use crate::wire::{Answer, AskId, Cannot, Message};
 
 /// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a courier needs a twentieth.
 const BYTES_A_SECOND: u64 = 8 << 20;
@@ -75,32 +69,10 @@ const PARCELS_OFF_DUTY_BYTES_MAX: usize = 2 << 20;
 /// The archivist's questions are numbered from here.
 const FIRST_ASK: u64 = 1 << 61;
 
-/// Any enrolled key may ask these, and anyone may ask for an epoch's contents.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Question {
-    Contents(Bundle),
-    /// All that the peer has of one stripe.
-    Pieces {
-        bundle: Bundle,
-        first: u32,
-        count: u8,
-    },
-    /// A block from before a recovery.
-    Former {
-        block: BlockId,
-        with_pieces: bool,
-    },
-}
-
-/// Shares of a stripe's items, each with its item's place in the stripe.
-pub type Pieces = List<(u8, Share), { 1 << 14 }>;
-
-/// From a courier: one post's pieces of the stripe that starts with item `first`.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Parcel {
-    pub volume: Volume,
-    pub first: u32,
-    pub pieces: Pieces,
+/// A host that takes the results of the archivist's jobs.
+pub(crate) trait Host:
+    RoleHost<Done: From<Done> + From<Unarchived> + From<Vec<Rebuilt>>, KeeperInput = keeper::Input>
+{
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -118,11 +90,8 @@ pub(crate) enum Done {
     Read(Vec<keeper::Input>),
 }
 
-impl From<Done> for node::Done {
-    fn from(done: Done) -> Self {
-        Self(Finished::Archive(done))
-    }
-}
+/// An epoch's roster and headers, read back from the archive.
+pub(crate) struct Unarchived(pub Vec<Shelved>);
 
 /// What all the chores share.
 #[derive(Default)]
@@ -142,13 +111,13 @@ fn time_for(bytes: usize) -> Duration {
 }
 
 impl Tools {
-    fn may_go(&self, cx: &mut Context, is_safe: bool) -> bool {
+    fn may_go(&self, cx: &mut Context<impl Host>, is_safe: bool) -> bool {
         cx.is_time(self.free_at[usize::from(is_safe)])
     }
 
     /// Whether the pace allows more work now. If so, the next must wait for as long as `bytes` take.
     /// Safe bundles have only the time that new ones leave.
-    fn take_turn(&mut self, cx: &mut Context, is_safe: bool, bytes: usize) -> bool {
+    fn take_turn(&mut self, cx: &mut Context<impl Host>, is_safe: bool, bytes: usize) -> bool {
         let may_go = self.may_go(cx, is_safe);
         if may_go {
             for free_at in &mut self.free_at[usize::from(is_safe)..] {
@@ -221,12 +190,12 @@ impl Archivist {
         self.reader.former.push_back((height, None));
     }
 
-    pub fn restore(&mut self, cx: &Context, shard: Shard, from: Bookmark) {
+    pub fn restore(&mut self, cx: &Context<impl Host>, shard: Shard, from: Bookmark) {
         self.rest = None;
         self.reader.chunks.insert(shard, (from, cx.chain.tip().height));
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
+    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
         self.rest = None;
         match (
             self.chores.values_mut().filter_map(|chore| chore.audit.as_mut()).find(|audit| audit.id == id),
@@ -237,14 +206,14 @@ impl Archivist {
         }
     }
 
-    pub fn hear_parcel(&mut self, cx: &Context, from: PeerKey, parcel: Parcel) {
+    pub fn hear_parcel(&mut self, cx: &Context<impl Host>, from: PeerKey, parcel: Parcel) {
         let room =
             if cx.chain.is_member(&cx.me.key) { PARCELS_BYTES_MAX } else { PARCELS_OFF_DUTY_BYTES_MAX };
         self.rest = None;
         self.tools.parcels.add(cx.now.tick, from, parcel, room);
     }
 
-    pub fn hear_handover(&self, cx: &mut Context, from: PeerKey, id: AskId, question: Handover) {
+    pub fn hear_handover(&self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, question: Handover) {
         let reply = move |answer| Message::Answer { id, advance: None, answer };
         let (volume, genesis) = (question.volume(), cx.me.genesis.clone());
         let held = self.vaults.get(&volume.vault).map(|standing| &standing.held);
@@ -263,7 +232,7 @@ impl Archivist {
         }
     }
 
-    pub fn done(&mut self, cx: &mut Context, done: Done) {
+    pub fn done(&mut self, cx: &mut Context<impl Host>, done: Done) {
         self.rest = None;
         match done {
             Done::Catalogued(bundle, catalog) => self.tools.fetcher.catalogued(cx.now.tick, bundle, catalog),
@@ -281,7 +250,7 @@ impl Archivist {
     /// before it started was done below the height `fresh`.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         own: &Enrolled,
         state: Option<&State>,
         fresh: Height,
@@ -310,7 +279,7 @@ impl Archivist {
     }
 
     /// A vault that its entry no longer lists is looked at once more, to free it.
-    fn read_duties(&mut self, cx: &Context, Enrolled { entry, .. }: &Enrolled) {
+    fn read_duties(&mut self, cx: &Context<impl Host>, Enrolled { entry, .. }: &Enrolled) {
         if self.called.replace(entry.changed).is_none() {
             let stored = cx.chain.stored.shelf.archive().vaults().into_iter();
             self.vaults
@@ -332,7 +301,13 @@ impl Archivist {
     }
 
     /// Returns whether one has ended, which makes room for another.
-    fn do_chores(&mut self, cx: &mut Context, own: &Enrolled, state: Option<&State>, fresh: Height) -> bool {
+    fn do_chores(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        own: &Enrolled,
+        state: Option<&State>,
+        fresh: Height,
+    ) -> bool {
         let mut turns = BACKLOGS_MAX - self.chores.values().filter(|chore| chore.has_turn).count();
         let waiting = self.vaults.iter().filter(|(vault, _)| !self.chores.contains_key(vault));
         let waiting =

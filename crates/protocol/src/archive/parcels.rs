@@ -9,8 +9,9 @@ use proofs::PeerKey;
 use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode, encoded_len};
 
-use super::{Parcel, Pieces, Volume};
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
+use crate::storage::archive::{Pieces, Volume};
+use crate::wire::archive::Parcel;
 
 const PARCELS_MAX: usize = 1024;
 const WAIT: Duration = ms(10_000);

@@ -4,25 +4,23 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Body;
 use proofs::bundle::{Bundle, Catalog, Contents};
-use proofs::chunk::ProvenChunk;
 use proofs::codec::decode;
-use proofs::run::Link;
-use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Shard};
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Shard};
 
 use super::fetch::Fetcher;
 use super::former::{Part, survivors};
 use super::snapshot::unpack;
-use super::{Done, View};
+use super::wanted::Wanted;
+use super::{Done, Host, Unarchived, View};
 use crate::Stored;
-use crate::effect::Urgency;
 use crate::keeper;
+use crate::keeper::Restored;
 use crate::ledger::State;
-use crate::node::{self, Context, Finished, Wanted};
-use crate::record::Shelved;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, Urgency, ms};
+use crate::storage::Shelved;
+use crate::wire::archive::Bookmark;
 
 /// How many stripes of blocks are gathered at once for the keeper, how many for the shelf, and how many of snapshots.
 const STRIPES_MAX: usize = 4;
@@ -30,27 +28,6 @@ const STRIPES_MAX: usize = 4;
 const FORMER_MAX: usize = 8;
 const FORMER_TURN: Duration = ms(10_000);
 const SHELVE_AGAIN: Duration = ms(2000);
-
-/// A place in a shard's snapshot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Bookmark {
-    /// Which snapshot, once one has been begun.
-    since: Option<Height>,
-    item: u32,
-    after: Option<Key>,
-}
-
-/// One chunk of a snapshot of the tree as of `folded`.
-#[derive(Clone)]
-pub struct Restored {
-    pub shard: Shard,
-    pub asked: Bookmark,
-    pub folded: Link,
-    /// There is no run after `folded` up to this height.
-    pub through: Height,
-    pub chunk: ProvenChunk,
-    pub next: Bookmark,
-}
 
 #[derive(Default)]
 pub struct Reader {
@@ -64,7 +41,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn advance(&mut self, cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, fetcher: &mut Fetcher, state: Option<&State>) {
         // The keeper does not wait behind older blocks that are being mended.
         for by_keeper in [true, false] {
             let mut last = Some(Height(0));
@@ -82,9 +59,7 @@ impl Reader {
         {
             *read_at = cx.wake_by(cx.now.tick + SHELVE_AGAIN);
             let stored = cx.chain.stored.clone();
-            cx.out.work(Urgency::Archive, move || {
-                node::Done(Finished::Unarchived(unshelved(&stored, &catalog)))
-            });
+            cx.out.work(Urgency::Archive, move || Unarchived(unshelved(&stored, &catalog)));
         }
         for shard in Vec::from_iter(self.chunks.keys().copied().take(STRIPES_MAX)) {
             self.read_chunk(cx, fetcher, state, shard);
@@ -92,7 +67,7 @@ impl Reader {
         self.read_former(cx, fetcher);
     }
 
-    fn read_former(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+    fn read_former(&mut self, cx: &mut Context<impl Host>, fetcher: &mut Fetcher) {
         let (shards, mut index) = (cx.federation().settings.shards, 0);
         while let Some((height, until)) = self.former.get_mut(index).filter(|_| index < FORMER_MAX) {
             let (height, until) = (*height, *until.get_or_insert(cx.now.tick + FORMER_TURN));
@@ -118,7 +93,7 @@ impl Reader {
     /// Works on the stripe that has block `first`, and returns its last height once that is known.
     fn read_blocks(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         fetcher: &mut Fetcher,
         state: Option<&State>,
         first: Height,
@@ -138,7 +113,7 @@ impl Reader {
                 let rebuild = |(height, wanted): (Height, Wanted)| {
                     wanted.rebuild(height, &gathered[height.since(lowest) as usize], settings.shards)
                 };
-                node::Done(Finished::Rebuilt(blocks.into_iter().map(rebuild).collect()))
+                Vec::from_iter(blocks.into_iter().map(rebuild))
             });
         }
         Some(last)
@@ -146,7 +121,7 @@ impl Reader {
 
     fn read_chunk(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         fetcher: &mut Fetcher,
         state: Option<&State>,
         shard: Shard,
@@ -207,7 +182,7 @@ fn unshelved(stored: &Stored, catalog: &Catalog) -> Vec<Shelved> {
 
 /// An epoch's vault and its contents, once it has closed.
 fn open_epoch(
-    cx: &mut Context,
+    cx: &mut Context<impl Host>,
     fetcher: &mut Fetcher,
     state: Option<&State>,
     epoch: Epoch,
@@ -221,7 +196,7 @@ fn open_epoch(
 
 /// The root of the shard table in a certified header, from this peer's shelf, from a member or from the archive.
 pub(super) fn table_at(
-    cx: &mut Context,
+    cx: &mut Context<impl Host>,
     fetcher: &mut Fetcher,
     state: Option<&State>,
     height: Height,
@@ -238,7 +213,7 @@ pub(super) fn table_at(
 }
 
 /// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.
-pub(super) fn lately(cx: &Context) -> Height {
+pub(super) fn lately(cx: &Context<impl Host>) -> Height {
     let tip = cx.chain.tip().height;
     tip.minus(tip.0 % 256 + 2)
 }

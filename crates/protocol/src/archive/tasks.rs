@@ -13,15 +13,13 @@ use proofs::registry::{Lacks, Missing, Orders, Post, PostId};
 use proofs::{Height, PeerId, Shards};
 
 use super::chore::Outcome;
-use super::disk::Volume;
 use super::fill::{Filling, Step, Work};
 use super::glean::{Gleaning, Pass, missing};
 use super::handover::Remnants;
 use super::view::View;
-use super::{Done, STUCK, Tools};
-use crate::effect::Urgency;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use super::{Done, Host, STUCK, Tools};
+use crate::runtime::{Context, Tick, Urgency, ms};
+use crate::storage::archive::Volume;
 
 /// A bundle may be lost for good, or withheld. So after this long in vain, it gives way to others in its queue.
 const TURN: Duration = ms(10_000);
@@ -195,7 +193,7 @@ impl Holdings {
     /// The next job towards keeping what is left of `bundle`, if that is a former epoch which cannot be had whole.
     fn glean(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         (view, me): (&View, PeerId),
         bundle: Bundle,
@@ -282,7 +280,7 @@ impl Tasks {
     /// Begins whatever there is room for. The backlog is left alone unless it `has_turn`.
     pub fn choose(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         (view, me): (&View, PeerId),
         held: &mut Holdings,
@@ -338,7 +336,7 @@ impl Tasks {
 
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         (view, me): (&Arc<View>, PeerId),
         held: &mut Holdings,
@@ -383,7 +381,7 @@ impl Tasks {
     /// Takes a job's result. Returns something if it was progress, which is whether the bundle is now on disk.
     pub fn done(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         (view, held): (&View, &mut Holdings),
         bundle: Bundle,

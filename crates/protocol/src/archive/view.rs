@@ -9,11 +9,11 @@ use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{Post, Registry, Topic, Vault};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
-use super::Volume;
 use super::former::has_former_volumes;
 use super::glean::Forerunner;
 use crate::Stored;
-use crate::message::Answer;
+use crate::storage::archive::Volume;
+use crate::wire::Answer;
 
 #[derive(Debug)]
 pub struct View {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofs::{Header, Height, PeerKey, Time};
 
-use crate::time::{Now, Tick, ms};
+use crate::runtime::{Now, Tick, ms};
 
 /// Blocks are at least this far apart, so that a window of 64 is a usable time.
 pub const BLOCK_GAP: Duration = ms(200);

@@ -9,14 +9,12 @@ use proofs::erasure::Code;
 use proofs::pool::MemberId;
 use proofs::{Hash, Round};
 
-use super::Rebuilt;
-use super::shred::{self, PayloadId, Shred};
+use super::shred;
+use super::{Host, Rebuilt};
 use crate::consensus::Pacemaker;
-use crate::effect::Urgency;
 use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::time::Tick;
+use crate::runtime::{Context, Tick, Urgency};
+use crate::wire::{PayloadId, SeatMessage, Shred};
 
 /// How far a seat has got with a payload.
 #[derive(Clone, Debug)]
@@ -95,7 +93,7 @@ impl Assembly {
     }
 
     /// Takes the payload that we sealed ourselves, whose signatures we checked before it was sealed.
-    pub fn take_own(&mut self, cx: &mut Context, id: PayloadId, bytes: Bytes) {
+    pub fn take_own(&mut self, cx: &mut Context<impl Host>, id: PayloadId, bytes: Bytes) {
         self.start_on(id);
         if id.len > 0 {
             self.check(cx, id, Seats::default(), move || Some(bytes));
@@ -103,7 +101,14 @@ impl Assembly {
     }
 
     /// `relay` asks us to pass the shred on. `present` is the round that we are in.
-    pub fn hear(&mut self, cx: &mut Context, present: Round, from: MemberId, shred: Shred, relay: bool) {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        present: Round,
+        from: MemberId,
+        shred: Shred,
+        relay: bool,
+    ) {
         let (index, round) = (usize::from(shred.index), self.committee.round());
         if self.forgers.contains(&from) {
             return;
@@ -151,7 +156,7 @@ impl Assembly {
         }
     }
 
-    fn relay(&self, cx: &mut Context, shred: Shred) {
+    fn relay(&self, cx: &mut Context<impl Host>, shred: Shred) {
         let mut seats = self.committee.members();
         // Each relay starts after itself, so that no seat is the last to hear from all of them.
         let own = seats.partition_point(|member| *member < self.me);
@@ -163,7 +168,7 @@ impl Assembly {
 
     fn check(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         id: PayloadId,
         seats: Seats,
         bytes: impl FnOnce() -> Option<Bytes> + Send + 'static,
@@ -188,7 +193,7 @@ impl Assembly {
     }
 
     /// Asks the leader for the shreds that we lack, once they are overdue.
-    pub fn fetch(&mut self, cx: &mut Context, pacemaker: &Pacemaker) {
+    pub fn fetch(&mut self, cx: &mut Context<impl Host>, pacemaker: &Pacemaker) {
         let (Supply::Short, Some(proposed_at)) = (&self.supply, self.proposed_at) else { return };
         if cx
             .is_time(self.asked_at.map_or(pacemaker.fetch_at(proposed_at), |at| at + pacemaker.resend_gap(1)))

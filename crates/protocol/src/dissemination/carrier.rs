@@ -18,11 +18,11 @@ use proofs::identity::{Signature, all_signed};
 use proofs::pool::MemberId;
 use proofs::{PeerKey, Round, Shard};
 
+use super::Host;
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
 use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, ms};
+use crate::wire::SeatMessage;
 
 /// With a tenth of them faulty, this many seats give 67 signatures 49 times in 50.
 const FIRST_SEATS: usize = 80;
@@ -92,7 +92,13 @@ impl Carrier {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, schedule: &Schedule, pacemaker: &Pacemaker, tip: &State) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        schedule: &Schedule,
+        pacemaker: &Pacemaker,
+        tip: &State,
+    ) {
         let now = (schedule.pool().epoch(), schedule.round());
         if self.looked_in.replace(now) != Some(now) {
             self.carried.retain(|_, each| tip.table.accepts(&each.result));
@@ -174,7 +180,7 @@ impl Carried {
         self.certificate.is_some()
     }
 
-    fn advance(&mut self, cx: &mut Context, schedule: &Schedule, pacemaker: &Pacemaker) {
+    fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         let (pool, round) = (schedule.pool(), schedule.round());
         let is_due = round >= self.next_try && self.unsent.is_empty();
         let is_stale = pool.epoch() != self.committee.pool().epoch()
@@ -204,7 +210,7 @@ impl Carried {
     }
 
     /// Asks the next seats. They are neighbours, from our own on, so that in a small pool few members need check.
-    fn ask(&mut self, cx: &mut Context, schedule: &Schedule) {
+    fn ask(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule) {
         let me = schedule.me;
         let (pool, own) = (self.committee.pool().clone(), self.committee.seats_of(me).iter().next());
         let digest = FoldCertificate::digest(&pool, self.committee.round(), &self.result);

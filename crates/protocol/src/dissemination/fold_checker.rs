@@ -12,9 +12,9 @@ use proofs::codec::encoded_len;
 use proofs::fold::{Fold, FoldResult};
 use proofs::{Height, PeerKey, Round, Shard};
 
-use crate::effect::Urgency;
+use super::Host;
 use crate::ledger::State;
-use crate::node::Context;
+use crate::runtime::{Context, Urgency};
 
 /// A sender may add a witness while it has less than this waiting.
 const SENDER_BYTES_MAX: usize = 16 << 20;
@@ -88,7 +88,7 @@ impl FoldChecker {
     /// Starts the next check, and returns the folds that need none because their result is known.
     ///
     /// The witness of such a fold may be false all the same, so it must not be sent on. A carrier's is always checked.
-    pub fn advance(&mut self, cx: &mut Context, tip: &Arc<State>) -> Vec<CheckedFold> {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, tip: &Arc<State>) -> Vec<CheckedFold> {
         if self.looked_at.replace(tip.id.height) == Some(tip.id.height) {
             return Vec::new();
         }

@@ -24,14 +24,18 @@ use self::assembly::Assembly;
 pub use self::assembly::Supply;
 pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
-pub use self::shred::{PayloadId, Sealed, Shred};
+pub use self::shred::Sealed;
 use self::spread::Spread;
 use crate::consensus::{Pacemaker, Schedule};
 use crate::ledger::Payload;
-use crate::node::Context;
+use crate::runtime::{Context, RoleHost};
+use crate::wire::{PayloadId, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
+
+/// A host that takes the results of dissemination's jobs.
+pub(crate) trait Host: RoleHost<Done: From<Rebuilt> + From<CheckedFold>> {}
 
 /// The result of rebuilding and checking a payload.
 pub(crate) struct Rebuilt {
@@ -71,7 +75,7 @@ impl Payloads {
     }
 
     /// Sends out a payload that we have sealed.
-    pub fn sealed(&mut self, cx: &mut Context, schedule: &Schedule, sealed: Sealed) {
+    pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: Sealed) {
         let (round, id) = (sealed.round(), sealed.id());
         if round >= schedule.round() {
             if let Some(assembly) = self.assembly(schedule, round) {
@@ -88,7 +92,7 @@ impl Payloads {
 
     pub fn hear_shred(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         schedule: &Schedule,
         from: MemberId,
         shred: Shred,
@@ -99,7 +103,7 @@ impl Payloads {
         }
     }
 
-    pub fn hear_want(&mut self, cx: &mut Context, from: MemberId, round: Round, held: Seats) {
+    pub fn hear_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, round: Round, held: Seats) {
         if let Some(spread) = self.spreads.get_mut(&round) {
             spread.hear_want(cx, from, held);
         }
@@ -113,7 +117,7 @@ impl Payloads {
     }
 
     /// Our proposal for `round` has not been notarized in the usual time.
-    pub fn resend(&mut self, cx: &mut Context, round: Round) {
+    pub fn resend(&mut self, cx: &mut Context<impl Host>, round: Round) {
         if let Some(spread) = self.spreads.get_mut(&round) {
             spread.repair(cx);
         }
@@ -122,7 +126,7 @@ impl Payloads {
     /// A proposal has named the payload of `committee`'s round. Any other payload for that round is dropped.
     pub fn expect(
         &mut self,
-        cx: &Context,
+        cx: &Context<impl Host>,
         me: MemberId,
         committee: &Committee,
         leader: MemberId,
@@ -132,7 +136,7 @@ impl Payloads {
         self.assemblies.entry(committee.round()).or_insert_with(new).expect(cx.now.tick, leader, id);
     }
 
-    pub fn rebuilt(&mut self, cx: &Context, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
+    pub fn rebuilt(&mut self, cx: &Context<impl Host>, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
         if let Some(assembly) = self.assemblies.get_mut(&rebuilt.round) {
             assembly.rebuilt(cx.now.tick, pacemaker, rebuilt);
         }
@@ -144,7 +148,7 @@ impl Payloads {
     }
 
     /// Asks for the shreds that the present round still lacks, once they are overdue.
-    pub fn advance(&mut self, cx: &mut Context, schedule: &Schedule, pacemaker: &Pacemaker) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
             assembly.fetch(cx, pacemaker);
         }

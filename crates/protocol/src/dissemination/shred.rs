@@ -2,17 +2,15 @@
 //!
 //! Shreds are only transport. They are not the pieces that make a block durable, and every relay may be faulty.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use proofs::codec::within;
 use proofs::committee::{Committee, SEATS};
 use proofs::erasure::Code;
-use proofs::identity::Signature;
-use proofs::log::{InclusionProof, Tree};
-use proofs::pool::{MemberId, Pool};
+use proofs::log::Tree;
+use proofs::pool::MemberId;
 use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
+use crate::wire::{PayloadId, Seal, Shred};
 
 /// The most shreds that a payload can need, if there is to be a seat to relay each of its shreds.
 const NEEDED_MAX: usize = 141;
@@ -21,45 +19,12 @@ const SHRED_BYTES: usize = 24 << 10;
 /// Each shred has this many relays, who are used in turn if the earlier ones fail.
 pub const WAVES: usize = 4;
 
-/// Names a payload, and the shreds that it was coded into.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PayloadId {
-    /// A leader can code badly, so that different shreds rebuild different bytes. At most one result has this hash.
-    pub hash: Hash,
-    /// The Merkle root of the shreds.
-    pub root: Hash,
-    pub len: u32,
-}
-
-/// A claim that a round's leader sealed a payload.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Seal {
-    epoch: Epoch,
-    round: Round,
-    id: PayloadId,
-    signature: Signature,
-}
-
-/// A claim that these bytes are one shred of a sealed payload.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Shred {
-    seal: Seal,
-    pub(super) index: u8,
-    #[borsh(deserialize_with = "within::<_, _, { 8 + PAYLOAD_BYTES_MAX }>")]
-    pub(super) bytes: Bytes,
-    path: InclusionProof,
-}
-
 /// A payload as its leader holds it, with all of its shreds.
 pub struct Sealed {
     seal: Seal,
     bytes: Bytes,
     shreds: Vec<Bytes>,
     tree: Tree,
-}
-
-fn digest(pool: &Pool, round: Round, id: PayloadId) -> Hash {
-    Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id))
 }
 
 /// How a payload of `len` bytes is coded for `committee`. A payload that goes whole is its own only shred.
@@ -105,7 +70,8 @@ impl Sealed {
         let tree = Tree::new(shreds.iter().map(|shred| Hash::of_bulk(shred)).collect());
         let id = PayloadId { hash: Hash::of_bulk(&bytes), root: tree.root(), len: bytes.len() as u32 };
         let (pool, round) = (committee.pool(), committee.round());
-        let seal = Seal { epoch: pool.epoch(), round, id, signature: secret.sign(&digest(pool, round, id)) };
+        let seal =
+            Seal { epoch: pool.epoch(), round, id, signature: secret.sign(&Seal::digest(pool, round, id)) };
         Self { seal, bytes: bytes.into(), shreds, tree }
     }
 
@@ -135,31 +101,5 @@ impl Sealed {
     pub fn shred(&self, index: usize) -> Shred {
         let path = self.tree.prove(index).expect("that shred exists");
         Shred { seal: self.seal, index: index as u8, bytes: self.shreds[index].clone(), path }
-    }
-}
-
-impl Shred {
-    pub fn epoch(&self) -> Epoch {
-        self.seal.epoch
-    }
-
-    pub fn round(&self) -> Round {
-        self.seal.round
-    }
-
-    /// The payload that it claims to be of.
-    pub fn id(&self) -> PayloadId {
-        self.seal.id
-    }
-
-    pub(super) fn is_sealed_by(&self, pool: &Pool, leader: MemberId) -> bool {
-        pool.key(leader).signed(&digest(pool, self.round(), self.id()), &self.seal.signature)
-    }
-
-    /// Whether it is under its own id's root, given how that payload is coded.
-    pub(super) fn is_proved(&self, code: Code) -> bool {
-        let (id, leaf) = (self.id(), || Hash::of_bulk(&self.bytes));
-        self.bytes.len() == code.fragment_len(id.len as usize)
-            && self.path.check(leaf(), self.index.into(), code.count as u64, id.root).is_ok()
     }
 }

@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use proofs::committee::{Committee, ONE_HONEST, Seats};
 use proofs::pool::MemberId;
 
-use super::shred::{self, PayloadId, Sealed, WAVES};
-use crate::message::SeatMessage;
-use crate::node::Context;
+use super::Host;
+use super::shred::{self, Sealed, WAVES};
+use crate::runtime::Context;
+use crate::wire::{PayloadId, SeatMessage};
 
 /// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
 const DIRECT_PAYLOADS: usize = 2;
@@ -31,7 +32,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn start(cx: &mut Context, committee: Committee, sealed: Sealed) -> Self {
+    pub fn start(cx: &mut Context<impl Host>, committee: Committee, sealed: Sealed) -> Self {
         let needed = shred::code(&committee, sealed.id().len as usize).needed;
         let mut spread =
             Self { committee, sealed, needed, proposals: 0, waves: 0, direct: 0, askers: BTreeMap::new() };
@@ -46,14 +47,20 @@ impl Spread {
         self.sealed.id()
     }
 
-    fn send(&self, cx: &mut Context, to: impl Iterator<Item = MemberId>, index: usize, relay: bool) {
+    fn send(
+        &self,
+        cx: &mut Context<impl Host>,
+        to: impl Iterator<Item = MemberId>,
+        index: usize,
+        relay: bool,
+    ) {
         let others = to.map(|member| self.committee.pool().key(member)).filter(|key| *key != cx.me.key);
         cx.out
             .send_all(Vec::from_iter(others), SeatMessage::Shred { shred: self.sealed.shred(index), relay });
     }
 
     /// Sends out every shred that one of `short` lacks. Each comes with the shreds that it holds.
-    fn wave(&mut self, cx: &mut Context, short: Vec<(MemberId, Seats)>) {
+    fn wave(&mut self, cx: &mut Context<impl Host>, short: Vec<(MemberId, Seats)>) {
         let count = self.sealed.count();
         if count == 1 {
             return self.send(cx, short.iter().map(|(member, _)| *member), 0, false);
@@ -69,7 +76,7 @@ impl Spread {
         self.waves += 1;
     }
 
-    pub fn hear_want(&mut self, cx: &mut Context, from: MemberId, held: Seats) {
+    pub fn hear_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, held: Seats) {
         if self.proposals == 0 || !self.committee.has(from) || self.askers.contains_key(&from) {
             return;
         }
@@ -81,7 +88,7 @@ impl Spread {
     }
 
     /// Sends `asker` enough shreds directly, if the budget allows.
-    fn answer(&mut self, cx: &mut Context, asker: MemberId, held: Seats) {
+    fn answer(&mut self, cx: &mut Context<impl Host>, asker: MemberId, held: Seats) {
         let lacking = (0..self.sealed.count()).filter(|index| !held.contains(*index));
         let lacking = Vec::from_iter(lacking.take(self.needed.saturating_sub(held.count())));
         let is_affordable = self.direct + lacking.len() <= DIRECT_PAYLOADS * self.needed;
@@ -98,7 +105,7 @@ impl Spread {
         self.askers.iter().filter_map(|(member, held)| Some((*member, (*held)?)))
     }
 
-    fn answer_all(&mut self, cx: &mut Context) {
+    fn answer_all(&mut self, cx: &mut Context<impl Host>) {
         let short = Vec::from_iter(self.short());
         if !short.is_empty() {
             self.wave(cx, short);
@@ -108,7 +115,7 @@ impl Spread {
 
     /// The round is overdue, so even a few seats that are short may be what it lacks. Those that lack least are
     /// answered from a new budget. If the round is overdue again, the rest get a wave.
-    pub fn repair(&mut self, cx: &mut Context) {
+    pub fn repair(&mut self, cx: &mut Context<impl Host>) {
         if self.proposals == 0 {
             return;
         }

@@ -15,11 +15,11 @@ use proofs::{Hash, Key, PeerKey};
 use super::Context;
 use super::chain::AHEAD_MAX;
 use super::holding::{Holding, REPLAY_RUNS, Stage};
-use super::message::{Answer, Question};
 use super::restore::Restoring;
 use super::serve::{BULK_BYTES, is_ample};
-use crate::message::AskId;
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
+use crate::wire::AskId;
+use crate::wire::keeper::{Answer, Question};
 
 /// How many fellows are asked in a round, before trying another way.
 const ROUND_MAX: usize = 4;

@@ -10,12 +10,13 @@ use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::disk::Disk;
 use super::job::Spell;
-use super::message::{Answer, Question};
 use super::serve::Request;
 use super::{Effect, FEED_BLOCKS, FEED_PATIENCE, Lane};
-use crate::message::{self, AskId, Cannot, Message};
 use crate::recent::Recent;
-use crate::time::Tick;
+use crate::runtime::Tick;
+use crate::wire;
+use crate::wire::keeper::{Answer, Question};
+use crate::wire::{AskId, Cannot, Message};
 
 const REBUILDS_MAX: usize = 16;
 
@@ -66,7 +67,7 @@ impl Context {
         Spell { shard, number: self.serial }
     }
 
-    pub fn question(&mut self, question: message::Question) -> (AskId, Message) {
+    pub fn question(&mut self, question: wire::Question) -> (AskId, Message) {
         self.serial += 1;
         let id = self.lane.ask_id(self.serial);
         (id, Message::Ask { id, known: self.tip(), question })
@@ -78,7 +79,7 @@ impl Context {
     }
 
     pub fn ask(&mut self, fellow: &Contact, question: Question) -> AskId {
-        let (id, message) = self.question(message::Question::Keeper(question));
+        let (id, message) = self.question(wire::Question::Keeper(question));
         self.send(fellow.clone(), message);
         id
     }
@@ -97,7 +98,7 @@ impl Context {
     /// Asks for a recent block's feed. A seat that decided the block has its runs too, which saves asking a fellow for
     /// each shard's. So the first try goes to the one who was on duty in our second crew.
     pub fn ask_for_feed(&mut self, height: Height, tries: usize, shards: List<Shard, { Shards::COUNT_MAX }>) {
-        let (_, question) = self.question(message::Question::Feed { height, shards });
+        let (_, question) = self.question(wire::Question::Feed { height, shards });
         match self.recent.get(height).filter(|header| tries == 0 && header.epoch == self.pool.epoch()) {
             Some(header) => {
                 let holder = self.pool.committee(header.round).holders()[seat_of(self.id, 1)];
@@ -139,7 +140,7 @@ impl Context {
         if self.pool.find(&self.key).is_none_or(|me| !committee.has(me)) {
             for holder in committee.holders_of([seat_of(self.id, 1), seat_of(self.id, 2)]) {
                 let (_, question) =
-                    self.question(message::Question::Feed { height, shards: List::first_of(shards.clone()) });
+                    self.question(wire::Question::Feed { height, shards: List::first_of(shards.clone()) });
                 self.send(self.pool.member(holder).contact.clone(), question);
             }
         }
@@ -178,12 +179,12 @@ impl Context {
                 Some(None) => return self.refuse(request, Cannot::NotHeld),
                 None => None,
             };
-        let answer = message::Answer::Keeper(answer);
+        let answer = wire::Answer::Keeper(answer);
         self.effects.push(Effect::Send(request.from, Message::Answer { id: request.id, advance, answer }));
     }
 
     pub fn refuse(&mut self, request: &Request, why: Cannot) {
-        let answer = message::Answer::Cannot(why);
+        let answer = wire::Answer::Cannot(why);
         self.effects
             .push(Effect::Send(request.from, Message::Answer { id: request.id, advance: None, answer }));
     }

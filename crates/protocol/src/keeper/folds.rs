@@ -15,7 +15,7 @@ use super::job::Job;
 use super::{CARRIER_CREWS, Context, Effect};
 use crate::consensus::BLOCK_GAP;
 use crate::dissemination::SLOW_BYTES_A_SECOND;
-use crate::message::SeatMessage;
+use crate::wire::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
 /// sent twice costs 80 seats its bytes twice, and the keeper whose turn it is may see the cut 16 blocks late, so

@@ -21,7 +21,7 @@ use super::job::{Errand, Finding, Spell};
 use super::serve::Waiting;
 use super::versions::Versions;
 use super::{Context, HEIGHTS_SERVED, Progress};
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
 
 /// Folded runs are kept for watches that fell behind, while they are this small.
 const SPARE_ROWS: usize = 512;

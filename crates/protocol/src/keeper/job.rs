@@ -13,8 +13,8 @@ use proofs::trie::Span;
 use proofs::{Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
+use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
-use crate::archive::Commission;
 
 /// A fold takes in more than one cut only while it stays this small, since its carrier sends it 80 times.
 const LONG_FOLD_BYTES_MAX: usize = 2 << 20;

@@ -2,7 +2,8 @@
 
 use proofs::{Shard, Shards};
 
-use crate::message::{self as wire, AskId, Message};
+use crate::wire;
+use crate::wire::{AskId, Message};
 
 /// Every lane needs every input but `Heard` and `Done`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

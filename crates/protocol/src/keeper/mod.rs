@@ -13,9 +13,9 @@ mod holding;
 mod import;
 mod job;
 mod lane;
-mod message;
 mod restore;
 mod serve;
+mod snapshot;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,18 +38,17 @@ pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
-pub use self::message::{Answer, At, Feed, Question};
 use self::serve::Request;
 pub use self::serve::is_ample;
-use crate::archive::{Commission, Restored};
-use crate::message::{self as wire, Cannot, Message};
+pub use self::snapshot::{Commission, Restored};
 use crate::recent::Recent;
-use crate::time::{Now, Tick, ms};
+use crate::runtime::{Now, Tick, ms};
+use crate::wire;
+use crate::wire::keeper::Feed;
+use crate::wire::{Cannot, Message};
 
 /// How far below the tip a read may be.
 const HEIGHTS_SERVED: u64 = 64;
-/// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
-pub const WATCH_PATIENCE: Duration = ms(4000);
 /// What a crash loses must be fetched again, but each flush costs two syncs and a merge.
 const FLUSH_PERIOD: Duration = ms(5000);
 /// How long the shards rest after the disk has refused a write.

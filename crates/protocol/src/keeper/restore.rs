@@ -6,10 +6,11 @@ use std::time::Duration;
 use super::catch_up::UNWRITTEN_CHUNKS_MAX;
 use super::holding::{Holding, Stage};
 use super::job::Job;
+use super::snapshot::{Commission, Restored};
 use super::{Context, Effect};
-use crate::archive::{Bookmark, Commission, Restored};
-use crate::message::Message;
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
+use crate::wire::Message;
+use crate::wire::archive::Bookmark;
 
 /// A shard that is no further behind than this is better filled from the blocks.
 const NEAR_BLOCKS: u64 = 256;

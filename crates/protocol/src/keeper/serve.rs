@@ -11,12 +11,12 @@ use proofs::table::EntryProof;
 use proofs::tree::Damaged;
 use proofs::{Height, PeerKey};
 
+use super::Context;
 use super::holding::{Holding, Stage};
-use super::message::{Answer, At, Question};
 use super::versions::{Layered, Version};
-use super::{Context, WATCH_PATIENCE};
-use crate::message::{AskId, Cannot};
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
+use crate::wire::keeper::{Answer, At, Question, WATCH_PATIENCE};
+use crate::wire::{AskId, Cannot};
 
 /// A shard that is further than this behind the tip has not caught up.
 const LAG_MAX: u64 = 8;

@@ -4,8 +4,8 @@ use proofs::PeerKey;
 use proofs::codec::List;
 
 use super::{Liar, Lie, remember};
-use crate::effect::Effects;
-use crate::message::{Message, Submission, TurnedBack};
+use crate::node::Effects;
+use crate::wire::{Message, Submission, TurnedBack};
 
 impl Liar {
     /// Whether the node is to be kept from hearing of these.

@@ -3,7 +3,7 @@
 use proofs::Hash;
 
 use super::{Liar, Lie};
-use crate::message::SeatMessage;
+use crate::wire::SeatMessage;
 
 impl Liar {
     /// Whether the node is to be kept from hearing of a keeper's fold.

@@ -11,9 +11,11 @@ use proofs::trie::PartialTree;
 use proofs::{Height, Key, PeerKey};
 
 use super::{Delayed, Liar, Lie, remember};
-use crate::keeper::{Answer, At, Input, Question};
-use crate::message::{self, Advance, Message, SeatMessage};
-use crate::time::{Tick, ms};
+use crate::keeper::Input;
+use crate::runtime::{Tick, ms};
+use crate::wire;
+use crate::wire::keeper::{Answer, At, Question};
+use crate::wire::{Advance, Message, SeatMessage};
 
 const DRIP_MS_MAX: usize = 5000;
 
@@ -39,7 +41,7 @@ where
 impl Liar {
     /// Now and then has the honest keeper answer another question.
     pub(super) fn mishear(&mut self, mut input: Input) -> Input {
-        let Input::Heard(_, Message::Ask { question: message::Question::Keeper(question), .. }) = &mut input
+        let Input::Heard(_, Message::Ask { question: wire::Question::Keeper(question), .. }) = &mut input
         else {
             return input;
         };
@@ -93,10 +95,10 @@ impl Liar {
             Message::Seat(SeatMessage::Fold(fold)) => self
                 .choose(&[Lie::WrongFold])
                 .filter(|_| self.garble(fold).map(|wrong| *fold = wrong).is_some()),
-            Message::Answer { answer: answer @ message::Answer::Cannot(_), .. } => {
-                self.choose(&[Lie::NoRefusal]).inspect(|_| *answer = message::Answer::Header)
+            Message::Answer { answer: answer @ wire::Answer::Cannot(_), .. } => {
+                self.choose(&[Lie::NoRefusal]).inspect(|_| *answer = wire::Answer::Header)
             }
-            Message::Answer { advance, answer: message::Answer::Keeper(answer), .. } => {
+            Message::Answer { advance, answer: wire::Answer::Keeper(answer), .. } => {
                 let mut lies = match answer {
                     Answer::Read(_) => vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork, Lie::Drip],
                     Answer::List(_) | Answer::Scan(_) => vec![Lie::MissingRows, Lie::Drip],

@@ -13,11 +13,10 @@ use proofs::{Hash, Key, PeerKey, Shard, Value};
 use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::BLOCK_GAP;
 use crate::dissemination::Sealed;
-use crate::effect::Effects;
 use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, Payload, weight};
-use crate::message::SeatMessage;
-use crate::seat::{Content, Proposal};
-use crate::time::Tick;
+use crate::node::Effects;
+use crate::runtime::Tick;
+use crate::wire::{Content, Proposal, SeatMessage};
 
 impl Liar {
     /// Puts a false payload in place of `sealed`, or sends one beside it. Returns the lie that was chosen.

@@ -24,12 +24,11 @@ use proofs::{
 };
 
 use crate::consensus::BLOCK_GAP;
-use crate::effect::{Effect, Effects};
 use crate::keeper::{Input as KeeperInput, Keeper};
 use crate::ledger::{FoldCertificate, State, Step};
-use crate::message::{Advance, Message, SeatMessage};
-use crate::node::{Done, Finished, Input, Node};
-use crate::time::{Now, Tick, ms};
+use crate::node::{Done, Effect, Effects, Finished, Input, Node};
+use crate::runtime::{Now, Tick, ms};
+use crate::wire::{Advance, Message, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
 const MEMORY_MAX: usize = 64;

@@ -11,12 +11,9 @@ use proofs::{Hash, Leaf, PeerKey, Time};
 
 use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
-use crate::dissemination::PayloadId;
-use crate::effect::Effects;
-use crate::mempool::{Part, Taken};
-use crate::message::{Answer, Message, SeatMessage};
-use crate::seat::{Content, Proposal};
-use crate::time::Tick;
+use crate::node::Effects;
+use crate::runtime::Tick;
+use crate::wire::{Answer, Content, Message, Part, PayloadId, Proposal, SeatMessage, Taken};
 
 impl Liar {
     /// Sends the truth, a lie or nothing in place of `message`.

@@ -17,12 +17,11 @@ use super::fair_queue::FairQueue;
 use super::hogs::Hogs;
 use super::ingress::{Arrival, Client, Ingress, Way};
 use super::sponsors::{Errand, Sponsors, author};
-use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
+use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT, RecentOutcomes};
 use crate::consensus::{BLOCK_GAP, Schedule};
-use crate::effect::Effect;
 use crate::ledger::{BLOCK_WEIGHT_MAX, Block, State, weight};
-use crate::message::{Message, SeatMessage, Submission, TurnedBack};
-use crate::node::Context;
+use crate::runtime::{Context, Effect};
+use crate::wire::{Message, PARTS_MAX, Part, SeatMessage, Submission, Taken, TurnedBack};
 
 /// How many links are sent one transaction's receipt.
 const CLIENTS_MAX: usize = 4;
@@ -96,7 +95,10 @@ pub struct Batcher {
 }
 
 /// Sends each client the answers that are its own.
-pub fn turn_back(cx: &mut Context, answers: impl IntoIterator<Item = (PeerKey, TransactionId, TurnedBack)>) {
+pub fn turn_back(
+    cx: &mut Context<impl Host>,
+    answers: impl IntoIterator<Item = (PeerKey, TransactionId, TurnedBack)>,
+) {
     let mut by_client = BTreeMap::<PeerKey, Vec<_>>::new();
     answers.into_iter().for_each(|(client, id, why)| by_client.entry(client).or_default().push((id, why)));
     for (client, answers) in by_client {
@@ -141,7 +143,7 @@ impl Sent {
 impl Batcher {
     pub fn hear_submit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tip: &State,
         outcomes: &RecentOutcomes,
         client: Client,
@@ -182,7 +184,7 @@ impl Batcher {
     /// Queues the transactions whose signatures were good.
     pub fn verified(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tip: &State,
         outcomes: &RecentOutcomes,
         arrivals: Vec<Arrival>,
@@ -348,7 +350,12 @@ impl Batcher {
     }
 
     /// Lets go of transactions, and tells their clients why.
-    fn give_back(&mut self, cx: &mut Context, ids: impl IntoIterator<Item = TransactionId>, why: TurnedBack) {
+    fn give_back(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        ids: impl IntoIterator<Item = TransactionId>,
+        why: TurnedBack,
+    ) {
         let clients =
             |id| self.clients.remove(&id).into_iter().flatten().map(move |client| (client.key, id, why));
         turn_back(cx, ids.into_iter().flat_map(clients));
@@ -365,7 +372,7 @@ impl Batcher {
 
     pub fn hear_taken(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         schedule: &Schedule,
         cap: &Cap,
         from: MemberId,
@@ -405,7 +412,7 @@ impl Batcher {
     }
 
     /// Checks what has been submitted, and sends what is queued. Returns the parts that are for our own payloads.
-    pub fn advance(&mut self, cx: &mut Context, schedule: Option<&Schedule>) -> Vec<OwnPart> {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: Option<&Schedule>) -> Vec<OwnPart> {
         self.ingress.advance(cx);
         let mut own = Vec::new();
         if let Some(schedule) = schedule {
@@ -456,7 +463,12 @@ impl Batcher {
     }
 
     /// Sends a part's worth of the queue, unless no leader would have room for it.
-    fn send(&mut self, cx: &mut Context, schedule: &Schedule, own: &mut Vec<OwnPart>) -> Option<()> {
+    fn send(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        schedule: &Schedule,
+        own: &mut Vec<OwnPart>,
+    ) -> Option<()> {
         let (round, leader) = self.open_round(schedule)?;
         // A little more than the last shares, so that they can grow. Much more would only be sent back.
         let allowed = self.room_a_payload() * 9 / 8;
@@ -492,7 +504,7 @@ impl Batcher {
     }
 
     /// Sends the receipts that a certified block holds.
-    pub fn certified(&mut self, cx: &mut Context, header: &CertifiedHeader, block: &Block) {
+    pub fn certified(&mut self, cx: &mut Context<impl Host>, header: &CertifiedHeader, block: &Block) {
         if self.clients.is_empty() {
             return;
         }
@@ -514,7 +526,7 @@ impl Batcher {
     }
 
     /// Lets go of what was sent for the rounds up to `last`, now that `tip` is certified and they are settled.
-    pub fn settle(&mut self, cx: &mut Context, tip: &State, last: Round) {
+    pub fn settle(&mut self, cx: &mut Context<impl Host>, tip: &State, last: Round) {
         let later = self.sent.split_off(&last.next());
         let settled =
             std::mem::replace(&mut self.sent, later).into_values().flat_map(|sent| sent.parts).flatten();
@@ -528,14 +540,14 @@ impl Batcher {
     }
 
     /// No payload crosses an epoch's edge, so all that is undecided is for the new pool's leaders.
-    pub fn enter_epoch(&mut self, cx: &mut Context, tip: &State) {
+    pub fn enter_epoch(&mut self, cx: &mut Context<impl Host>, tip: &State) {
         self.settle(cx, tip, Round(u32::MAX - 1));
         self.suspects.clear();
         self.count_payload(self.shares[2]);
     }
 
     /// Sends every waiting client on to the new batchers.
-    pub fn close(&mut self, cx: &mut Context) {
+    pub fn close(&mut self, cx: &mut Context<impl Host>) {
         if !self.clients.is_empty() || !self.sent.is_empty() {
             let ids = BTreeSet::from_iter(self.clients.keys().copied());
             self.give_back(cx, ids, TurnedBack::NotGathering);

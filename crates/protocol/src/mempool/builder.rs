@@ -12,14 +12,12 @@ use proofs::transaction::{SignedTransaction, Transaction};
 use proofs::{Epoch, FederationId, Round, Shard};
 
 use super::fair_queue::FairQueue;
-use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, Taken};
+use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
 use crate::dissemination::Sealed;
-use crate::effect::Urgency;
 use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::time::Tick;
+use crate::runtime::{Context, Tick, Urgency};
+use crate::wire::{PARTS_MAX, Part, SeatMessage, Taken};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -266,7 +264,7 @@ impl Builder {
     /// Checks what has come, and seals what is due. `is_awaited` says that the parent needs a child to be saved.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         (schedule, pacemaker): (&Schedule, &Pacemaker),
         (tip, is_awaited): (&State, bool),
         cap: usize,
@@ -306,7 +304,7 @@ impl Builder {
         parts
     }
 
-    fn start_checking(&mut self, cx: &mut Context, schedule: &Schedule) {
+    fn start_checking(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule) {
         let parts = self.take_unchecked();
         let folds = std::iter::from_fn(|| self.unchecked_folds.pop_first());
         let folds =
@@ -331,7 +329,14 @@ impl Builder {
         });
     }
 
-    fn seal(&mut self, cx: &mut Context, schedule: &Schedule, round: Round, latest: &State, cap: usize) {
+    fn seal(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        schedule: &Schedule,
+        round: Round,
+        latest: &State,
+        cap: usize,
+    ) {
         let (pool, mut open) = (schedule.pool(), self.open.remove(&round).unwrap_or_default());
         self.sealed.insert(round);
         let (epoch, share) = (pool.epoch(), open.trim(cap, cx.random() as usize) as u32);

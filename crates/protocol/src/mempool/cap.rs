@@ -13,7 +13,7 @@ use proofs::{Header, Height, Round};
 
 use crate::consensus::BLOCK_GAP;
 use crate::ledger::BLOCK_WEIGHT_MAX;
-use crate::time::Tick;
+use crate::runtime::Tick;
 
 const BLOCKS: usize = 9;
 /// This many blocks in a row are enough to raise the cap, so that it keeps up with a load that there is room for.
@@ -119,7 +119,7 @@ impl Cap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::time::ms;
+    use crate::runtime::ms;
 
     /// Runs 60 blocks, and returns the last one's weight and time. `block` gives both, from the cap and the height.
     fn run(cap: &mut Cap, block: impl Fn(usize, u64) -> (usize, u64)) -> (usize, u64) {

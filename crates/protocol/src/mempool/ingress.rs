@@ -14,12 +14,11 @@ use proofs::registry::{Action, Order};
 use proofs::transaction::{BadTransaction, Rejected, SignedTransaction};
 use proofs::{BrokerId, Height, PeerKey};
 
+use super::Host;
 use super::fair_queue::FairQueue;
-use crate::effect::Urgency;
 use crate::ledger::checking_weight;
-use crate::message::Submission;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, Urgency, ms};
+use crate::wire::Submission;
 
 /// Checks start at most this often for each batcher that the pool has. Each check makes one part, so a leader hears
 /// from all the batchers together 2,000 times a second at most.
@@ -130,7 +129,7 @@ impl Ingress {
     }
 
     /// Starts checking signatures, as soon as the pace allows.
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>) {
         let has_work = self.doubted.has_work() || self.unauthenticated.has_work() || !self.waiting.is_empty();
         if self.waiting.len() < CHECK_COUNT && !(has_work && cx.is_time(self.check_at)) {
             return;
@@ -192,7 +191,7 @@ impl Ingress {
     }
 }
 
-fn check(cx: &mut Context, waiting: Vec<(Way, Unchecked)>) {
+fn check(cx: &mut Context<impl Host>, waiting: Vec<(Way, Unchecked)>) {
     let federation = cx.federation().id;
     // Work on the present round comes first, however much clients send.
     cx.out.work(Urgency::Soon, move || {

@@ -12,11 +12,11 @@ use proofs::outcome::{Outcome, OutcomeTree, Outcomes, Search};
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{Height, PeerKey};
 
+use super::Host;
 use super::ingress::Client;
 use crate::ledger::{Block, Step};
-use crate::message::{Answer, AskId, Cannot, Message, SeatMessage};
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, ms};
+use crate::wire::{Answer, AskId, Cannot, Message, SeatMessage};
 
 const BLOCKS_MAX: usize = 256;
 /// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
@@ -72,7 +72,7 @@ impl RecentOutcomes {
     }
 
     /// Asks one of its voters for a recent block's outcomes, if any are missing.
-    pub fn seek(&mut self, cx: &mut Context) -> Option<()> {
+    pub fn seek(&mut self, cx: &mut Context<impl Host>) -> Option<()> {
         let recent = self.blocks.iter_mut().rev().take(ASKED_BLOCKS);
         let lacking = recent.filter_map(|(height, kept)| Some((*height, kept.asks.as_mut()?)));
         let (height, asks) = lacking.filter(|(_, asks)| **asks < ASKS_MAX).min_by_key(|(_, asks)| **asks)?;
@@ -113,7 +113,11 @@ impl RecentOutcomes {
     }
 
     /// Answers transactions that were submitted after they had been decided.
-    pub fn send_receipts_again(&self, cx: &mut Context, decided: Vec<(Height, Client, TransactionId)>) {
+    pub fn send_receipts_again(
+        &self,
+        cx: &mut Context<impl Host>,
+        decided: Vec<(Height, Client, TransactionId)>,
+    ) {
         let mut by_block = BTreeMap::<Height, BTreeMap<PeerKey, (Height, Vec<_>)>>::new();
         for (height, client, id) in decided {
             by_block
@@ -148,10 +152,10 @@ impl RecentOutcomes {
         }
     }
 
-    /// Answers [`crate::message::Question::Outcome`].
+    /// Answers [`crate::wire::Question::Outcome`].
     pub fn search(
         &self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         asker: Client,
         ask: AskId,
         id: TransactionId,

@@ -11,13 +11,12 @@ use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
 use super::place::STALE_BLOCKS;
-use crate::VoteChecker;
-use crate::chain::Stored;
-use crate::keeper::Feed;
 use crate::mempool::Client;
-use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::recent::{Recent, advance};
 use crate::seat::Seat;
+use crate::wire::keeper::Feed;
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::{Stored, VoteChecker};
 
 /// Further behind than this, it is cheaper to skip ahead than to check every header.
 const FAR_BLOCKS: u64 = 128;

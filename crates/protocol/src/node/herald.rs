@@ -12,10 +12,10 @@ use proofs::transaction::{Offer, SignedTransaction, Transaction};
 use proofs::{Hash, Height, PeerKey, Protocol, Shard, landmark};
 
 use super::Context;
-use super::place::{Enrolled, Place};
-use crate::effect::Effect;
+use super::place::Place;
 use crate::keeper;
-use crate::message::{Message, Submission};
+use crate::runtime::{Effect, Enrolled};
+use crate::wire::{Message, Submission};
 
 const REPEAT_BLOCKS: u64 = 4;
 /// Nothing shows a peer that its cosignature counted, so it is sent this often. Batchers drop the spare one.

@@ -18,12 +18,10 @@ use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
 
 use super::{Context, Done, Finished};
-use crate::archive::{self, View};
-use crate::chain::QUIET_MAX;
-use crate::effect::{Effect, Urgency};
-use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::archive::View;
+use crate::runtime::{Effect, QUIET_MAX, Tick, Urgency, ms};
 use crate::seconding::{self, Seconding};
-use crate::time::{Tick, ms};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question, archive};
 
 pub const JOIN_ASK: AskId = AskId(4);
 pub const SECOND_ASK: AskId = AskId(5);

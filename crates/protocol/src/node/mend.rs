@@ -14,12 +14,11 @@ use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader
 
 use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
-use super::{Context, Done, Enrolled, Finished};
-use crate::chain::Stored;
-use crate::effect::{Disk, Urgency};
-use crate::message::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Question};
-use crate::record::Shelved;
-use crate::time::{Tick, ms};
+use super::{Context, Done, Finished};
+use crate::Stored;
+use crate::runtime::{Disk, Enrolled, Tick, Urgency, ms};
+use crate::storage::Shelved;
+use crate::wire::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Question};
 
 const SCAN_BLOCKS: u64 = 256;
 /// The newest blocks may still be on their way to the disk.

@@ -4,7 +4,6 @@
 //! order in which messages, disks and jobs happen to finish.
 
 mod answer;
-mod context;
 mod herald;
 mod joiner;
 mod mend;
@@ -19,30 +18,33 @@ use std::sync::Arc;
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Presence, Registry};
-use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
+use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
 
-pub(crate) use self::context::Context;
-pub(crate) use self::context::Me;
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
-pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
 use self::pruner::Pruner;
 use self::rebuild::Rebuilder;
-pub(crate) use self::rebuild::Wanted;
 use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
-use crate::archive::{self, Archivist};
-use crate::chain::{Chain, NEXT_ASK, SKIPPED_ASK, Stored};
-use crate::effect::{Disk, Effect, Effects, SyncId};
+use crate::Stored;
+use crate::archive::{self, Archivist, Unarchived};
+use crate::dissemination;
 use crate::keeper;
-use crate::mempool::Client;
-use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
-use crate::record::{Record, Shelf, Shelved};
-use crate::resume::Doubt;
+use crate::mempool::{self, Client};
+use crate::runtime::{
+    self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, RoleHost, SKIPPED_ASK, Served, SyncId, Tick,
+    Verified, ms,
+};
 use crate::seat::{self, Seat, SeatStatus};
-use crate::time::{Now, Tick, ms};
+use crate::storage::{Doubt, Record, Shelf};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+
+pub type Effect = runtime::Effect<Node>;
+pub type Effects = runtime::Effects<Node>;
+pub type Job = runtime::Job<Done>;
+type Context<'a> = runtime::Context<'a, Node>;
 
 pub struct Config {
     pub genesis: Arc<Genesis>,
@@ -55,25 +57,10 @@ pub struct Config {
     pub options: Options,
 }
 
-/// What not every peer has.
-#[derive(Clone, Debug, Default)]
-pub struct Options {
-    /// Peers to ask the way, for one that comes after the first pool may have gone.
-    pub contacts: Vec<Contact>,
-    /// A closing header that an invitation vouched for. Nothing that was signed before it is believed.
-    pub pin: Option<CertifiedHeader>,
-    /// What it signs landmarks with, while its broker's card names that key.
-    pub witness: Option<VotingSecret>,
-    /// Where others reach it. If the registry says otherwise, the peer corrects that.
-    pub address: Option<Address>,
-    /// It leaves to others whatever would make its part of the archive larger.
-    pub archive_bytes_max: Option<u64>,
-}
-
 pub enum Input {
     Heard(PeerKey, Message),
     LinkDown(PeerKey),
-    /// Answers this [`crate::effect::Disk::Sync`], and every earlier one.
+    /// Answers this [`crate::runtime::Disk::Sync`], and every earlier one.
     Synced(SyncId),
     Done(Done),
     /// The keeper wants this block's runs.
@@ -97,28 +84,53 @@ impl Done {
     }
 }
 
-/// Messages to send, and what was found on the way that is worth shelving.
-type Served = (Vec<(PeerKey, Message)>, Vec<Shelved>);
-
 pub(crate) enum Finished {
     Seat(seat::Done),
     Archive(archive::Done),
-    Headers(PeerKey, Vec<CertifiedHeader>),
+    Headers(Verified),
     Served(Served),
-    Rebuilt(Vec<rebuild::Rebuilt>),
+    Rebuilt(Vec<archive::Rebuilt>),
     NotInherited(Height),
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
-    /// An epoch's roster and headers, from the archive.
-    Unarchived(Vec<Shelved>),
+    Unarchived(Unarchived),
     Landmark(PeerKey, Option<CertifiedHeader>),
 }
 
-impl<D: Into<seat::Done>> From<D> for Done {
-    fn from(done: D) -> Self {
-        Self(Finished::Seat(done.into()))
-    }
+macro_rules! finished {
+    ($($variant:ident($result:ty),)*) => {$(
+        impl From<$result> for Done {
+            fn from(result: $result) -> Self {
+                Self(Finished::$variant(result.into()))
+            }
+        }
+    )*};
 }
+
+finished! {
+    Seat(seat::Done),
+    Seat(Vec<mempool::Arrival>),
+    Seat(mempool::CheckedParts),
+    Seat(dissemination::Sealed),
+    Seat(dissemination::Rebuilt),
+    Seat(dissemination::CheckedFold),
+    Archive(archive::Done),
+    Headers(Verified),
+    Served(Served),
+    Rebuilt(Vec<archive::Rebuilt>),
+    Unarchived(Unarchived),
+}
+
+impl runtime::Host for Node {
+    type Done = Done;
+    type KeeperInput = keeper::Input;
+}
+
+impl RoleHost for Node {}
+impl archive::Host for Node {}
+impl dissemination::Host for Node {}
+impl mempool::Host for Node {}
+impl seat::Host for Node {}
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -281,7 +293,7 @@ impl Roles {
             }
             Input::Synced(id) => self.seat.synced(cx, id),
             Input::Done(Done(Finished::Seat(done))) => self.seat.done(cx, done),
-            Input::Done(Done(Finished::Headers(from, headers))) => {
+            Input::Done(Done(Finished::Headers(Verified(from, headers)))) => {
                 cx.chain.verified(cx.now.tick, from, headers, cx.out)
             }
             Input::Done(Done(Finished::Served((messages, found)))) => {
@@ -298,7 +310,7 @@ impl Roles {
                 self.mender.scanned(cx, &mut self.rebuilder, scanned)
             }
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
-            Input::Done(Done(Finished::Unarchived(found))) => self.mender.unarchived(cx, found),
+            Input::Done(Done(Finished::Unarchived(Unarchived(found)))) => self.mender.unarchived(cx, found),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_former(height),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),

@@ -7,15 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{Broker, Entry, Excerpt, Health, Orders, Presence, Registry, Topic};
-use proofs::{Hash, Height, PeerId, PeerKey};
+use proofs::registry::{Excerpt, Health, Orders, Presence, Registry, Topic};
+use proofs::{Hash, Height, PeerKey};
 
 use super::Context;
-use crate::effect::Effect;
 use crate::keeper;
 use crate::ledger::State;
-use crate::message::{AskId, Message, Question};
-use crate::time::{Tick, ms};
+use crate::runtime::{Effect, Enrolled, Tick, ms};
+use crate::wire::{AskId, Message, Question};
 
 pub const PLACE_ASK: AskId = AskId(3);
 const ASK_AGAIN: Duration = ms(400);
@@ -25,14 +24,6 @@ pub const STALE_BLOCKS: u64 = 8;
 const UNFED_BLOCKS: u64 = 4;
 /// A feed that is further than this from the tip is dropped.
 const FEED_BLOCKS: u64 = 32;
-
-/// What the registry says of this peer.
-#[derive(Clone, Debug)]
-pub struct Enrolled {
-    pub id: PeerId,
-    pub entry: Entry,
-    pub broker: Broker,
-}
 
 #[derive(Default)]
 pub struct Place {

@@ -6,7 +6,8 @@ use proofs::genesis::Settings;
 use proofs::registry::Orders;
 use proofs::{Epoch, Height};
 
-use crate::effect::{Disk, Effects};
+use super::Effects;
+use crate::runtime::Disk;
 
 const SHELVED_BLOCKS_MIN: u64 = 1024;
 
@@ -65,7 +66,7 @@ impl Pruner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::effect::Effect;
+    use crate::runtime::Effect;
 
     #[test]
     fn the_epochs_after_one_that_is_not_safe_are_dropped_and_not_mended() {

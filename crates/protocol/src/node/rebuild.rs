@@ -4,48 +4,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::body::{Body, Runs};
 use proofs::committee::{Committee, Seats};
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::MemberId;
-use proofs::{CertifiedHeader, Height, Leaf, PeerKey, Shards, codec};
+use proofs::{CertifiedHeader, Height, Leaf, PeerKey};
 
 use super::{Context, Done, Finished};
-use crate::effect::{Disk, Effect, Urgency};
+use crate::archive::{Rebuilt, Wanted};
 use crate::keeper;
-use crate::message::{AskId, Message, Question};
-use crate::record::Shelved;
-use crate::time::{Tick, ms};
+use crate::runtime::{Disk, Effect, Tick, Urgency, ms};
+use crate::storage::Shelved;
+use crate::wire::{AskId, Message, Question};
 
 const ASK_AGAIN: Duration = ms(700);
 /// Questions about pieces are numbered by their block's height, from here.
 const FIRST_ASK: u64 = 1 << 62;
 /// After this many tries, a block whose epoch has closed is looked for in the archive.
 const TRIES_MAX: u32 = 3;
-
-/// Why a block is being rebuilt.
-#[derive(Clone, Debug, Default)]
-pub struct Wanted {
-    pub by_keeper: bool,
-    /// To put back our own pieces of it, which are those of these seats.
-    pub to_mend: Option<(Box<Leaf>, Seats)>,
-}
-
-impl Wanted {
-    /// Makes what is wanted of a block, once enough of its pieces are here.
-    pub fn rebuild(self, height: Height, pieces: &Gathered, shards: Shards) -> Rebuilt {
-        let body = pieces.rebuild().and_then(|bytes| codec::decode::<Body>(&bytes).ok());
-        let runs = body.as_ref().filter(|_| self.by_keeper).map(|body| Arc::new(body.runs(height, shards)));
-        let share = body.zip(self.to_mend).map(|(body, (leaf, seats))| (leaf, body.code().share(seats)));
-        Rebuilt { height, runs, share }
-    }
-
-    /// Nothing is owed of a block that the shelf may drop. Returns whether the block is still wanted.
-    pub fn outlasts(&mut self, height: Height, pruned: Height) -> bool {
-        self.to_mend.take_if(|_| height <= pruned);
-        self.by_keeper || self.to_mend.is_some()
-    }
-}
 
 #[derive(Default)]
 struct Rebuilding {
@@ -64,12 +39,6 @@ struct Gathering {
     holders: VecDeque<MemberId>,
     /// How many more may be asked before the next timeout, so that refusals cannot keep it asking.
     unasked: usize,
-}
-
-pub struct Rebuilt {
-    height: Height,
-    runs: Option<Arc<Runs>>,
-    share: Option<(Box<Leaf>, Share)>,
 }
 
 #[derive(Default)]

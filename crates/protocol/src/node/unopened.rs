@@ -13,9 +13,9 @@ use proofs::{Height, PeerKey, SealedHeader};
 
 use super::Context;
 use super::place::Place;
-use crate::effect::Effect;
-use crate::keeper::{self, FEED_BLOCKS, Feed};
-use crate::time::ms;
+use crate::keeper::{self, FEED_BLOCKS};
+use crate::runtime::{Effect, ms};
+use crate::wire::keeper::Feed;
 
 /// Feeds wait until the tip has stood still for between three quarters of this and all of it, so that peers which
 /// share a machine do not check together. Much longer, and the peer's status would call the log stuck.

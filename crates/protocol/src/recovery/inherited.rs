@@ -8,7 +8,7 @@ use proofs::succession::Handed;
 use proofs::transaction::TransactionId;
 use proofs::{CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
-use crate::record::Shelf;
+use crate::storage::Shelf;
 
 /// Every block that a genesis hands on, each with enough of its pieces to rebuild it. The other last blocks come
 /// with no pieces, since a header that was only notarized is on no shelf, and it takes headers to prove older ones.

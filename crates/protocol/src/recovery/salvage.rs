@@ -15,8 +15,7 @@ use proofs::{
 
 use crate::archive::{Inventory, pieces_at};
 use crate::ledger::{Snapshot, State, Step};
-use crate::record::Record;
-use crate::resume::Doubt;
+use crate::storage::{Doubt, Record};
 use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.

@@ -18,16 +18,14 @@ use proofs::registry::Registry;
 use proofs::table::Table;
 use proofs::{Height, PeerKey};
 
-use super::Done;
 use super::transfer::Transfer;
+use super::{Done, Host};
 use crate::consensus::Pacemaker;
-use crate::effect::{Disk, Urgency};
 use crate::keeper;
 use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, Step};
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::record::Record;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Disk, Tick, Urgency, ms};
+use crate::storage::Record;
+use crate::wire::SeatMessage;
 
 /// Certified blocks whose rows are kept, for keepers that missed their feed. One that no one asks finds out late.
 const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
@@ -149,7 +147,7 @@ impl<T> Offered<T> {
 }
 
 /// Sends `step` to these members, with its outcomes to those that have a use for them.
-pub fn send_step(cx: &mut Context, to: Vec<PeerKey>, step: Arc<Step>) {
+pub fn send_step(cx: &mut Context<impl Host>, to: Vec<PeerKey>, step: Arc<Step>) {
     let (batchers, others): (Vec<_>, Vec<_>) = to.into_iter().partition(|key| cx.chain.is_batcher(key));
     if !others.is_empty() {
         cx.out.send_all(others, SeatMessage::Step(Arc::new(step.without_outcomes())));
@@ -158,7 +156,7 @@ pub fn send_step(cx: &mut Context, to: Vec<PeerKey>, step: Arc<Step>) {
 }
 
 /// Any other member of the tip's pool or the next, since those follow the state.
-fn any_follower(cx: &mut Context) -> Option<PeerKey> {
+fn any_follower(cx: &mut Context<impl Host>) -> Option<PeerKey> {
     let epoch = cx.chain.tip().epoch;
     let pools = [epoch, epoch.next()].into_iter().filter_map(|epoch| cx.chain.pool(epoch));
     let members = pools.flat_map(|pool| pool.members()).filter(|(_, member)| !member.is_empty());
@@ -228,7 +226,7 @@ impl Blocks {
     }
 
     /// Holds a block, and journals it ahead of any vote for it.
-    pub fn add(&mut self, cx: &mut Context, block: Block) {
+    pub fn add(&mut self, cx: &mut Context<impl Host>, block: Block) {
         let id = block.state.id;
         if id.height <= self.tip.id.height || (block.runs.is_none() && self.open.contains_key(&id)) {
             return;
@@ -253,7 +251,7 @@ impl Blocks {
     }
 
     /// Moves the tip up by one block, if the chain has certified one that we hold.
-    pub fn promote(&mut self, cx: &Context) -> Option<Arc<Block>> {
+    pub fn promote(&mut self, cx: &Context<impl Host>) -> Option<Arc<Block>> {
         let height = self.tip.id.height.next();
         let is_held = self.open.keys().next().is_some_and(|id| id.height == height);
         // A chain that has leapt lacks that header, but its tip still descends from the block.
@@ -292,12 +290,12 @@ impl Blocks {
         }
     }
 
-    pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
+    pub fn hear_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
         self.transfer.hear_snapshot(cx, from, snapshot);
     }
 
     /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
-    pub fn jump(&mut self, cx: &Context) -> bool {
+    pub fn jump(&mut self, cx: &Context<impl Host>) -> bool {
         if self.transfer.check(cx, &self.tip) {
             self.tries = 0;
         }
@@ -307,7 +305,7 @@ impl Blocks {
         true
     }
 
-    pub fn hear_step(&mut self, cx: &Context, from: PeerKey, step: Arc<Step>) {
+    pub fn hear_step(&mut self, cx: &Context<impl Host>, from: PeerKey, step: Arc<Step>) {
         // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
         let height = step.leaf.header.height;
         let mut asked =
@@ -324,7 +322,13 @@ impl Blocks {
         }
     }
 
-    pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
+    pub fn applied(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        id: BlockId,
+        from: Option<PeerKey>,
+        block: Option<Block>,
+    ) {
         self.applying.remove(&id);
         match block {
             Some(block) => {
@@ -372,7 +376,7 @@ impl Blocks {
     }
 
     /// Applies the next step towards `target`. Returns the block to ask for, with those before it.
-    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> Option<BlockId> {
+    fn pursue(&mut self, cx: &mut Context<impl Host>, target: BlockId) -> Option<BlockId> {
         let way = match self.trace(cx.chain.tip().height, target) {
             Ok(way) => way,
             Err(untraced) => return Some(untraced),
@@ -413,7 +417,7 @@ impl Blocks {
 
     /// Who is asked along with a voter once the voters have failed: whoever sent the last of a snapshot, and anyone.
     /// Never in the voter's place, since most members may be dead or lying, with under a third of the seats.
-    fn others(&self, cx: &mut Context) -> BTreeSet<PeerKey> {
+    fn others(&self, cx: &mut Context<impl Host>) -> BTreeSet<PeerKey> {
         if self.voters_misses < VOTERS_ASKS_MAX {
             return BTreeSet::new();
         }
@@ -425,12 +429,12 @@ impl Blocks {
 
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members
     /// that `holders` names for the newest missing one and its target.
-    pub fn seek(
+    pub fn seek<H: Host>(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<H>,
         targets: &[BlockId],
         Haste { grace, patience }: Haste,
-        holders: impl FnOnce(&Context, [BlockId; 2]) -> Vec<PeerKey>,
+        holders: impl FnOnce(&Context<H>, [BlockId; 2]) -> Vec<PeerKey>,
     ) {
         let missing = targets.iter().filter_map(|target| Some((self.pursue(cx, *target)?, *target))).max();
         // Each block has its own grace, or a member whose crewmates are always a little late would always be asking.
@@ -494,7 +498,7 @@ impl Blocks {
     }
 
     /// Sends the newest steps first, since the asker can use none until it has traced its way back to that one.
-    pub fn serve(&self, cx: &mut Context, asker: PeerKey, after: Height, to: BlockId) {
+    pub fn serve(&self, cx: &mut Context<impl Host>, asker: PeerKey, after: Height, to: BlockId) {
         let mut path = self.path(after, to);
         let reaches = path.first().is_some_and(|first| first.leaf.header.height == after.next());
         let is_too_old = self.steps.front().is_none_or(|oldest| oldest.leaf.header.height > after.next());
@@ -514,7 +518,7 @@ impl Blocks {
         }
     }
 
-    pub fn serve_rows(&self, cx: &mut Context, asker: PeerKey, height: Height, gap: Gap) {
+    pub fn serve_rows(&self, cx: &mut Context<impl Host>, asker: PeerKey, height: Height, gap: Gap) {
         if let Some(part) = self.sources.part(height, gap) {
             cx.serve(&asker, move || vec![(asker, SeatMessage::Rows(part()).into())]);
         }

@@ -7,16 +7,16 @@ use proofs::registry::{Entry, Registry};
 use proofs::table::Table;
 use proofs::{CertifiedHeader, Shard};
 
-use super::Held;
 use super::duty::Duty;
-use crate::effect::Effect;
-use crate::keeper::{self, Feed};
+use super::{Held, Host};
+use crate::keeper;
 use crate::ledger::Block;
-use crate::message::Message;
-use crate::node::Context;
+use crate::runtime::{Context, Effect};
+use crate::wire::Message;
+use crate::wire::keeper::Feed;
 
 /// Extends the chain up to the last block that is known to be certified, as far as we hold what that takes.
-pub fn seal(cx: &mut Context, held: &Held, duty: &Duty) -> Option<()> {
+pub fn seal(cx: &mut Context<impl Host>, held: &Held, duty: &Duty) -> Option<()> {
     let ((round, last), epoch) = (duty.agreement.certified(), duty.pool.epoch());
     let certificate = |motion| {
         held.journal.certificates(epoch, proofs::Round(0)).find(|each| each.statement.motion == motion)
@@ -46,7 +46,7 @@ pub fn seal(cx: &mut Context, held: &Held, duty: &Duty) -> Option<()> {
 }
 
 /// Passes a block that we decided to our own keeper, and to the peers that our seats feed.
-pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option<()> {
+pub fn feed(cx: &mut Context<impl Host>, header: &CertifiedHeader, block: &Block) -> Option<()> {
     let (state, runs) = (&block.state, block.runs.as_ref()?);
     cx.out.push(Effect::Keeper(keeper::Input::Ran {
         height: header.height,
@@ -77,7 +77,7 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
 
 /// Sends the peer of `entry` a block's header, and the runs of `shards`.
 pub fn feed_one(
-    cx: &mut Context,
+    cx: &mut Context<impl Host>,
     header: &CertifiedHeader,
     (table, registry, runs): (&Table, &Registry, &Runs),
     entry: &Entry,

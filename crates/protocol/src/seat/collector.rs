@@ -11,8 +11,8 @@ use proofs::certificate::{Aggregate, Certificate, Evidence, Motion, Statement, V
 use proofs::committee::{Committee, Seats};
 use proofs::pool::MemberId;
 
-use super::Done;
-use crate::effect::{Effects, Urgency};
+use super::{Done, Host};
+use crate::runtime::{Effects, Urgency};
 
 /// So many votes are checked together, ahead of the count.
 const EARLY_VOTES: usize = 24;
@@ -56,7 +56,7 @@ impl Collector {
         committee: impl FnOnce() -> Committee,
         voter: MemberId,
         vote: Vote,
-        out: &mut Effects,
+        out: &mut Effects<impl Host>,
     ) -> Option<Evidence> {
         let Statement { round, motion, .. } = vote.statement;
         let ballot = self.ballots.entry(round).or_insert_with(|| Ballot {
@@ -87,7 +87,7 @@ impl Collector {
         None
     }
 
-    pub fn counted(&mut self, counted: &Counted, out: &mut Effects) {
+    pub fn counted(&mut self, counted: &Counted, out: &mut Effects<impl Host>) {
         self.shunned.extend(&counted.spoilers);
         let Some(ballot) = self.ballots.get_mut(&counted.statement.round) else { return };
         let motion = counted.statement.motion;
@@ -135,7 +135,7 @@ impl Collector {
 }
 
 impl Ballot {
-    fn count(&mut self, statement: Statement, out: &mut Effects) {
+    fn count(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let motion = statement.motion;
         if self.closed.contains(&motion) {
             return;
@@ -147,7 +147,7 @@ impl Ballot {
         }
     }
 
-    fn check_early(&mut self, statement: Statement, out: &mut Effects) {
+    fn check_early(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let checked = self.unchecked.remove(&statement.motion).unwrap_or_default();
         let committee = self.committee.clone();
         out.work(Urgency::Now, move || {
@@ -166,7 +166,7 @@ impl Ballot {
     }
 
     /// Tries for a certificate, and otherwise finds who spoiled it.
-    fn add_up(&mut self, statement: Statement, out: &mut Effects) {
+    fn add_up(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let (motion, committee) = (statement.motion, self.committee.clone());
         self.unchecked.remove(&motion);
         self.closed.insert(motion);
@@ -221,8 +221,9 @@ mod tests {
     use proofs::Epoch;
 
     use super::*;
-    use crate::effect::Effect;
+    use crate::Node;
     use crate::node::Finished;
+    use crate::runtime::Effect;
 
     #[test]
     fn liars_whose_errors_cancel_in_an_early_check_get_no_honest_seat_shunned() {
@@ -238,7 +239,8 @@ mod tests {
         let contradiction = Statement { motion: Motion::Certify(block), ..statement };
         votes.insert(EARLY_VOTES, (votes[0].0, Vote { statement: contradiction, ..votes[0].1 }));
 
-        let (mut collector, mut out, mut certificate) = (Collector::default(), Effects::default(), None);
+        let (mut collector, mut out, mut certificate) =
+            (Collector::default(), Effects::<Node>::default(), None);
         for (voter, vote) in votes {
             collector.hear(|| committee.clone(), voter, vote, &mut out);
             while let Some(Effect::Work(job)) = Vec::from_iter(out.drain()).pop() {

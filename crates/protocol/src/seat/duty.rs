@@ -11,20 +11,18 @@ use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 use proofs::{PeerKey, Round};
 
-use super::Held;
 use super::blocks::send_step;
 use super::collector::{Collector, Counted};
-use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
+use super::proposal::{Decided, Proposed, Stage};
 use super::route::{self, COLLECTORS};
+use super::{Held, Host};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
 use crate::dissemination::{Payloads, Supply};
-use crate::effect::Disk;
 use crate::mempool::Builder;
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::record::Shelved;
-use crate::time::Tick;
+use crate::runtime::{Context, Disk, Tick};
+use crate::storage::Shelved;
+use crate::wire::{Content, Proposal, SeatMessage};
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
@@ -74,7 +72,12 @@ fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedul
 }
 
 impl Duty {
-    pub fn start(cx: &mut Context, held: &mut Held, pool: Arc<Pool>, me: MemberId) -> Option<Self> {
+    pub fn start(
+        cx: &mut Context<impl Host>,
+        held: &mut Held,
+        pool: Arc<Pool>,
+        me: MemberId,
+    ) -> Option<Self> {
         let (settings, epoch) = (cx.federation().settings, pool.epoch());
         let opening = cx.chain.header(settings.closing(epoch.previous()))?;
         let (schedule, turn) = begin(cx.now.tick, pool.committee(Round(1)), me, held);
@@ -103,7 +106,7 @@ impl Duty {
     }
 
     /// Takes in a vote that we cast before a restart. It is synced afresh, since it may have been read from a cache.
-    pub fn recall(&mut self, cx: &mut Context, held: &mut Held, statement: Statement) {
+    pub fn recall(&mut self, cx: &mut Context<impl Host>, held: &mut Held, statement: Statement) {
         let Statement { epoch, round, motion } = statement;
         self.agreement.recall(round, motion);
         // Our pieces of a block were dropped when another was certified in its place, so we no longer vouch for it.
@@ -116,7 +119,7 @@ impl Duty {
         }
     }
 
-    pub fn follow_chain(&mut self, cx: &Context) {
+    pub fn follow_chain(&mut self, cx: &Context<impl Host>) {
         let Statement { epoch, round, motion } = cx.chain.tip().certified_by().statement;
         if epoch == self.pool.epoch() {
             self.agreement.learn(round, motion);
@@ -127,7 +130,13 @@ impl Duty {
         round.0.abs_diff(self.agreement.round().0) <= ROUNDS_NEAR
     }
 
-    pub fn hear(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, message: SeatMessage) {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        held: &mut Held,
+        from: MemberId,
+        message: SeatMessage,
+    ) {
         match message {
             SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
             SeatMessage::FoldCertificate { certificate, .. } => {
@@ -147,7 +156,13 @@ impl Duty {
         }
     }
 
-    fn hear_proposal(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, proposal: Arc<Proposal>) {
+    fn hear_proposal(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        held: &mut Held,
+        from: MemberId,
+        proposal: Arc<Proposal>,
+    ) {
         let (round, committee) = (proposal.round, self.pool.committee(proposal.round));
         let leader = self.schedule.leader_of(round).unwrap_or_else(|| held.blocks.tip.leader(&committee));
         if leader != from || self.proposals.contains_key(&round) || !committee.has(self.me) {
@@ -167,7 +182,14 @@ impl Duty {
         }
     }
 
-    fn hear_vote(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, vote: Vote, is_resent: bool) {
+    fn hear_vote(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        held: &mut Held,
+        from: MemberId,
+        vote: Vote,
+        is_resent: bool,
+    ) {
         let Statement { round, motion, .. } = vote.statement;
         if is_resent && round < self.agreement.round() {
             self.share_certificates(cx, held, [self.pool.key(from)], round);
@@ -180,7 +202,7 @@ impl Duty {
 
     pub fn hear_certificates(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         held: &mut Held,
         from: MemberId,
         all: &[Aggregate],
@@ -199,7 +221,7 @@ impl Duty {
         }
     }
 
-    fn learn(&mut self, cx: &mut Context, held: &mut Held, certificate: Certificate) {
+    fn learn(&mut self, cx: &mut Context<impl Host>, held: &mut Held, certificate: Certificate) {
         held.journal.compare_seats(&certificate, &self.pool, self.me, cx.out);
         held.journal.keep(certificate, cx.out);
         if matches!(certificate.statement.motion, Motion::Certify(_)) {
@@ -211,7 +233,7 @@ impl Duty {
     /// The certificates that we hold from `round` on, newest last, with the tip's in place of those that it ends.
     pub fn certificates<const MAX: usize>(
         &self,
-        cx: &Context,
+        cx: &Context<impl Host>,
         held: &Held,
         round: Round,
     ) -> List<Aggregate, MAX> {
@@ -224,7 +246,7 @@ impl Duty {
 
     fn share_certificates(
         &self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         held: &Held,
         to: impl IntoIterator<Item = PeerKey>,
         round: Round,
@@ -235,7 +257,7 @@ impl Duty {
         }
     }
 
-    pub fn counted(&mut self, cx: &mut Context, held: &mut Held, counted: &Counted) {
+    pub fn counted(&mut self, cx: &mut Context<impl Host>, held: &mut Held, counted: &Counted) {
         tracing::debug!(
             round = counted.statement.round.0,
             motion = ?counted.statement.motion,
@@ -251,7 +273,7 @@ impl Duty {
         }
     }
 
-    pub fn decided(&mut self, cx: &mut Context, held: &mut Held, decided: Decided) {
+    pub fn decided(&mut self, cx: &mut Context<impl Host>, held: &mut Held, decided: Decided) {
         let stage = decided.block.as_ref().map_or(Stage::Invalid, |(block, _)| Stage::Valid(block.state.id));
         let Some(proposed) = self.proposals.get_mut(&decided.round) else { return };
         (proposed.stage, proposed.decided_at) = (stage, cx.now.tick);
@@ -264,7 +286,7 @@ impl Duty {
     }
 
     /// Sends a vote that the disk has confirmed.
-    pub fn send(&mut self, cx: &mut Context, held: &Held, statement: Statement) {
+    pub fn send(&mut self, cx: &mut Context<impl Host>, held: &Held, statement: Statement) {
         let Some(voting) = &cx.me.voting else { return };
         let vote = statement.sign(cx.federation().id, voting);
         self.sent.push(vote);
@@ -279,14 +301,14 @@ impl Duty {
     }
 
     /// Journals a vote, if agreement allowed one.
-    fn cast(&mut self, cx: &mut Context, held: &mut Held, round: Round, motion: Option<Motion>) {
+    fn cast(&mut self, cx: &mut Context<impl Host>, held: &mut Held, round: Round, motion: Option<Motion>) {
         if let Some(motion) = motion {
             held.journal.vote(Statement { epoch: self.pool.epoch(), round, motion }, cx.out);
         }
     }
 
     /// Brings the schedule up to the round that agreement has reached, and gives it the parent once that is here.
-    pub fn follow_rounds(&mut self, cx: &mut Context, held: &mut Held) {
+    pub fn follow_rounds(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         if self.agreement.round() != self.schedule.round() {
             self.enter_round(cx, held);
         }
@@ -303,7 +325,7 @@ impl Duty {
     }
 
     /// Does whatever has become possible.
-    pub fn advance(&mut self, cx: &mut Context, held: &mut Held) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         for (round, proposed) in &mut self.proposals {
             proposed.advance(cx, &held.blocks, &self.payloads, self.agreement.may_fill(*round));
         }
@@ -329,7 +351,7 @@ impl Duty {
         }
     }
 
-    fn enter_round(&mut self, cx: &mut Context, held: &mut Held) {
+    fn enter_round(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         let (left, round) = (self.schedule.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
         if was_skipped {
@@ -367,7 +389,7 @@ impl Duty {
     }
 
     /// Learns from the round that has just been notarized how long its steps took.
-    fn note_block(&self, cx: &Context, pacemaker: &mut Pacemaker) {
+    fn note_block(&self, cx: &Context<impl Host>, pacemaker: &mut Pacemaker) {
         let (timing, proposed) = (self.schedule.timing, self.proposals.get(&self.schedule.round()));
         let had_given_up = self.gave_up == self.schedule.round();
         if let Some(proposed) = proposed {
@@ -387,7 +409,7 @@ impl Duty {
         pacemaker.notarized(since.map(|since| cx.now.tick.since(since)), had_given_up);
     }
 
-    fn log_end(&self, cx: &Context, was_skipped: bool) {
+    fn log_end(&self, cx: &Context<impl Host>, was_skipped: bool) {
         let (schedule, proposed) = (&self.schedule, self.proposals.get(&self.schedule.round()));
         let after = |tick: Tick| tick.since(schedule.timing.entered_at).as_millis();
         if was_skipped && schedule.leader() == self.me {
@@ -416,7 +438,7 @@ impl Duty {
         );
     }
 
-    fn certify(&mut self, cx: &mut Context, held: &mut Held) {
+    fn certify(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         let Some((round, _)) = self.agreement.notarized().next_back() else { return };
         if self.agreement.is_voting() && self.turn.certified != Some(round) {
             self.turn.certified = Some(round);
@@ -428,7 +450,7 @@ impl Duty {
     }
 
     /// Proposes, once the parent is notarized, the payload is sealed and the time has come. No seat is waited for.
-    fn lead(&mut self, cx: &mut Context, held: &Held) -> Option<()> {
+    fn lead(&mut self, cx: &mut Context<impl Host>, held: &Held) -> Option<()> {
         let is_ours = self.schedule.leader() == self.me && self.turn.own_proposal.is_none();
         let (parent, timing) = (is_ours.then(|| self.agreement.parent())??, self.schedule.timing);
         let (epoch, round) = (self.pool.epoch(), self.schedule.round());
@@ -455,14 +477,14 @@ impl Duty {
         Some(())
     }
 
-    fn send_proposal(&self, cx: &mut Context) {
+    fn send_proposal(&self, cx: &mut Context<impl Host>) {
         if let Some(proposal) = self.turn.own_proposal.clone() {
             let seats = self.schedule.committee.members().into_iter().map(|id| self.pool.key(id));
             cx.out.send_all(seats, SeatMessage::Proposal(proposal));
         }
     }
 
-    fn vote(&mut self, cx: &mut Context, held: &mut Held) {
+    fn vote(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         let (round, timing) = (self.schedule.round(), self.schedule.timing);
         if let Some(proposed) = self.proposals.get_mut(&round).filter(|_| self.collector.is_split(round)) {
             proposed.split_at.get_or_insert(cx.now.tick);
@@ -502,7 +524,7 @@ impl Duty {
     }
 
     /// A missing certificate is fetched. It never makes a block invalid.
-    fn fetch_certificates(&mut self, cx: &mut Context) {
+    fn fetch_certificates(&mut self, cx: &mut Context<impl Host>) {
         let round = self.schedule.round();
         let proposal = self.proposals.get(&round).map(|proposed| &proposed.proposal);
         let is_unjustified =
@@ -519,7 +541,7 @@ impl Duty {
 
     /// Asks for what we lack to extend the last notarized block, and the parent that was proposed. An answer is cut
     /// short, so each question starts near the first round that we lack, however long ago the last was certified.
-    fn want_certificates(&self, cx: &mut Context, from: impl IntoIterator<Item = PeerKey>) {
+    fn want_certificates(&self, cx: &mut Context<impl Host>, from: impl IntoIterator<Item = PeerKey>) {
         let (epoch, agreement, asked) = (self.pool.epoch(), &self.agreement, Vec::from_iter(from));
         let proposed = self.proposals.get(&self.schedule.round()).map(|proposed| proposed.proposal.parent);
         let start = |parent| {
@@ -531,7 +553,7 @@ impl Duty {
     }
 
     /// Says everything again, each time to more members, until the round ends.
-    fn resend(&mut self, cx: &mut Context, held: &Held) {
+    fn resend(&mut self, cx: &mut Context<impl Host>, held: &Held) {
         self.turn.resends += 1;
         self.turn.resend_at = cx.wake_by(cx.now.tick + held.pacemaker.resend_gap(self.turn.resends));
         // With a third of the seats gone, the round fails if even one of the rest has missed this.

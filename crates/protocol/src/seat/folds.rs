@@ -5,12 +5,13 @@ use std::sync::Arc;
 use proofs::fold::{Fold, FoldResult};
 use proofs::{Height, PeerKey, Round, Shard};
 
+use super::Host;
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
 use crate::dissemination::{Carrier, CheckedFold, FoldChecker, Purpose};
 use crate::keeper::{CARRIER_CREWS, crew_of};
 use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
-use crate::message::SeatMessage;
-use crate::node::Context;
+use crate::runtime::Context;
+use crate::wire::SeatMessage;
 
 #[derive(Default)]
 pub struct Folds {
@@ -23,7 +24,13 @@ fn has_seat(schedule: &Schedule, round: Round) -> bool {
     round <= schedule.round().plus(ROUNDS_AHEAD) && schedule.pool().committee(round).has(schedule.me)
 }
 
-fn attest(cx: &mut Context, schedule: &Schedule, carrier: PeerKey, round: Round, result: &FoldResult) {
+fn attest(
+    cx: &mut Context<impl Host>,
+    schedule: &Schedule,
+    carrier: PeerKey,
+    round: Round,
+    result: &FoldResult,
+) {
     if schedule.round().since(round) <= FOLD_CERTIFICATE_ROUNDS {
         let (pool, shard) = (schedule.pool(), result.shard);
         let signature = cx.me.secret.sign(&FoldCertificate::digest(pool, round, result));
@@ -62,7 +69,7 @@ impl Folds {
 
     pub fn hear_want(
         &self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         schedule: &Schedule,
         from: PeerKey,
         round: Round,
@@ -73,14 +80,19 @@ impl Folds {
         }
     }
 
-    pub fn checked(&mut self, cx: &mut Context, schedule: Option<&Schedule>, checked: CheckedFold) {
+    pub fn checked(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        schedule: Option<&Schedule>,
+        checked: CheckedFold,
+    ) {
         self.checker.checked(&checked);
         if let Some(schedule) = schedule {
             self.act_on(cx, schedule, checked);
         }
     }
 
-    fn act_on(&mut self, cx: &mut Context, schedule: &Schedule, checked: CheckedFold) {
+    fn act_on(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, checked: CheckedFold) {
         let CheckedFold { from, purpose, fold, result: Some(result) } = checked else { return };
         match purpose {
             Purpose::Carry => self.carrier.carry(schedule, fold, result),
@@ -90,7 +102,7 @@ impl Folds {
 
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         schedule: &Schedule,
         pacemaker: &Pacemaker,
         tip: &Arc<State>,

@@ -9,9 +9,9 @@ use proofs::certificate::{Aggregate, Certificate, Evidence, Statement};
 use proofs::pool::{MemberId, Pool};
 use proofs::{CertifiedHeader, Epoch, Header, Round};
 
-use crate::effect::{Disk, Effects, SyncId};
-use crate::record::Record;
-use crate::resume::{Doubt, Remembered};
+use super::Host;
+use crate::runtime::{Disk, Effects, SyncId};
+use crate::storage::{Doubt, Record, Remembered};
 
 const EVIDENCE_MAX: usize = 256;
 
@@ -61,7 +61,7 @@ impl Journal {
     }
 
     /// Takes in a vote that this peer is proved to have cast.
-    pub fn compare(&mut self, vote: Statement, out: &mut Effects) {
+    pub fn compare(&mut self, vote: Statement, out: &mut Effects<impl Host>) {
         if self.remembered.take_if(|remembered| remembered.lacks(&vote)).is_some() {
             tracing::warn!(
                 ?vote,
@@ -73,7 +73,13 @@ impl Journal {
     }
 
     /// Likewise, if `me` is among the seats of `votes`, which have been verified.
-    pub fn compare_seats(&mut self, votes: &Aggregate, pool: &Arc<Pool>, me: MemberId, out: &mut Effects) {
+    pub fn compare_seats(
+        &mut self,
+        votes: &Aggregate,
+        pool: &Arc<Pool>,
+        me: MemberId,
+        out: &mut Effects<impl Host>,
+    ) {
         if self.remembered.is_some()
             && (pool.committee(votes.statement.round).seats_of(me) & votes.seats).count() > 0
         {
@@ -81,7 +87,7 @@ impl Journal {
         }
     }
 
-    pub fn complete(&mut self, tip: &CertifiedHeader, out: &mut Effects) {
+    pub fn complete(&mut self, tip: &CertifiedHeader, out: &mut Effects<impl Host>) {
         if self.doubt.take().is_some() {
             out.disk(Disk::Append(Record::Floor(tip.height)));
             out.disk(Disk::Append(Record::Complete));
@@ -92,13 +98,13 @@ impl Journal {
         self.votes.iter().copied().filter(move |vote| vote.epoch == epoch)
     }
 
-    pub fn vote(&mut self, statement: Statement, out: &mut Effects) {
+    pub fn vote(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         self.votes.insert(statement);
         self.append_and_sync(Record::Vote(statement), out);
         self.unsynced.push_back((self.last_sync, statement));
     }
 
-    fn append_and_sync(&mut self, record: Record, out: &mut Effects) {
+    fn append_and_sync(&mut self, record: Record, out: &mut Effects<impl Host>) {
         self.last_sync.0 += 1;
         out.disk(Disk::Append(record));
         out.disk(Disk::Sync(self.last_sync));
@@ -110,7 +116,7 @@ impl Journal {
         self.unsynced.drain(..count).map(|(_, statement)| statement).collect()
     }
 
-    pub fn keep(&mut self, certificate: Certificate, out: &mut Effects) {
+    pub fn keep(&mut self, certificate: Certificate, out: &mut Effects<impl Host>) {
         if self.certificates.insert(certificate.statement, certificate).is_none() {
             out.disk(Disk::Append(Record::Certificate(*certificate)));
         }
@@ -126,7 +132,7 @@ impl Journal {
             .filter(move |each| each.statement.epoch == epoch && each.statement.round >= from)
     }
 
-    pub fn accuse(&mut self, evidence: Evidence, out: &mut Effects) {
+    pub fn accuse(&mut self, evidence: Evidence, out: &mut Effects<impl Host>) {
         if self.evidence.len() < EVIDENCE_MAX
             && self.evidence.iter().all(|known| known.voter != evidence.voter)
         {
@@ -146,7 +152,7 @@ impl Journal {
     }
 
     /// Swaps the journal for a short one: what still matters here as of `tip`, and `state`.
-    pub fn replace(&self, tip: &CertifiedHeader, state: Vec<Record>, out: &mut Effects) {
+    pub fn replace(&self, tip: &CertifiedHeader, state: Vec<Record>, out: &mut Effects<impl Host>) {
         let certificates =
             self.certificates.values().map(|each| **each).chain(self.recovered.iter().copied());
         let records = ((self.doubt != Some(Doubt::Lost)).then_some(Record::Complete).into_iter())

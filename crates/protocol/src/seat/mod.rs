@@ -27,7 +27,6 @@ use proofs::outcome::OutcomeProof;
 use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
 use proofs::{CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
-pub use proposal::{Content, Proposal};
 pub use status::SeatStatus;
 pub use work::Work;
 
@@ -37,15 +36,13 @@ use self::folds::Folds;
 use self::journal::Journal;
 use self::standing::{Heartbeat, Standing, Unsure};
 use crate::consensus::Pacemaker;
-use crate::dissemination::{CheckedFold, Rebuilt, Sealed};
-use crate::effect::SyncId;
+use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
+use crate::keeper;
 use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Batcher, Cap, CheckedParts, Client, RecentOutcomes};
-use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
-use crate::node::Context;
-use crate::record::Record;
-use crate::resume::Doubt;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, RoleHost, SyncId, Tick, ms};
+use crate::storage::{Doubt, Record};
+use crate::wire::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 
 /// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
 const CHECKPOINT_BLOCKS: u64 = 128;
@@ -57,6 +54,12 @@ const EARLY_BYTES_MAX: usize = 32 << 10;
 const SEAL_GRACE: Duration = ms(160);
 /// No honest member asks for steps more often than this.
 const SERVE_GAP: Duration = ms(200);
+
+/// A host that takes the results of the seat's jobs.
+pub(crate) trait Host:
+    RoleHost<Done: From<Done>, KeeperInput = keeper::Input> + mempool::Host + dissemination::Host
+{
+}
 
 /// The result of one of the seat's jobs.
 pub(crate) enum Done {
@@ -142,7 +145,7 @@ impl Seat {
         }
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, message: SeatMessage) {
+    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, message: SeatMessage) {
         let held = &mut self.held;
         held.pacemaker.silent.remove(&from);
         match message {
@@ -179,7 +182,7 @@ impl Seat {
         }
     }
 
-    fn hear_on_duty(&mut self, cx: &mut Context, key: PeerKey, message: SeatMessage) {
+    fn hear_on_duty(&mut self, cx: &mut Context<impl Host>, key: PeerKey, message: SeatMessage) {
         let Some((from, duty)) = self.duty.as_mut().and_then(|duty| Some((duty.pool.find(&key)?, duty)))
         else {
             return;
@@ -216,7 +219,7 @@ impl Seat {
         }
     }
 
-    pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
+    pub fn hear_submit(&mut self, cx: &mut Context<impl Host>, client: Client, submissions: Vec<Submission>) {
         if self.is_batching(cx) {
             return self.batcher.hear_submit(
                 cx,
@@ -232,7 +235,7 @@ impl Seat {
     }
 
     /// The next pool's batchers take transactions as the epoch ends. A client may be a block or two ahead of us.
-    fn is_batching(&self, cx: &Context) -> bool {
+    fn is_batching(&self, cx: &Context<impl Host>) -> bool {
         let is_closing =
             cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= HANDOVER_BLOCKS + 2;
         let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
@@ -246,11 +249,16 @@ impl Seat {
         self.heartbeat.saved
     }
 
-    pub fn send_heartbeat(&mut self, cx: &mut Context) {
+    pub fn send_heartbeat(&mut self, cx: &mut Context<impl Host>) {
         self.heartbeat.send(cx);
     }
 
-    pub fn hear_receipts(&mut self, cx: &mut Context, header: SealedHeader, outcomes: &OutcomeProof) {
+    pub fn hear_receipts(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        header: SealedHeader,
+        outcomes: &OutcomeProof,
+    ) {
         if let Some(standing) = self.heartbeat.hear_receipts(cx, header, outcomes)
             && matches!(self.standing, Standing::Unsure(_))
         {
@@ -260,7 +268,7 @@ impl Seat {
 
     pub fn search(
         &self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         asker: Client,
         ask: AskId,
         id: TransactionId,
@@ -274,7 +282,7 @@ impl Seat {
     }
 
     /// Feeds `peer` a block that another seat should have, if we decided that block.
-    pub fn feed(&self, cx: &mut Context, peer: PeerKey, height: Height) -> Option<()> {
+    pub fn feed(&self, cx: &mut Context<impl Host>, peer: PeerKey, height: Height) -> Option<()> {
         let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
         let (registry, runs) = (&block.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
         let entry = registry.entry(registry.find(&peer)?.0)?;
@@ -293,14 +301,14 @@ impl Seat {
             .then(|| self.state())
     }
 
-    pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {
+    pub fn link_down(&mut self, cx: &Context<impl Host>, peer: PeerKey) {
         self.abstaining.remove(&peer);
         if cx.chain.is_member(&peer) {
             self.held.pacemaker.silent.insert(peer);
         }
     }
 
-    pub fn synced(&mut self, cx: &mut Context, id: SyncId) {
+    pub fn synced(&mut self, cx: &mut Context<impl Host>, id: SyncId) {
         for statement in self.held.journal.synced(id) {
             // A journal in doubt may hold a vote that was never sent, and that the peer has contradicted since.
             let may_send = self.standing.doubt(&self.held.journal).is_none()
@@ -313,7 +321,7 @@ impl Seat {
         }
     }
 
-    pub fn done(&mut self, cx: &mut Context, done: Done) {
+    pub fn done(&mut self, cx: &mut Context<impl Host>, done: Done) {
         let (held, epoch) = (&mut self.held, self.epoch);
         match (done, &mut self.duty) {
             (Done::Verified(arrivals), _) => {
@@ -348,7 +356,7 @@ impl Seat {
     }
 
     /// Extends the chain by what our own certificates prove, or else asks for the headers.
-    pub fn seal(&mut self, cx: &mut Context) {
+    pub fn seal(&mut self, cx: &mut Context<impl Host>) {
         let Some(duty) = &mut self.duty else { return };
         duty.follow_chain(cx);
         if duty.agreement.certified().1.height > cx.chain.tip().height {
@@ -365,7 +373,7 @@ impl Seat {
     }
 
     /// Looks in a header for a vote of ours that our disk lacks. Votes that have not been checked show nothing.
-    pub fn compare(&mut self, cx: &mut Context, header: &CertifiedHeader) {
+    pub fn compare(&mut self, cx: &mut Context<impl Host>, header: &CertifiedHeader) {
         if matches!(self.standing, Standing::Unsure(_))
             && header.is_sealed()
             && let Some(pool) = cx.chain.pool(header.epoch)
@@ -378,7 +386,7 @@ impl Seat {
     }
 
     /// Does whatever has become possible. The keeper has been told of every header by now.
-    pub fn advance(&mut self, cx: &mut Context, chain_has_moved: bool) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, chain_has_moved: bool) {
         self.follow_state(cx);
         if chain_has_moved {
             self.recalling.clear();
@@ -422,7 +430,7 @@ impl Seat {
         }
     }
 
-    fn follow_state(&mut self, cx: &mut Context) {
+    fn follow_state(&mut self, cx: &mut Context<impl Host>) {
         let (before, held) = (self.held.blocks.tip.id, &mut self.held);
         let has_jumped = held.blocks.jump(cx);
         while let Some(block) = held.blocks.promote(cx) {
@@ -447,7 +455,7 @@ impl Seat {
         }
     }
 
-    fn enter_epoch(&mut self, cx: &mut Context) {
+    fn enter_epoch(&mut self, cx: &mut Context<impl Host>) {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some() && pool.check_known().is_ok());
         self.epoch = pool.epoch();
@@ -466,7 +474,7 @@ impl Seat {
 
     /// A member follows the state from shortly before its epoch until the next pool has certified a block, and
     /// so has shown that it holds the state too. `height` is the tip's, or later in the same epoch.
-    pub fn follows_at(&self, cx: &Context, height: Height) -> bool {
+    pub fn follows_at(&self, cx: &Context<impl Host>, height: Height) -> bool {
         let epoch = cx.chain.tip().epoch;
         let member_of = |epoch| cx.chain.pool(epoch).and_then(|pool| Some((pool, pool.find(&cx.me.key)?)));
         let is_warming =
@@ -474,7 +482,7 @@ impl Seat {
         is_warming || member_of(epoch).is_some()
     }
 
-    fn join_or_leave(&mut self, cx: &mut Context) {
+    fn join_or_leave(&mut self, cx: &mut Context<impl Host>) {
         let should_follow = self.follows_at(cx, cx.chain.tip().height);
         if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
@@ -484,7 +492,7 @@ impl Seat {
         self.is_following = should_follow;
     }
 
-    fn regain_standing(&mut self, cx: &mut Context) {
+    fn regain_standing(&mut self, cx: &mut Context<impl Host>) {
         let doubt = self.standing.doubt(&self.held.journal);
         if let Standing::Unsure(unsure) = &mut self.standing {
             self.heartbeat.send(cx);
@@ -508,7 +516,7 @@ impl Seat {
         }
     }
 
-    fn seek_state(&mut self, cx: &mut Context) {
+    fn seek_state(&mut self, cx: &mut Context<impl Host>) {
         let duty = self.duty.as_ref();
         let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
         let haste = match duty.is_some_and(Duty::is_state_awaited) {

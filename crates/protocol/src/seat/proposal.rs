@@ -5,42 +5,19 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bls::BlsSignature;
-use proofs::certificate::{Aggregate, BlockId};
-use proofs::codec::List;
+use proofs::certificate::BlockId;
 use proofs::committee::{Committee, Seats};
 use proofs::pieces::Share;
 use proofs::pool::MemberId;
-use proofs::{Epoch, Round, Time};
+use proofs::{Epoch, Round};
 
-use super::Done;
 use super::blocks::Blocks;
-use crate::agreement::Notarized;
+use super::{Done, Host};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
-use crate::dissemination::{PayloadId, Payloads, Supply};
-use crate::effect::Urgency;
+use crate::dissemination::{Payloads, Supply};
 use crate::ledger::{Block, Opening};
-use crate::node::Context;
-use crate::time::Tick;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    pub epoch: Epoch,
-    pub round: Round,
-    pub parent: Notarized,
-    /// The latest of the certificates that justify the parent and the payload. A seat asks for any others that it lacks.
-    pub certificates: List<Aggregate, 9>,
-    /// Nothing, if the parent is the closing block and is only being proposed again.
-    pub content: Option<Content>,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Content {
-    pub time: Time,
-    pub lot: BlsSignature,
-    pub payload: PayloadId,
-}
+use crate::runtime::{Context, Tick, Urgency};
+use crate::wire::Proposal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -90,7 +67,7 @@ pub struct Decided {
 
 impl Proposed {
     pub fn new(
-        cx: &Context,
+        cx: &Context<impl Host>,
         proposal: Arc<Proposal>,
         leader: MemberId,
         committee: Committee,
@@ -134,7 +111,13 @@ impl Proposed {
     }
 
     /// Starts deciding the block once its parent's state and its payload are here.
-    pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, payloads: &Payloads, may_fill: bool) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        blocks: &Blocks,
+        payloads: &Payloads,
+        may_fill: bool,
+    ) {
         let (Stage::Waiting | Stage::Checking, Some(content)) = (self.stage, &self.proposal.content) else {
             return;
         };

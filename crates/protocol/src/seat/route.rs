@@ -7,9 +7,9 @@ use proofs::committee::{Committee, SEATS};
 use proofs::pool::{MemberId, Pool};
 use proofs::{Height, PeerKey, Round};
 
-use crate::chain::Chain;
 use crate::consensus::LEADER_WARNING_ROUNDS;
 use crate::ledger::State;
+use crate::runtime::Chain;
 
 /// With a tenth of them silent, all three are once in a thousand rounds.
 pub const COLLECTORS: usize = 3;

@@ -2,7 +2,7 @@
 //!
 //! It sends a heartbeat with a fresh nonce, and votes from the round after one whose certify votes cover it:
 //! it cannot have voted there before. Only if the log is stuck without it does it fall back on its journal and
-//! on what the committee remembers, and only as [`crate::resume`] allows.
+//! on what the committee remembers, and only as [`crate::storage`] allows.
 
 use std::time::Duration;
 
@@ -16,11 +16,10 @@ use proofs::{Epoch, Height, Round, SealedHeader};
 
 use super::duty::Duty;
 use super::journal::Journal;
-use super::{Held, route};
-use crate::message::{Message, SeatMessage, Submission};
-use crate::node::Context;
-use crate::resume::{Doubt, may_resume};
-use crate::time::{Tick, ms};
+use super::{Held, Host, route};
+use crate::runtime::{Context, Tick, ms};
+use crate::storage::{Doubt, may_resume};
+use crate::wire::{Message, SeatMessage, Submission};
 
 /// An idle log with a dead leader moves more often than this.
 const STUCK_AFTER: Duration = ms(2500);
@@ -80,7 +79,7 @@ impl Standing {
 }
 
 impl Heartbeat {
-    pub fn send(&mut self, cx: &mut Context) {
+    pub fn send(&mut self, cx: &mut Context<impl Host>) {
         if self.saved.is_some() || !self.has_turn(cx) || !cx.is_time(self.send_at) {
             return;
         }
@@ -112,7 +111,7 @@ impl Heartbeat {
 
     /// No round waits for a peer outside a large pool, and each try costs a handshake. So it goes by blocks and not by
     /// the clock, or thousands would keep a slow log slow.
-    fn has_turn(&mut self, cx: &Context) -> bool {
+    fn has_turn(&mut self, cx: &Context<impl Host>) -> bool {
         let (tip, turn) = (cx.chain.tip().height, u64::from(cx.me.key.0[1]) % SPREAD_BLOCKS);
         if !cx.chain.keeps_to_a_few() {
             return true;
@@ -128,7 +127,7 @@ impl Heartbeat {
     /// Any outcome will do: even a denial shows that the block was made after the nonce was.
     pub fn hear_receipts(
         &mut self,
-        cx: &Context,
+        cx: &Context<impl Host>,
         header: SealedHeader,
         outcomes: &OutcomeProof,
     ) -> Option<Standing> {
@@ -151,7 +150,12 @@ impl Unsure {
 
     /// Asks the collectors what they remember, if the log is stuck, and resumes once enough of them have answered.
     /// Members off duty do so too, or each round's new seats would start from nothing. A peer in `doubt` only says so.
-    pub fn recall(&mut self, cx: &mut Context, duty: &Duty, doubt: Option<Doubt>) -> Option<Standing> {
+    pub fn recall(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        duty: &Duty,
+        doubt: Option<Doubt>,
+    ) -> Option<Standing> {
         let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
         let (started, is_on_duty) = (*self.started.get_or_insert(cx.now.tick), duty.schedule.is_on_duty());
         if !cx.is_time(cx.chain.moved_at + if is_on_duty { STUCK_AFTER } else { STUCK_OFF_DUTY_AFTER }) {
@@ -223,7 +227,7 @@ impl Unsure {
 
     pub fn hear_recalled(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         held: &mut Held,
         duty: &mut Duty,
         from: MemberId,

@@ -7,7 +7,7 @@ use proofs::registry::Name;
 
 use super::Seat;
 use super::standing::Standing;
-use crate::resume::Doubt;
+use crate::storage::Doubt;
 
 #[derive(Clone, Debug, Default)]
 pub struct SeatStatus {

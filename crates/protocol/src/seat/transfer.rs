@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use proofs::{Height, PeerKey};
 
+use super::Host;
 use crate::ledger::{Gap, Patch, Snapshot, State};
-use crate::message::SeatMessage;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use crate::runtime::{Context, Tick, ms};
+use crate::wire::SeatMessage;
 
 /// The longest that a member gets to send a part before another is asked too.
 const PATIENCE_MAX: Duration = ms(30_000);
@@ -49,7 +49,7 @@ impl Transfer {
         self.unchecked = Some((snapshot, None, Duration::ZERO));
     }
 
-    pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
+    pub fn hear_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
         let Some(asked_at) = self.awaited.remove(&(from, Answer::Snapshot)) else { return };
         if snapshot.height() > cx.chain.tip().height {
             cx.catch_up(from);
@@ -118,7 +118,7 @@ impl Transfer {
     }
 
     /// Checks a snapshot whose header has come. Returns whether its other parts should now be fetched.
-    pub fn check(&mut self, cx: &Context, tip: &State) -> bool {
+    pub fn check(&mut self, cx: &Context<impl Host>, tip: &State) -> bool {
         let Some((mut snapshot, source, took)) =
             self.unchecked.take_if(|(each, ..)| each.height() <= cx.chain.tip().height)
         else {
@@ -146,7 +146,7 @@ impl Transfer {
     }
 
     /// The state, once all of it has come.
-    pub fn finish(&mut self, cx: &Context) -> Option<State> {
+    pub fn finish(&mut self, cx: &Context<impl Host>) -> Option<State> {
         let Checked { snapshot, .. } = self.checked.take_if(|checked| checked.gap.is_none())?;
         self.stop_waiting();
         let header = cx.chain.header(snapshot.height())?;

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use harborline_protocol::keeper::{self, At, Progress};
-use harborline_protocol::message::{Answer, Cannot, Message};
+use harborline_protocol::keeper::Progress;
+use harborline_protocol::wire::keeper::At;
+use harborline_protocol::wire::{Answer, Cannot, Message, keeper};
 use proofs::codec::{List, decode, encode};
 use proofs::{Height, Shard, Value};
 

@@ -1,7 +1,9 @@
 //! A keeper answers only what it can prove, and sends its folds, whatever it is fed.
 
-use harborline_protocol::keeper::{Answer, At, Disk, Feed, Input, Question};
-use harborline_protocol::message::{self, AskId, Cannot, Message};
+use harborline_protocol::keeper::{Disk, Input};
+use harborline_protocol::wire;
+use harborline_protocol::wire::keeper::{Answer, At, Feed, Question};
+use harborline_protocol::wire::{AskId, Cannot, Message};
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::read::Watched;
@@ -258,7 +260,7 @@ fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
     let (height, feed) = (header.height, |shards| Feed::new(&table, &runs, shards));
     late.give(0, Input::Fed { from: SEAT, height, feed: feed(&[Shard(0), Shard(1)]) });
     for stranger in 0..32 {
-        let answer = message::Answer::Feed { height, feed: feed(&[]) };
+        let answer = wire::Answer::Feed { height, feed: feed(&[]) };
         let unasked = Message::Answer { id: AskId(0), advance: None, answer };
         late.give(0, Input::Heard(PeerKey([stranger; 32]), unasked));
     }

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use harborline_protocol::keeper::{
-    self, At, Change, Disk, Effect, Feed, Input, Job, Keeper, Lane, Mark, MemoryDisk,
-};
-use harborline_protocol::message::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage};
-use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper, Lane, Mark, MemoryDisk};
+use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::wire;
+use harborline_protocol::wire::keeper::{At, Feed};
+use harborline_protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage};
 use proofs::Leaf;
 use proofs::bls::VotingSecret;
 use proofs::body::Runs;
@@ -265,12 +265,13 @@ impl World {
                 assert_eq!(Lane::of(&message, self.table().shards(), 1), Some(0));
                 if let Message::Ask { question: Question::Keeper(question), .. } = &message {
                     match question {
-                        keeper::Question::Chunk { .. } if self.chunk_budget == 0 => return,
-                        keeper::Question::Chunk { after: None, .. } => self.counts.first_chunks += 1,
-                        keeper::Question::Chunk { .. } => self.counts.later_chunks += 1,
+                        wire::keeper::Question::Chunk { .. } if self.chunk_budget == 0 => return,
+                        wire::keeper::Question::Chunk { after: None, .. } => self.counts.first_chunks += 1,
+                        wire::keeper::Question::Chunk { .. } => self.counts.later_chunks += 1,
                         _ => self.counts.runs += 1,
                     }
-                    self.chunk_budget -= usize::from(matches!(question, keeper::Question::Chunk { .. }));
+                    self.chunk_budget -=
+                        usize::from(matches!(question, wire::keeper::Question::Chunk { .. }));
                 }
                 self.inputs.push_back((to.0[0].into(), Input::Heard(peer(from), message)));
             }
@@ -375,7 +376,7 @@ impl World {
         panic!("machine {index} never caught up");
     }
 
-    pub fn ask(&mut self, index: usize, question: keeper::Question) -> AskId {
+    pub fn ask(&mut self, index: usize, question: wire::keeper::Question) -> AskId {
         self.asks += 1;
         let (id, question) = (AskId(self.asks), Question::Keeper(question));
         self.give(index, Input::Heard(CLIENT, Message::Ask { id, known: Height(0), question }));
@@ -383,7 +384,7 @@ impl World {
     }
 
     /// The answer if there is one yet, with the header that came with it.
-    pub fn answer(&mut self, id: AskId) -> Option<Result<(keeper::Answer, Header), Cannot>> {
+    pub fn answer(&mut self, id: AskId) -> Option<Result<(wire::keeper::Answer, Header), Cannot>> {
         Some(match self.answers.remove(&id)? {
             (Some(advance), Answer::Keeper(answer)) => Ok((answer, advance.header.leaf.header)),
             (_, Answer::Cannot(why)) => Err(why),
@@ -398,9 +399,9 @@ impl World {
     /// Reads a key and checks the answer against its proof and the model. Returns the height read.
     pub fn read(&mut self, index: usize, key: &Key, at: At) -> Result<Height, Cannot> {
         let keys = List::first_of([key.clone()]);
-        let id =
-            self.ask(index, keeper::Question::Read { keys: keys.clone(), at, known: Default::default() });
-        let (keeper::Answer::Read(proof), header) = self.answer(id).expect("an answer at once")? else {
+        let id = self
+            .ask(index, wire::keeper::Question::Read { keys: keys.clone(), at, known: Default::default() });
+        let (wire::keeper::Answer::Read(proof), header) = self.answer(id).expect("an answer at once")? else {
             panic!()
         };
         assert_eq!(proof.check(header.table, &keys).unwrap()[0].row(), self.row_at(key, header.height));

@@ -1,8 +1,8 @@
 //! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
 
 use fixtures::{Log, card, found, secret, settings, voting};
-use harborline_protocol::message::Advance;
 use harborline_protocol::seconding::Seconding;
+use harborline_protocol::wire::Advance;
 use proofs::bundle::{Bundle, Contents};
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::{Founding, Settings};

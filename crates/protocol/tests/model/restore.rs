@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harborline_protocol::resume::{Doubt, Remembered, may_resume};
+use harborline_protocol::storage::{Doubt, Remembered, may_resume};
 use proofs::certificate::{Motion, Statement};
 use proofs::{Epoch, Round};
 

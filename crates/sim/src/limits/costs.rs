@@ -4,11 +4,10 @@
 //! transactions or rows is already as large as it should be. What else grows with bookings is multiplied here.
 
 use proofs::codec::encoded_len;
-use protocol::effect::Urgency;
-use protocol::keeper;
-use protocol::message::{Answer, Message, Question, SeatMessage};
 use protocol::node::Done;
+use protocol::runtime::Urgency;
 use protocol::seat::Work;
+use protocol::wire::{Answer, Message, Question, SeatMessage, keeper};
 
 /// Microseconds of one core at each end of a link: for a write or a read, for each message in it, and for a kilobyte.
 const CALL_US: f64 = 60.0;

@@ -1,7 +1,8 @@
 //! A peer's threads, and the queues that they take from, as the peer crate has them.
 
-use protocol::effect::{Job, Urgency};
-use protocol::message::Message;
+use protocol::node::Job;
+use protocol::runtime::Urgency;
+use protocol::wire::Message;
 
 use super::Packet;
 use super::costs::Costs;

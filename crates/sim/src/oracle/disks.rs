@@ -7,9 +7,8 @@ use std::ops::Range;
 use proofs::certificate::{BlockId, Statement};
 use proofs::pieces::{Gathered, Share};
 use proofs::{Height, Leaf};
-use protocol::effect::Disk;
-use protocol::record::{Record, Shelf, Shelved};
-use protocol::resume::Doubt;
+use protocol::runtime::Disk;
+use protocol::storage::{Doubt, Record, Shelf, Shelved};
 
 use super::Oracle;
 use crate::network::Place;

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use proofs::transaction::Transaction;
 use proofs::{Folder, PeerKey};
-use protocol::keeper;
-use protocol::message::{Message, Question, SeatMessage};
+use protocol::wire::{Message, Question, SeatMessage, keeper};
 
 use super::Scheme;
 use crate::Plan;

@@ -15,8 +15,8 @@ use proofs::read::Watched;
 use proofs::registry::{Action, Topic};
 use proofs::transaction::{NAMES_MAX, Offer, Read, Transaction};
 use proofs::{Hash, Key, Shard};
-use protocol::keeper::{self, At};
-use protocol::message::{Message, Question};
+use protocol::wire::keeper::At;
+use protocol::wire::{Message, Question, keeper};
 
 pub use self::cabal::Cabal;
 pub(crate) use self::rogue::Rogue;

@@ -6,7 +6,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::transaction::{Basis, Offer, Part, Transaction, Write};
 use proofs::{CertifiedHeader, FederationId, Key, PeerKey, SecretKey};
-use protocol::message::{AskId, Message, Question, Submission};
+use protocol::wire::{AskId, Message, Question, Submission};
 
 use crate::network::Place;
 use crate::plan::text;

@@ -11,7 +11,7 @@ use proofs::{Height, Key, PeerKey};
 use protocol::dissemination::Sealed;
 use protocol::keeper::{Change, Disk, Save};
 use protocol::ledger::{FoldCertificate, Payload};
-use protocol::message::{Message, SeatMessage};
+use protocol::wire::{Message, SeatMessage};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 

@@ -21,8 +21,7 @@ use std::time::Duration;
 use client::{Booked, Booking, Error};
 use proofs::{Height, Key, Shards};
 use protocol::dissemination::Sealed;
-use protocol::message::{Message, SeatMessage};
-use protocol::seat::{Content, Proposal};
+use protocol::wire::{Content, Message, Proposal, SeatMessage};
 use tokio::time::sleep;
 
 use crate::brokers::Office;

@@ -12,7 +12,7 @@ use proofs::codec::List;
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::transaction::{Basis, Offer, Part, TransactionId, Write};
 use proofs::{Hash, Height, PeerKey, Shards};
-use protocol::message::{Message, SeatMessage, Submission};
+use protocol::wire::{Message, SeatMessage, Submission};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 

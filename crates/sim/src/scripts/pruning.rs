@@ -4,8 +4,7 @@ use std::rc::Rc;
 
 use proofs::Epoch;
 use proofs::bundle::Bundle;
-use protocol::archive;
-use protocol::message::Question;
+use protocol::wire::{Question, archive};
 use store::Store;
 
 use super::*;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use client::{At, Listing};
 use futures::future::join_all;
 use protocol::liar::{Habits, Lie};
-use protocol::message::Answer;
+use protocol::wire::Answer;
 
 use super::*;
 use crate::plan::text;

@@ -12,10 +12,9 @@ use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
 use proofs::registry::Order;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round};
-use protocol::effect::Disk;
-use protocol::message::{Answer, AskId, Message, SeatMessage};
-use protocol::record::Record;
-use protocol::resume::Doubt;
+use protocol::runtime::Disk;
+use protocol::storage::{Doubt, Record};
+use protocol::wire::{Answer, AskId, Message, SeatMessage};
 use store::Store;
 
 use super::{calm, kill, play, reach, seconds, start, within};

@@ -11,8 +11,7 @@ use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
 use proofs::{Height, PeerKey, Round, Shards};
 use protocol::dissemination::Sealed;
 use protocol::ledger::Payload;
-use protocol::message::{Message, SeatMessage};
-use protocol::seat::Proposal;
+use protocol::wire::{Message, Proposal, SeatMessage};
 
 use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::Plan;

@@ -15,8 +15,8 @@ use proofs::codec::{self, List};
 use proofs::outcome::Verdict;
 use proofs::transaction::{Offer, Transaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Height, Time};
-use protocol::keeper::{self, At};
-use protocol::message::{AskId, Message, Question, SeatMessage};
+use protocol::wire::keeper::At;
+use protocol::wire::{AskId, Message, Question, SeatMessage, keeper};
 
 use super::forgeries::parts;
 use super::{Caller, Finish, HONEST, ROGUE, Siege, allow_many_files, anyone, false_child, feed, submit};
@@ -242,7 +242,7 @@ fn false_claims(siege: &Siege, asker: &Caller) -> Vec<Message> {
     let mut vote = Statement { motion: Motion::Skip, ..child.votes.statement }
         .sign(siege.genesis.id(), &siege.voting(ROGUE));
     vote.statement.motion = Motion::Notarize(child.leaf.id());
-    let headers = protocol::message::Answer::Headers(List::first_of([child.clone()]));
+    let headers = protocol::wire::Answer::Headers(List::first_of([child.clone()]));
     vec![
         SeatMessage::Certificates(List::first_of([child.votes; 8])).into(),
         SeatMessage::Vote { vote, is_resent: true }.into(),

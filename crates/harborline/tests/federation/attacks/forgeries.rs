@@ -11,8 +11,7 @@ use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, Approval, Card, Decree, Order, Refusal, Resolution, Terms, Voter};
 use proofs::transaction::{BadTransaction, Offer, TRANSACTION_BYTES_MAX, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Epoch, FederationId, Hash, PeerId, Round, SecretKey};
-use protocol::mempool::Part;
-use protocol::message::{Message, SeatMessage, TurnedBack};
+use protocol::wire::{Message, Part, SeatMessage, TurnedBack};
 use serde_json::json;
 
 use super::{Caller, HONEST, ROGUE, Siege, anyone, false_child, feed, submit};

@@ -8,8 +8,7 @@ use freight::{Replaces, Stranding};
 use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Position, Resource, Tag, Take, Target, Wish};
 use proofs::codec::List;
 use proofs::{BrokerId, Height, Key};
-use protocol::keeper;
-use protocol::message::{Message, Question};
+use protocol::wire::{Message, Question, keeper};
 use serde_json::{Value, json};
 
 use super::frozen::{old_appointment, old_facility};

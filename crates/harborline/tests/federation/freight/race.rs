@@ -9,7 +9,7 @@ use futures::future::join_all;
 use jiff::tz::Offset;
 use jiff::{SignedDuration, Timestamp};
 use proofs::transaction::Basis;
-use protocol::message::Message;
+use protocol::wire::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde_json::json;

@@ -8,8 +8,7 @@ use std::time::Duration;
 use client::{Client, Config, Transport};
 use freight::{Error, Freight, Stranding};
 use proofs::{Contact, Time};
-use protocol::keeper;
-use protocol::message::{Message, Question};
+use protocol::wire::{Message, Question, keeper};
 use serde_json::json;
 use tokio::runtime::Runtime;
 

@@ -8,8 +8,8 @@ use freight::Freight;
 use parking_lot::Mutex;
 use proofs::transaction::Offer;
 use proofs::{Contact, Height, Time};
-use protocol::keeper::{self, At};
-use protocol::message::{Message, Question};
+use protocol::wire::keeper::At;
+use protocol::wire::{Message, Question, keeper};
 
 use crate::harness::Federation;
 

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use client::Booking;
 use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
 use proofs::codec::encode;
-use protocol::keeper;
-use protocol::message::{Message, Question};
+use protocol::wire::{Message, Question, keeper};
 
 use super::tap::Sent;
 use super::{DAY, at, plan, wish};

@@ -5,8 +5,8 @@ use std::path::Path;
 use proofs::codec::decode;
 use proofs::pieces::Share;
 use proofs::{Leaf, PeerKey};
-use protocol::archive::{self, Handover, Remnant};
-use protocol::message::{Cannot, Question};
+use protocol::wire::archive::{Handover, Remnant};
+use protocol::wire::{Cannot, Question, archive};
 
 use super::*;
 use crate::readers::{Asker, anyone, contact};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use proofs::registry::{Excerpt, Registry, Topic};
 use proofs::{Contact, Height, SecretKey, codec};
 use protocol::ledger::Patch;
-use protocol::message::{Answer, AskId, Message, SeatMessage};
+use protocol::wire::{Answer, AskId, Message, SeatMessage};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::{Caller, Siege, allow_many_files, seed};

@@ -9,7 +9,7 @@ use proofs::codec::{List, encoded_len};
 use proofs::registry::{Action, Card, Decree, Order, Resolution};
 use proofs::transaction::{Offer, Transaction};
 use proofs::{BrokerId, Height, SecretKey};
-use protocol::message::{Message, TurnedBack};
+use protocol::wire::{Message, TurnedBack};
 use serde_json::json;
 
 use super::super::{Caller, Finish, HONEST, ROGUE, Siege, anyone, submit};

@@ -11,8 +11,7 @@ use links::Lane;
 use proofs::Height;
 use proofs::codec::List;
 use proofs::pass::Pass;
-use protocol::keeper;
-use protocol::message::{Answer, AskId, Message, Question};
+use protocol::wire::{Answer, AskId, Message, Question, keeper};
 use rustix::process::Signal;
 
 use super::super::{Caller, Finish, Siege, allow_many_files, anyone};

@@ -9,15 +9,13 @@ use std::time::Duration;
 
 use proofs::certificate::{Certificate, Motion};
 use proofs::pool::{Pool, Roster};
-use proofs::succession::FormerEpochs;
-use proofs::{CertifiedHeader, Contact, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
+use proofs::{CertifiedHeader, Contact, Epoch, Height, PeerKey, SealedHeader};
 
-use crate::effect::{Disk, Effect, Effects, Urgency};
-use crate::message::{Advance, AskId, Message, Question};
-use crate::node::{Done, Finished};
+use super::effect::{Disk, Effect, Effects, Host, Urgency};
+use super::time::{Tick, ms};
 use crate::recent::Recent;
-use crate::record::{Shelf, Shelved};
-use crate::time::{Tick, ms};
+use crate::storage::{Shelved, Stored};
+use crate::wire::{Advance, AskId, Message, Question};
 
 /// Even an idle federation makes a block in less than this.
 pub const QUIET_MAX: Duration = ms(1800);
@@ -34,56 +32,9 @@ const STRANGER_GAP: Duration = ms(100);
 const UNHEARD: Duration = ms(10_000);
 pub const NEXT_ASK: AskId = AskId(2);
 pub const SKIPPED_ASK: AskId = AskId(6);
-/// At how many heights a readable header is looked for. Each leap that was cut short may take a thousand of them.
-const DAMAGED_MAX: usize = 16_384;
 
-/// The headers and rosters that this peer has verified, from any thread.
-#[derive(Clone)]
-pub struct Stored {
-    pub federation: Federation,
-    pub shelf: Arc<dyn Shelf>,
-    pub(crate) former: Arc<FormerEpochs>,
-    genesis: CertifiedHeader,
-    first_pool: Arc<Pool>,
-}
-
-impl Stored {
-    pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
-        let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
-        let former = Arc::new(genesis.former_epochs());
-        Self { federation, shelf, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
-    }
-
-    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
-        if height == self.genesis.height { Some(self.genesis.clone()) } else { self.shelf.certified(height) }
-    }
-
-    /// What cannot be read back is fetched again, like anything else that is missing.
-    ///
-    /// A leap that was cut short leaves a header that nothing can start from, far above the rest, so the heights
-    /// between are passed over. The one at the `journal_floor` is the last to be tried.
-    pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
-        let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
-        let readable = |height| self.header(height).filter(is_fit);
-        let last = self.shelf.tip();
-        let stretches = self.shelf.stretches().into_iter();
-        let shelved = stretches.flat_map(|each| each.start().through(*each.end())).rev();
-        shelved
-            .take_while(|height| *height > self.genesis.height)
-            .take(DAMAGED_MAX)
-            .chain(Some(journal_floor).filter(|floor| *floor < last))
-            .find_map(readable)
-            .unwrap_or_else(|| self.genesis.clone())
-    }
-
-    pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
-        if epoch <= Epoch(1) {
-            return (epoch == Epoch(1)).then(|| self.first_pool.clone());
-        }
-        let closing = self.header(self.federation.settings.closing(epoch.previous()))?;
-        Pool::verify(self.federation, self.shelf.roster(epoch)?, &closing).ok()
-    }
-}
+/// The result of checking the headers that a peer sent: those that were good.
+pub struct Verified(pub PeerKey, pub Vec<CertifiedHeader>);
 
 pub struct Chain {
     pub stored: Stored,
@@ -123,7 +74,13 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn start(now: Tick, me: PeerKey, stored: Stored, journal_floor: Height, out: &mut Effects) -> Self {
+    pub fn start(
+        now: Tick,
+        me: PeerKey,
+        stored: Stored,
+        journal_floor: Height,
+        out: &mut Effects<impl Host>,
+    ) -> Self {
         let tip = stored.tip(journal_floor);
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
@@ -164,7 +121,7 @@ impl Chain {
     }
 
     /// Asks a member, by `lot`, for a header that was skipped, unless that was done just now. Returns when to ask again.
-    pub fn seek(&mut self, now: Tick, height: Height, lot: usize, out: &mut Effects) -> Tick {
+    pub fn seek(&mut self, now: Tick, height: Height, lot: usize, out: &mut Effects<impl Host>) -> Tick {
         self.sought.retain(|_, at| now.since(*at) < ASK_AGAIN_MAX);
         if self.sought.get(&height).is_none_or(|at| now.since(*at) >= ASK_AGAIN) {
             self.sought.insert(height, now);
@@ -174,7 +131,7 @@ impl Chain {
         self.sought[&height] + ASK_AGAIN
     }
 
-    pub fn hear_skipped(&mut self, advance: Advance, out: &mut Effects) -> Option<()> {
+    pub fn hear_skipped(&mut self, advance: Advance, out: &mut Effects<impl Host>) -> Option<()> {
         self.sought.get(&advance.header.leaf.header.height)?;
         out.disk(Disk::Shelve((&self.vouch_for(advance)?).into()));
         Some(())
@@ -226,7 +183,7 @@ impl Chain {
         std::mem::take(&mut self.fresh)
     }
 
-    pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
+    pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
         if header.height != self.tip().height.next() || header.height <= self.floor {
             return;
         }
@@ -244,7 +201,7 @@ impl Chain {
         anchor: CertifiedHeader,
         pool: Arc<Pool>,
         header: CertifiedHeader,
-        out: &mut Effects,
+        out: &mut Effects<impl Host>,
     ) {
         if header.height <= self.tip().height {
             return;
@@ -272,7 +229,7 @@ impl Chain {
         self.extended_at.is_some_and(|at| now.since(at) < QUIET_MAX)
     }
 
-    fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
+    fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
         out.disk(Disk::Shelve((&header).into()));
         self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
         self.fresh.push(header.clone());
@@ -322,21 +279,27 @@ impl Chain {
     }
 
     /// Takes the next pool, if the tip names it.
-    pub fn adopt(&mut self, pool: &Arc<Pool>, out: &mut Effects) {
+    pub fn adopt(&mut self, pool: &Arc<Pool>, out: &mut Effects<impl Host>) {
         if self.lacks_pool() && self.tip().next_pool == Some(pool.digest()) {
             out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
             self.note(pool.clone(), out);
         }
     }
 
-    fn note(&mut self, pool: Arc<Pool>, out: &mut Effects) {
+    fn note(&mut self, pool: Arc<Pool>, out: &mut Effects<impl Host>) {
         pool.members().for_each(|(_, member)| out.push(Effect::Learn(member.contact.clone())));
         self.pools.insert(pool.epoch(), pool);
         self.forgers.clear();
     }
 
     /// A header that `from` sent unasked.
-    pub fn hear_header(&mut self, now: Tick, from: PeerKey, sealed: SealedHeader, out: &mut Effects) {
+    pub fn hear_header(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        sealed: SealedHeader,
+        out: &mut Effects<impl Host>,
+    ) {
         let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
         match self.pool(self.epoch()) {
             _ if height < next || self.has_forged(&from) => {}
@@ -357,7 +320,7 @@ impl Chain {
     }
 
     /// Asks `peer`, who seems to be ahead. Several may be asked at once, so that a liar holds no one up.
-    pub fn catch_up(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+    pub fn catch_up(&mut self, now: Tick, peer: PeerKey, out: &mut Effects<impl Host>) {
         self.asked.retain(|_, at| now.since(*at) < 10 * ASK_AGAIN);
         let is_fresh = |at: &Tick| now.since(*at) < ASK_AGAIN;
         let is_crowded = self.asked.values().filter(|at| is_fresh(at)).count() >= ASKED_MAX;
@@ -374,7 +337,7 @@ impl Chain {
     }
 
     /// Asks `peer` for the next headers, however many others are being asked.
-    pub fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+    pub fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects<impl Host>) {
         if self.is_joining {
             return;
         }
@@ -389,7 +352,7 @@ impl Chain {
         out.send(peer, Message::Ask { id: NEXT_ASK, known, question: Question::Next });
     }
 
-    pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects) {
+    pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects<impl Host>) {
         if self.lacks_pool()
             && let Ok(pool) = Pool::verify(self.stored.federation, roster, self.tip())
         {
@@ -403,7 +366,7 @@ impl Chain {
         now: Tick,
         from: PeerKey,
         mut headers: Vec<SealedHeader>,
-        out: &mut Effects,
+        out: &mut Effects<impl Host<Done: From<Verified>>>,
     ) {
         let Some(pool) = self.pool(self.epoch()).cloned() else { return };
         // Only those that would move the tip are worth checking. Those of a later epoch are asked for again once its
@@ -425,11 +388,17 @@ impl Chain {
         out.work(Urgency::Now, move || {
             let at_once = (!is_member).then(|| SealedHeader::verify_newest(headers.clone(), &pool).ok());
             let each = || headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect();
-            Done(Finished::Headers(from, at_once.flatten().unwrap_or_else(each)))
+            Verified(from, at_once.flatten().unwrap_or_else(each))
         });
     }
 
-    pub fn verified(&mut self, now: Tick, from: PeerKey, headers: Vec<CertifiedHeader>, out: &mut Effects) {
+    pub fn verified(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        headers: Vec<CertifiedHeader>,
+        out: &mut Effects<impl Host>,
+    ) {
         self.is_verifying = false;
         self.unheard.extend(headers.is_empty().then_some((from, now)));
         let before = self.tip().height;
@@ -440,7 +409,7 @@ impl Chain {
     }
 
     /// Asks the members in turn while the log is quiet. Returns when to call again.
-    pub fn poll(&mut self, now: Tick, out: &mut Effects) -> Tick {
+    pub fn poll(&mut self, now: Tick, out: &mut Effects<impl Host>) -> Tick {
         if self.is_joining {
             return now + ASK_AGAIN;
         }

@@ -12,8 +12,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::Statement;
 use proofs::{Epoch, Round};
 
-use crate::record::Record;
-
 /// Why a journal may lack a vote that was sent. The worse comes later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Doubt {
@@ -26,21 +24,6 @@ pub enum Doubt {
 /// Whether a journal in this `doubt` may resume a stuck log. The model check runs this too.
 pub fn may_resume(doubt: Option<Doubt>) -> bool {
     doubt.is_none()
-}
-
-impl Doubt {
-    /// What a journal of these `records` says of itself.
-    pub fn of(records: &[Record]) -> Option<Self> {
-        let mut doubt = Some(Self::Lost);
-        for record in records {
-            match record {
-                Record::Complete => doubt = None,
-                Record::Doubted(more) => doubt = doubt.max(Some(*more)),
-                _ => {}
-            }
-        }
-        doubt
-    }
 }
 
 /// What a disk knew of its peer's votes when the peer started.

@@ -8,12 +8,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::{Aggregate, BlockId, Evidence, Statement};
 use proofs::pieces::Share;
-use proofs::pool::Roster;
-use proofs::{CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
+use proofs::pool::{Pool, Roster};
+use proofs::succession::FormerEpochs;
+use proofs::{CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
 
+use super::archive;
+use super::resume::Doubt;
 use crate::ledger::{Snapshot, Step};
-use crate::resume::Doubt;
-use crate::{Stored, archive};
+
+/// At how many heights a readable header is looked for. Each leap that was cut short may take a thousand of them.
+const DAMAGED_MAX: usize = 16_384;
 
 /// An entry in the journal.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -90,5 +94,68 @@ pub trait Shelf: Send + Sync {
     /// Whether it has more from those federations, which could not be opened.
     fn has_unopened(&self) -> bool {
         false
+    }
+}
+
+/// The headers and rosters that this peer has verified, from any thread.
+#[derive(Clone)]
+pub struct Stored {
+    pub federation: Federation,
+    pub shelf: Arc<dyn Shelf>,
+    pub(crate) former: Arc<FormerEpochs>,
+    genesis: CertifiedHeader,
+    first_pool: Arc<Pool>,
+}
+
+impl Stored {
+    pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
+        let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
+        let former = Arc::new(genesis.former_epochs());
+        Self { federation, shelf, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
+    }
+
+    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        if height == self.genesis.height { Some(self.genesis.clone()) } else { self.shelf.certified(height) }
+    }
+
+    /// What cannot be read back is fetched again, like anything else that is missing.
+    ///
+    /// A leap that was cut short leaves a header that nothing can start from, far above the rest, so the heights
+    /// between are passed over. The one at the `journal_floor` is the last to be tried.
+    pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
+        let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
+        let readable = |height| self.header(height).filter(is_fit);
+        let last = self.shelf.tip();
+        let stretches = self.shelf.stretches().into_iter();
+        let shelved = stretches.flat_map(|each| each.start().through(*each.end())).rev();
+        shelved
+            .take_while(|height| *height > self.genesis.height)
+            .take(DAMAGED_MAX)
+            .chain(Some(journal_floor).filter(|floor| *floor < last))
+            .find_map(readable)
+            .unwrap_or_else(|| self.genesis.clone())
+    }
+
+    pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
+        if epoch <= Epoch(1) {
+            return (epoch == Epoch(1)).then(|| self.first_pool.clone());
+        }
+        let closing = self.header(self.federation.settings.closing(epoch.previous()))?;
+        Pool::verify(self.federation, self.shelf.roster(epoch)?, &closing).ok()
+    }
+}
+
+impl Doubt {
+    /// What a journal of these `records` says of itself.
+    pub fn of(records: &[Record]) -> Option<Self> {
+        let mut doubt = Some(Self::Lost);
+        for record in records {
+            match record {
+                Record::Complete => doubt = None,
+                Record::Doubted(more) => doubt = doubt.max(Some(*more)),
+                _ => {}
+            }
+        }
+        doubt
     }
 }

@@ -1,6 +1,7 @@
 //! What keepers are asked, what they answer, and what they are fed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
@@ -10,6 +11,9 @@ use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Scan, ScanP
 use proofs::run::{Link, Run};
 use proofs::table::{EntryProof, Table};
 use proofs::{Folder, Hash, Height, Key, Shard, Shards};
+
+/// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
+pub const WATCH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// The height to read at. A keeper that is just short of it holds the question until it gets there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +43,7 @@ pub enum Question {
         key: Key,
         at: At,
     },
-    /// Held until something has changed after `from`, or for [`WATCH_PATIENCE`](super::WATCH_PATIENCE).
+    /// Held until something has changed after `from`, or for [`WATCH_PATIENCE`].
     Changes {
         watched: Watched,
         from: Height,
@@ -101,7 +105,7 @@ impl Answer {
 
 /// Some shards' entries at one height, each with that block's run if it had one and the sender has it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Feed(pub(super) List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }>);
+pub struct Feed(pub(crate) List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }>);
 
 impl Feed {
     /// `runs` may be empty: a keeper can tell from an entry what it lacks, and gets that from its fellows.

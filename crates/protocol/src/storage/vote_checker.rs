@@ -9,8 +9,8 @@ use std::sync::Arc;
 use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Epoch};
 
+use super::record::Shelved;
 use crate::Stored;
-use crate::record::Shelved;
 
 /// It reads the disk and checks signatures, so it belongs in a job.
 pub struct VoteChecker<'a> {

@@ -4,15 +4,22 @@ use std::ops::Range;
 
 use proofs::{Contact, Epoch, Height, PeerKey};
 
-use crate::message::Message;
-use crate::record::{Record, Shelved};
-use crate::{keeper, node};
+use crate::storage::{Record, Shelved};
+use crate::wire::Message;
 
 /// Names one request to sync. They count up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SyncId(pub u64);
 
-pub enum Effect {
+/// Whatever runs the roles, and so knows the types that only pass through the runtime.
+pub trait Host {
+    /// The result of any role's job.
+    type Done;
+    /// What this peer's keeper can be told.
+    type KeeperInput;
+}
+
+pub enum Effect<H: Host> {
     /// Sends one message to each of these peers, which may include this one. It may be lost.
     Send(Vec<PeerKey>, Message),
     /// Notes where a peer listens.
@@ -24,10 +31,10 @@ pub enum Effect {
     /// This caller has sent more than can be checked. For a moment, others go first.
     HoldBack(PeerKey),
     Disk(Disk),
-    /// Runs the job, on any thread, and hands its result back as [`node::Input::Done`].
-    Work(Job),
+    /// Runs the job, on any thread, and hands its result back as [`crate::node::Input::Done`].
+    Work(Job<H::Done>),
     /// Tells this peer's keeper. None of these may be lost or reordered.
-    Keeper(keeper::Input),
+    Keeper(H::KeeperInput),
 }
 
 /// These take effect in the order given.
@@ -37,7 +44,7 @@ pub enum Disk {
     /// Swaps the whole journal for these records: after a crash, it is either the old one or the new. What
     /// was shelved before this must be durable before the swap is.
     Replace(Vec<Record>),
-    /// Answered by [`node::Input::Synced`] once all that came before is durable, and never otherwise.
+    /// Answered by [`crate::node::Input::Synced`] once all that came before is durable, and never otherwise.
     Sync(SyncId),
     /// The shelf may drop the blocks before this height, and the rosters before its epoch. The archive has them.
     Prune(Height, Epoch),
@@ -46,8 +53,8 @@ pub enum Disk {
 }
 
 /// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf and use the archive.
-pub struct Job {
-    work: Box<dyn FnOnce() -> node::Done + Send>,
+pub struct Job<D> {
+    work: Box<dyn FnOnce() -> D + Send>,
     urgency: Urgency,
 }
 
@@ -62,8 +69,8 @@ pub enum Urgency {
     Archive,
 }
 
-impl Job {
-    pub fn run(self) -> node::Done {
+impl<D> Job<D> {
+    pub fn run(self) -> D {
         (self.work)()
     }
 
@@ -73,15 +80,20 @@ impl Job {
 }
 
 /// The effects of one input, in order.
-#[derive(Default)]
-pub struct Effects(Vec<Effect>);
+pub struct Effects<H: Host>(Vec<Effect<H>>);
 
-impl Effects {
-    pub fn push(&mut self, effect: Effect) {
+impl<H: Host> Default for Effects<H> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<H: Host> Effects<H> {
+    pub fn push(&mut self, effect: Effect<H>) {
         self.0.push(effect);
     }
 
-    pub fn drain(&mut self) -> impl Iterator<Item = Effect> {
+    pub fn drain(&mut self) -> impl Iterator<Item = Effect<H>> {
         self.0.drain(..)
     }
 
@@ -100,7 +112,7 @@ impl Effects {
         self.push(Effect::Disk(write));
     }
 
-    pub(crate) fn work<D: Into<node::Done>>(
+    pub(crate) fn work<D: Into<H::Done>>(
         &mut self,
         urgency: Urgency,
         work: impl FnOnce() -> D + Send + 'static,

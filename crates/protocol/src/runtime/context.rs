@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bls::VotingSecret;
-use proofs::{CertifiedHeader, Contact, Federation, Genesis, Hash, Height, PeerKey, SecretKey};
+use proofs::registry::{Broker, Entry};
+use proofs::{
+    Address, CertifiedHeader, Contact, Federation, Genesis, Hash, Height, PeerId, PeerKey, SecretKey,
+};
 
-use super::{Done, Finished, Options, Served};
-use crate::chain::Chain;
-use crate::effect::{Effects, Urgency};
-use crate::message::Message;
-use crate::time::{Now, Tick};
+use super::chain::{Chain, Verified};
+use super::effect::{Effects, Host, Urgency};
+use super::time::{Now, Tick};
+use crate::storage::Shelved;
+use crate::wire::Message;
 
 /// Answers that are being worked out for others. Past this, they are told to ask elsewhere.
 const SERVING_MAX: usize = 32;
@@ -31,15 +34,18 @@ pub struct Me {
     pub options: Options,
 }
 
-pub struct Context<'a> {
+/// A host that takes the results of the jobs that a [`Context`] starts for any role.
+pub trait RoleHost: Host<Done: From<Served> + From<Verified>> {}
+
+pub struct Context<'a, H: Host> {
     pub now: Now,
     pub me: &'a mut Me,
     pub chain: &'a mut Chain,
-    pub out: &'a mut Effects,
+    pub out: &'a mut Effects<H>,
     pub wake_at: Tick,
 }
 
-impl Context<'_> {
+impl<H: RoleHost> Context<'_, H> {
     pub fn federation(&self) -> Federation {
         self.chain.stored.federation
     }
@@ -115,8 +121,34 @@ impl Context<'_> {
             self.me.serving < if self.chain.is_member(asker) { SERVING_MAX } else { SERVING_STRANGERS_MAX };
         if has_room {
             self.me.serving += 1;
-            self.out.work(Urgency::Later, || Done(Finished::Served(work())));
+            self.out.work(Urgency::Later, work);
         }
         has_room
     }
+}
+
+/// What not every peer has.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Peers to ask the way, for one that comes after the first pool may have gone.
+    pub contacts: Vec<Contact>,
+    /// A closing header that an invitation vouched for. Nothing that was signed before it is believed.
+    pub pin: Option<CertifiedHeader>,
+    /// What it signs landmarks with, while its broker's card names that key.
+    pub witness: Option<VotingSecret>,
+    /// Where others reach it. If the registry says otherwise, the peer corrects that.
+    pub address: Option<Address>,
+    /// It leaves to others whatever would make its part of the archive larger.
+    pub archive_bytes_max: Option<u64>,
+}
+
+/// Messages to send, and what was found on the way that is worth shelving.
+pub type Served = (Vec<(PeerKey, Message)>, Vec<Shelved>);
+
+/// What the registry says of this peer.
+#[derive(Clone, Debug)]
+pub struct Enrolled {
+    pub id: PeerId,
+    pub entry: Entry,
+    pub broker: Broker,
 }

@@ -1,0 +1,71 @@
+//! A shard's snapshot, as a keeper writes it for the archive and gets it back.
+
+use std::io;
+use std::sync::Arc;
+
+use proofs::bundle::Contents;
+use proofs::chunk::{Chunk, ProvenChunk};
+use proofs::codec::{List, encode};
+use proofs::pieces::{Coded, PIECES_NEEDED};
+use proofs::run::Link;
+use proofs::table::EntryProof;
+use proofs::tree::{Damaged, Rows, Tree};
+use proofs::{Federation, Height, Shard};
+
+use crate::storage::Shelf;
+use crate::storage::archive::{Page, Pieces, Volume};
+use crate::wire::archive::Bookmark;
+
+/// To make or inspect one takes about ten times this in memory, and a keeper off duty has little to spare.
+const CHUNK_BYTES: usize = 256 << 10;
+
+const UNSYNCED_CHUNKS_MAX: usize = 32;
+
+/// Asks a keeper for a snapshot. For as long as any clone of it lives, that may be under way.
+pub struct Commission {
+    pub shard: Shard,
+    pub(crate) since: Height,
+    pub(crate) federation: Federation,
+    pub(crate) shelf: Arc<dyn Shelf>,
+}
+
+impl Commission {
+    /// Writes out `entry`'s tree, a chunk at a time. The contents come last, and mark the work done.
+    /// If the fault is in the rows, the error holds [`Damaged`].
+    pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
+        let (disk, volume) = (self.shelf.archive(), Volume::own_snapshot(self.shard, self.since));
+        disk.remove(volume)?;
+        let (mut chunks, mut after) = (Vec::new(), None);
+        while chunks.is_empty() || after.is_some() {
+            let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
+            // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
+            let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
+            after = proven.map_err(|_| io::Error::other(Damaged))?.next;
+            let coded = Coded::new(encode(&chunk));
+            let pieces: Pieces = List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]);
+            disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;
+            chunks.push(coded.coding());
+            if chunks.len().is_multiple_of(UNSYNCED_CHUNKS_MAX) {
+                disk.sync(volume)?;
+            }
+        }
+        let contents =
+            Contents::Snapshot { entry: entry.into(), chunks: List::new(chunks).map_err(io::Error::other)? };
+        let digest = contents.digest();
+        let catalog = contents.check(self.federation, volume.bundle, digest).map_err(io::Error::other)?;
+        disk.write(volume, Page::Contents, encode(catalog.contents()))?;
+        disk.sync(volume)
+    }
+}
+
+/// One chunk of a snapshot of the tree as of `folded`.
+#[derive(Clone)]
+pub struct Restored {
+    pub shard: Shard,
+    pub asked: Bookmark,
+    pub folded: Link,
+    /// There is no run after `folded` up to this height.
+    pub through: Height,
+    pub chunk: ProvenChunk,
+    pub next: Bookmark,
+}

@@ -1,0 +1,54 @@
+//! Where an archivist's pieces rest.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bundle::Bundle;
+use proofs::codec::List;
+use proofs::pieces::Share;
+use proofs::{Height, Shard};
+
+/// Shares of a stripe's items, each with its item's place in the stripe.
+pub type Pieces = List<(u8, Share), { 1 << 14 }>;
+
+/// One post's part of one bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    pub vault: Shard,
+    pub bundle: Bundle,
+    /// The height at which the post was given.
+    pub post: Height,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Page {
+    Contents,
+    /// The stripe that starts with this item.
+    Stripe(u32),
+    /// One item of a former epoch that could not be had whole, with its header.
+    Block(u32),
+}
+
+/// Any thread may use it. What was damaged is never returned, and writing it again repairs it.
+pub trait Disk: Send + Sync {
+    /// These three do not touch the disk.
+    fn bytes(&self) -> u64;
+    fn vaults(&self) -> Vec<Shard>;
+    fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume>;
+
+    fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>>;
+    /// How many reads of this peer's pieces or headers have given nothing because of an error, so far.
+    fn failed_reads(&self) -> u64 {
+        0
+    }
+    fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()>;
+    fn sync(&self, volume: Volume) -> io::Result<()>;
+    fn remove(&self, volume: Volume) -> io::Result<()>;
+}
+
+impl Volume {
+    /// Where a keeper puts the snapshot that it was asked for, until the archivists have it.
+    pub(crate) fn own_snapshot(shard: Shard, since: Height) -> Self {
+        Self { vault: shard, bundle: Bundle::Snapshot(shard, since), post: Height(0) }
+    }
+}

@@ -1,0 +1,10 @@
+//! What a node keeps on disk, and the traits through which it reads that back. The `store` crate implements them.
+
+pub mod archive;
+mod record;
+mod resume;
+mod vote_checker;
+
+pub use self::record::{Record, Shelf, Shelved, Stored};
+pub use self::resume::{Doubt, Remembered, may_resume};
+pub use self::vote_checker::VoteChecker;

@@ -1,0 +1,137 @@
+//! The questions that anyone may ask a peer, and their answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bundle::{Bundle, Contents};
+use proofs::certificate::BlockId;
+use proofs::codec::List;
+use proofs::landmark::Route;
+use proofs::log::ConsistencyProof;
+use proofs::outcome::Search;
+use proofs::pieces::Share;
+use proofs::pool::Roster;
+use proofs::registry::{Excerpt, Topic};
+use proofs::transaction::TransactionId;
+use proofs::{Contact, Epoch, Height, Leaf, SealedHeader, Shard, Shards};
+
+use super::{archive, keeper};
+use crate::storage::archive::Pieces;
+
+pub const ANSWERED_HEADERS_MAX: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AskId(pub u64);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    /// Answered by [`Answer::Header`], with the peer's latest header as the advance.
+    Tip,
+    /// Likewise, with the header of this height.
+    Header(Height),
+    /// As many consecutive headers as fit in an answer.
+    Headers {
+        from: Height,
+    },
+    Roster(Epoch),
+    Consistency {
+        old: Height,
+        new: Height,
+    },
+    /// Members of the pool can tell.
+    Registry(Topic),
+    /// The peer's pieces of a block.
+    Share(BlockId),
+    /// Looks through the blocks after `after`, as far as a transaction that read there could commit.
+    Outcome {
+        id: TransactionId,
+        after: Height,
+    },
+    /// What a keeper should have been fed. Members of the pool can tell, for the last few heights.
+    Feed {
+        height: Height,
+        shards: List<Shard, { Shards::COUNT_MAX }>,
+    },
+    Keeper(keeper::Question),
+    /// The headers that follow the asker's own, unless it is [`Answer::Far`] behind.
+    Next,
+    /// The way from the block at this height to the newest landmark.
+    Landmark {
+        from: Height,
+    },
+    /// The front of the genesis file, for one who has only the federation's id.
+    Genesis,
+    Archive(archive::Question),
+    /// All of a block that a recovery handed on.
+    Inherited(BlockId),
+    Handover(archive::Handover),
+}
+
+impl Question {
+    /// Whether the answer may hold keys or values. The other questions are what it takes to join and to verify.
+    pub fn needs_enrolment(&self) -> bool {
+        use Question::*;
+        match self {
+            // These are only headers and a roster, which a newcomer needs where no landmark leads.
+            Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
+            // A revoked peer needs old headers to prove the pieces that it hands over.
+            Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
+            Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
+            Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
+                false
+            }
+            Genesis | Registry(_) | Outcome { .. } => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Header,
+    Headers(List<SealedHeader, ANSWERED_HEADERS_MAX>),
+    Roster(Box<Roster>),
+    Consistency(ConsistencyProof),
+    /// It is as of the header at this height.
+    Registry(Height, Box<Excerpt>),
+    Share(Share),
+    Outcome(Search),
+    Feed {
+        height: Height,
+        feed: keeper::Feed,
+    },
+    Keeper(keeper::Answer),
+    /// Ask someone else.
+    Cannot(Cannot),
+    Far,
+    /// Only members of the pool hold landmarks, so some are named, unproved, whether or not there is a route.
+    Landmark {
+        route: Option<Box<(Route, Leaf)>>,
+        members: List<Contact, 3>,
+    },
+    Genesis(Vec<u8>),
+    Contents(Box<Contents>),
+    Pieces(Pieces),
+    Inherited(Box<Leaf>, Share),
+    Former(Box<archive::FormerBlock>),
+    Wants(archive::Wants),
+    Kept,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Cannot {
+    #[error("it has only reached height {0}")]
+    Behind(Height),
+    #[error("it does not hold that")]
+    NotHeld,
+    #[error("it is too busy")]
+    Busy,
+    #[error("it answers only enrolled keys")]
+    NotEnrolled,
+}
+
+/// A header, and what moves a client to it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Advance {
+    pub header: SealedHeader,
+    /// Ties the header to the log at the client's `known` height, whichever is the later. There is none if
+    /// the two are the same or adjacent, since a leaf carries its parent's root, or if the peer cannot tell.
+    pub consistency: Option<(Height, ConsistencyProof)>,
+}

@@ -1,0 +1,144 @@
+//! The messages between members of the pool.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bls::BlsSignature;
+use proofs::certificate::{Aggregate, BlockId, Vote};
+use proofs::codec::List;
+use proofs::committee::Seats;
+use proofs::fold::Fold;
+use proofs::identity::Signature;
+use proofs::{Epoch, Height, Round, Shard, Time};
+
+use super::mempool::{Part, Taken};
+use super::shred::{PayloadId, Shred};
+use crate::agreement::Notarized;
+use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, Step};
+use crate::storage::Doubt;
+
+/// What members of the pool say to each other.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SeatMessage {
+    /// From a keeper, to the member that is to carry the fold.
+    Fold(Arc<Fold>),
+    /// From a carrier to a seat of `round`: a fold to check and sign.
+    Witness {
+        epoch: Epoch,
+        round: Round,
+        fold: Arc<Fold>,
+    },
+    /// The seat's answer: its signature for a fold certificate.
+    Attestation {
+        epoch: Epoch,
+        round: Round,
+        shard: Shard,
+        signature: Signature,
+    },
+    /// From a carrier to a leader.
+    FoldCertificate {
+        epoch: Epoch,
+        certificate: Box<FoldCertificate>,
+    },
+    /// From a batcher to a leader.
+    Part(Part),
+    Taken(Taken),
+    /// `relay` is the leader's request to pass the shred on to every seat.
+    Shred {
+        shred: Shred,
+        relay: bool,
+    },
+    /// From a seat to its round's leader. `held` has the indexes of the shreds that the seat has.
+    WantShreds {
+        epoch: Epoch,
+        round: Round,
+        held: Seats,
+    },
+    Proposal(Arc<Proposal>),
+    /// `is_resent` asks whoever has left that round for the certificates that let it.
+    Vote {
+        vote: Vote,
+        is_resent: bool,
+    },
+    Certificates(List<Aggregate, 255>),
+    /// From a seat on duty to its crewmates, or in answer to `WantSteps`.
+    Step(Arc<Step>),
+    Snapshot(Box<Snapshot>),
+    /// The blocks after height `after` that lead to `to`, or a snapshot in place of the older ones.
+    WantSteps {
+        after: Height,
+        to: BlockId,
+    },
+    WantCertificates {
+        epoch: Epoch,
+        from: Round,
+    },
+    /// From a restarted peer that the log is stuck without.
+    Recall {
+        epoch: Epoch,
+        nonce: u64,
+    },
+    Recalled {
+        epoch: Epoch,
+        nonce: u64,
+        certificates: List<Aggregate, 255>,
+        yours: List<Vote, 255>,
+    },
+    /// The next part of the snapshot at this height.
+    WantRows(Height, Gap),
+    Rows(Patch),
+    /// From a seat that is up, and does not vote in a stuck log. It is only for operators to read.
+    Abstaining {
+        epoch: Epoch,
+        doubt: Doubt,
+    },
+    /// From a carrier to a seat of `round` that has been sent the fold up to `to`, perhaps for an earlier round.
+    WantAttestation {
+        epoch: Epoch,
+        round: Round,
+        shard: Shard,
+        to: Height,
+    },
+}
+
+impl SeatMessage {
+    /// The epoch whose rounds this is about, if it is about any.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::Witness { epoch, .. }
+            | Self::WantAttestation { epoch, .. }
+            | Self::Attestation { epoch, .. }
+            | Self::FoldCertificate { epoch, .. }
+            | Self::Part(Part { epoch, .. })
+            | Self::Taken(Taken { epoch, .. })
+            | Self::WantShreds { epoch, .. }
+            | Self::WantCertificates { epoch, .. }
+            | Self::Abstaining { epoch, .. }
+            | Self::Recall { epoch, .. }
+            | Self::Recalled { epoch, .. } => Some(*epoch),
+            Self::Shred { shred, .. } => Some(shred.epoch()),
+            Self::Proposal(proposal) => Some(proposal.epoch),
+            Self::Vote { vote, .. } => Some(vote.statement.epoch),
+            Self::Certificates(all) => all.first().map(|first| first.statement.epoch),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub epoch: Epoch,
+    pub round: Round,
+    pub parent: Notarized,
+    /// The latest of the certificates that justify the parent and the payload. A seat asks for any others that it lacks.
+    pub certificates: List<Aggregate, 9>,
+    /// Nothing, if the parent is the closing block and is only being proposed again.
+    pub content: Option<Content>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Content {
+    pub time: Time,
+    pub lot: BlsSignature,
+    pub payload: PayloadId,
+}

@@ -1,0 +1,74 @@
+//! One erasure-coded part of a payload, under its leader's signature.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use proofs::codec::within;
+use proofs::erasure::Code;
+use proofs::identity::Signature;
+use proofs::log::InclusionProof;
+use proofs::pool::{MemberId, Pool};
+use proofs::{Epoch, Hash, Round};
+
+use crate::ledger::PAYLOAD_BYTES_MAX;
+
+/// Names a payload, and the shreds that it was coded into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayloadId {
+    /// A leader can code badly, so that different shreds rebuild different bytes. At most one result has this hash.
+    pub hash: Hash,
+    /// The Merkle root of the shreds.
+    pub root: Hash,
+    pub len: u32,
+}
+
+/// A claim that a round's leader sealed a payload.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seal {
+    pub(crate) epoch: Epoch,
+    pub(crate) round: Round,
+    pub(crate) id: PayloadId,
+    pub(crate) signature: Signature,
+}
+
+/// A claim that these bytes are one shred of a sealed payload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Shred {
+    pub(crate) seal: Seal,
+    pub(crate) index: u8,
+    #[borsh(deserialize_with = "within::<_, _, { 8 + PAYLOAD_BYTES_MAX }>")]
+    pub(crate) bytes: Bytes,
+    pub(crate) path: InclusionProof,
+}
+
+impl Seal {
+    /// What the leader signs.
+    pub(crate) fn digest(pool: &Pool, round: Round, id: PayloadId) -> Hash {
+        Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id))
+    }
+}
+
+impl Shred {
+    pub fn epoch(&self) -> Epoch {
+        self.seal.epoch
+    }
+
+    pub fn round(&self) -> Round {
+        self.seal.round
+    }
+
+    /// The payload that it claims to be of.
+    pub fn id(&self) -> PayloadId {
+        self.seal.id
+    }
+
+    pub(crate) fn is_sealed_by(&self, pool: &Pool, leader: MemberId) -> bool {
+        pool.key(leader).signed(&Seal::digest(pool, self.round(), self.id()), &self.seal.signature)
+    }
+
+    /// Whether it is under its own id's root, given how that payload is coded.
+    pub(crate) fn is_proved(&self, code: Code) -> bool {
+        let (id, leaf) = (self.id(), || Hash::of_bulk(&self.bytes));
+        self.bytes.len() == code.fragment_len(id.len as usize)
+            && self.path.check(leaf(), self.index.into(), code.count as u64, id.root).is_ok()
+    }
+}
