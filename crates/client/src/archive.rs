@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::pieces::Gathered;
-use proofs::registry::Topic;
+use proofs::registry::{Bundle, Topic};
 use proofs::{BadProof, CertifiedHeader, Epoch, Hash, Height};
 use protocol::archive::{Gathering, View};
 use protocol::wire::{Answer, Question, archive};

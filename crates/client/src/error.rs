@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use links::Fault;
-use proofs::certificate::BlockId;
 use proofs::registry::Refusal;
 use proofs::transaction::{BadTransaction, WINDOW_BLOCKS};
-use proofs::{BadKey, BadProof, Height, Key};
+use proofs::{BadKey, BadProof, BlockId, Height, Key};
 use protocol::wire::Cannot;
 
 use crate::Ticket;

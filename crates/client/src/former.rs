@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use proofs::bundle::Bundle;
 use proofs::pieces::Gathered;
-use proofs::registry::Topic;
+use proofs::registry::{Bundle, Topic};
 use proofs::{CertifiedHeader, Contact, Height, Shard};
 use protocol::archive::{ASKED_AT_ONCE, Part, Trail, View, survivors};
 use protocol::wire::{Answer, Question};

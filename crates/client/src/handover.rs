@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use proofs::bundle::Bundle;
-use proofs::certificate::BlockId;
-use proofs::committee::Seats;
 use proofs::pieces::Share;
-use proofs::{Height, Leaf, PeerKey, Shard};
+use proofs::registry::Bundle;
+use proofs::seats::Seats;
+use proofs::{BlockId, Height, Leaf, PeerKey, Shard};
 use protocol::Stored;
 use protocol::archive::{self, ASKED_AT_ONCE, Leaves, Part, Trail, View};
 use protocol::storage::archive::Volume;

@@ -4,8 +4,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use proofs::certificate::BlockId;
-use proofs::{CertifiedHeader, FederationId, Height};
+use proofs::{BlockId, CertifiedHeader, FederationId, Height};
 
 use crate::client::{Core, persist};
 use crate::{Client, Error};

@@ -11,7 +11,7 @@ use proofs::body::Body;
 use proofs::outcome::{Outcomes, Searched};
 use proofs::pieces::Gathered;
 use proofs::pool::{MemberId, Pool};
-use proofs::succession::Handed;
+use proofs::registry::Handed;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Epoch, FederationId, Height, codec};
 use protocol::archive::Part;

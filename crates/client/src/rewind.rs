@@ -100,6 +100,7 @@ impl Core {
             Some(written) => Some(self.body(written, deadline).await?.1),
             None => None,
         };
-        ProvenRow::by_history(&key, height, &history, body.as_ref()).ok_or(Error::NotHeld)
+        ProvenRow::by_history(&key, height, &history, |at| Some(body.as_ref()?.rows(at)))
+            .ok_or(Error::NotHeld)
     }
 }

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use proofs::certificate::BlockId;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf};
+use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, Leaf};
 
 const HEADERS_MAX: usize = 256;
 const POOLS_MAX: usize = 16;

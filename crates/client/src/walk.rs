@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, join, stream};
 use parking_lot::Mutex;
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
+use proofs::registry::Bundle;
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
 use protocol::wire::{Answer, Question};

@@ -9,7 +9,7 @@ use freight::{AppointmentRequest, Error, Freight, Hours, Plan, Replaces, Strandi
 use futures::future::try_join_all;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use proofs::committee::{QUORUM, SEATS};
+use proofs::seats::{QUORUM, SEATS};
 use proofs::{Hash, Height, SecretKey};
 
 use crate::dev::{self, Federation};

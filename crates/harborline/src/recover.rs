@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
-use proofs::committee::ONE_HONEST;
 use proofs::genesis::Founding;
 use proofs::pieces::Share;
 use proofs::registry::{Dropped, Name, Peer};
+use proofs::seats::ONE_HONEST;
 use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 

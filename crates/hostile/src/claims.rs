@@ -6,7 +6,6 @@ use proofs::body::Body;
 use proofs::certificate::{Evidence, Motion, Statement};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
-use proofs::committee::SEATS;
 use proofs::fold::Fold;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Receipt, Search, Searched};
@@ -15,6 +14,7 @@ use proofs::pool::{Pool, Roster};
 use proofs::read::{
     ChangesProof, HistoryProof, KeyRange, ListProof, ReadProof, Scan, ScanProof, Sieve, View, Watched,
 };
+use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
 use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
 use protocol::ledger::{Payload, Snapshot, Step};

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
-use proofs::bundle::{Bundle, Contents};
+use proofs::bundle::Contents;
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Order, Terms, Topic};
+use proofs::registry::{Action, Bundle, Decree, Order, Terms, Topic, cosigned_digest};
 use proofs::transaction::Offer;
-use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
+use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
 use protocol::node::{Config, Input};
 use protocol::runtime::{Now, Tick, ms};
@@ -239,7 +239,7 @@ fn about_the_registry() -> Vec<Message> {
     log.add(&acts[4..]);
     log.idle(23);
     let closing = log.tip.clone();
-    let digest = landmark::digest(id, closing.id, closing.header().brokers);
+    let digest = cosigned_digest(id, closing.id, closing.header().brokers);
     let cosign = |broker| Action::Cosign(closing.id.height, voting(&format!("b{broker}")).sign(&digest));
     acts.extend((0..3).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker))));
     log.add(&acts[5..]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings};
 use proofs::body::Runs;
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use proofs::{Height, SealedHeader};
 use protocol::node::{Config, Effect, Input};
 use protocol::runtime::{Now, Tick, ms};

@@ -11,6 +11,7 @@
 //! and a peer's message is dropped, as the network might have dropped it.
 
 mod asked;
+mod config;
 mod data;
 mod inbox;
 mod metrics;
@@ -18,6 +19,9 @@ mod peer;
 mod post;
 mod readers;
 mod roles;
+mod status;
 
+pub use config::Config;
 pub use data::{CannotStart, Retired, check, doubt_if_copied, found, inherit, rows_file, salvage};
-pub use peer::{Config, Peer, Status};
+pub use peer::Peer;
+pub use status::Status;

@@ -3,74 +3,31 @@
 //! It then stops as a crashed one would, which others notice at once, and says why in its status. When the disk
 //! takes writes again, it starts again from what the disk holds. So it never votes on a write that was refused.
 
-use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::Presence;
-use proofs::{CertifiedHeader, Genesis, Height, Protocol, SecretKey, Shard};
+use proofs::{CertifiedHeader, Height, Protocol, Shard};
 use protocol::keeper::Progress;
 use protocol::storage::Shelf;
 use protocol::{node, runtime};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::CannotStart;
-use crate::data::{Data, Retired};
+use crate::data::Data;
 use crate::inbox::Rank;
 use crate::metrics::Metrics;
 use crate::roles::{Machines, Roles};
+use crate::{CannotStart, Config, Status};
 
 /// The log may be stuck, or everyone may be leaving at once.
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(2);
 const DISK_RETRY: Duration = Duration::from_secs(1);
-
-pub struct Config {
-    pub genesis: Arc<Genesis>,
-    pub secret: SecretKey,
-    /// A peer without one never votes.
-    pub voting: Option<VotingSecret>,
-    /// As `host:port`.
-    pub listen: String,
-    /// Whether that port also relays for peers behind NAT.
-    pub relay: bool,
-    /// The folder for all that the peer stores. It is made if it is missing, and so is one beside it, whose name ends in
-    /// `.note`, by which the peer can tell that this one is old.
-    pub data: PathBuf,
-    /// It goes on serving the blocks and snapshots that it had before each recovery.
-    pub retired: Vec<Retired>,
-    /// About how many cores the peer may keep busy.
-    pub threads: usize,
-    /// The most that it sends to others.
-    pub sent_bytes_per_s: Option<NonZero<u64>>,
-    /// The operator's word that a peer whose journal is in doubt may vote again while the log is stuck.
-    pub trust_disk: bool,
-    /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
-    pub lies: Option<protocol::liar::Habits>,
-    /// Whether keys that are not enrolled may read from it too.
-    pub answers_strangers: bool,
-    pub options: runtime::Options,
-}
-
-#[derive(Clone, Debug)]
-pub struct Status {
-    pub node: node::Status,
-    /// How long ago its tip last moved.
-    pub still_for: Duration,
-    /// Whether it can answer for all of its shards.
-    pub serving: bool,
-    /// Why the peer has stopped its work for now, and what its operator can do.
-    pub trouble: Option<String>,
-    /// Whether one of its federation's peers has answered as one of another, as they do after a recovery.
-    pub has_met_another: bool,
-}
 
 /// Cheap to clone. The peer runs until [`Peer::stop`].
 #[derive(Clone)]

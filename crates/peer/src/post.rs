@@ -293,7 +293,7 @@ fn too_busy_for(message: Message, federation: FederationId) -> Option<Message> {
 #[cfg(test)]
 mod tests {
     use links::{Config, Listener};
-    use proofs::genesis::Settings;
+    use proofs::settings::Settings;
     use proofs::{Contact, Hash, Height, SecretKey};
     use protocol::wire::AskId;
 

@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use harborline_proofs::codec::encoded_len;
 use harborline_proofs::fold::Fold;
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::read::{KnownRuns, ReadProof, View};
 use harborline_proofs::row::{Kept, Past, Row};
 use harborline_proofs::run::{Link, Run};
+use harborline_proofs::settings::Settings;
 use harborline_proofs::table::{Cadence, Table};
 use harborline_proofs::tree::{Rows, Tree};
 use harborline_proofs::{Height, Key, Position, Shard, Value, Writer};

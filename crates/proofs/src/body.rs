@@ -9,13 +9,12 @@ use bytes::Bytes;
 use crate::claims::{Commit, Stamp};
 use crate::codec::{self, List, invalid};
 use crate::fold::FoldResult;
-use crate::lent::LentRow;
-use crate::outcome::{BLOCK_TRANSACTIONS_MAX, Outcome, Outcomes, Verdict};
+use crate::outcome::{Outcome, Outcomes, Verdict};
 use crate::pieces::Coded;
 use crate::registry::Deed;
-use crate::row::Row;
+use crate::row::{LentRow, Row};
 use crate::run::Run;
-use crate::transaction::{Batch, LentWrite, Transaction};
+use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, LentWrite, Transaction};
 use crate::{FederationId, Height, Position, Shard, Shards, Writer};
 
 /// A transaction in a block, with what the seats made of it.

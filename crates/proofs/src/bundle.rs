@@ -10,16 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::certificate::Aggregate;
 use crate::codec::List;
-use crate::genesis::Settings;
 use crate::log::ConsistencyProof;
 use crate::pieces::{Coded, Coding};
 use crate::pool::{Pool, Roster};
-use crate::succession::LAST_BLOCKS_MAX;
+use crate::registry::{Bundle, LAST_BLOCKS_MAX, former_digest};
+use crate::settings::Settings;
 use crate::table::EntryProof;
-use crate::{
-    BadProof, CertifiedHeader, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader,
-    Shard, Shards,
-};
+use crate::{BadProof, CertifiedHeader, Descendant, Federation, Hash, Header, Height, Leaf, SealedHeader};
 
 /// Items travel and rest in stripes: as many blocks together as these allow, or a larger one alone. A chunk is
 /// always alone.
@@ -31,16 +28,6 @@ const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
 /// Stands in a former epoch for each block that is empty or lost, since no survivor need have pieces of those.
 pub static BLANK: LazyLock<Coded> = LazyLock::new(|| Coded::new(vec![0]));
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Bundle {
-    /// Its items are the blocks' bodies, in the pieces that their headers commit to.
-    Epoch(Epoch),
-    /// Its items are the chunks of one of the shard's trees. It is known by the block that asked for it.
-    Snapshot(Shard, Height),
-    /// One of the [epochs from before a recovery](crate::succession::FormerEpochs). Its items are the blocks' bodies.
-    Former(u32),
-}
 
 /// A claim about what a bundle holds.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -80,27 +67,6 @@ pub struct Walked {
     pub tie: ConsistencyProof,
 }
 
-impl Bundle {
-    /// There is a vault for each shard. It takes that shard's snapshots, and its turn at the epochs.
-    pub fn vault(self, shards: Shards) -> Shard {
-        match self {
-            Self::Epoch(epoch) => Shard((epoch.previous().0 as usize % shards.count()) as u16),
-            Self::Snapshot(shard, _) => shard,
-            Self::Former(number) => Shard((number as usize % shards.count()) as u16),
-        }
-    }
-}
-
-impl std::fmt::Display for Bundle {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Epoch(epoch) => write!(f, "epoch {epoch}"),
-            Self::Snapshot(shard, _) => write!(f, "the snapshot of shard {shard}"),
-            Self::Former(number) => write!(f, "epoch {} from before a recovery", u64::from(*number) + 1),
-        }
-    }
-}
-
 impl Contents {
     /// Room for the largest roster, and for each block's header with its own votes and a descendant's.
     pub fn epoch_bytes_max(settings: Settings) -> usize {
@@ -121,14 +87,9 @@ impl Contents {
             Self::Snapshot { .. } => Hash::of("snapshot", self),
             Self::Former { first, later, lost } => {
                 let log = later.iter().fold(first.after(), |log, header| log.with(header.leaf_hash()));
-                Self::former_digest(first.header.height, log.root(), lost)
+                former_digest(first.header.height, log.root(), lost)
             }
         }
-    }
-
-    /// `root` is the log's at the former epoch's last block.
-    pub(crate) fn former_digest(first: Height, root: Hash, lost: &[Height]) -> Hash {
-        Hash::of("former epoch", &(first, root, lost))
     }
 
     pub fn check(self, federation: Federation, bundle: Bundle, digest: Hash) -> Result<Catalog, BadProof> {

@@ -6,16 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::{BlsSignature, VotingSecret};
-use crate::committee::{Committee, Seats};
+use crate::committee::Committee;
 use crate::pool::{MemberId, Pool};
-use crate::{BadProof, Epoch, FederationId, Hash, Height, PeerKey, Round};
-
-/// A block, named by the root of the log that ends with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct BlockId {
-    pub height: Height,
-    pub root: Hash,
-}
+use crate::seats::Seats;
+use crate::{BadProof, BlockId, Epoch, FederationId, Hash, PeerKey, Round};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Motion {
@@ -58,13 +52,6 @@ pub struct Certificate(Aggregate);
 pub struct Evidence {
     pub voter: PeerKey,
     pub votes: [Vote; 2],
-}
-
-impl BlockId {
-    /// The log's size and root, as consistency proofs take them.
-    pub fn log(&self) -> (u64, Hash) {
-        (self.height.next().0, self.root)
-    }
 }
 
 impl Motion {

@@ -7,8 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
 use crate::row::Leaf;
-use crate::run::{Link, Run, RunProof};
-use crate::table::UNFOLDED_RUNS_MAX;
+use crate::run::{Link, Run, RunProof, UNFOLDED_RUNS_MAX};
 use crate::tree::{Damaged, Rows, Tree};
 use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span, start_of};
 use crate::{BadProof, Hash, Height, Shard};

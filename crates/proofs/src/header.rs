@@ -1,17 +1,12 @@
-//! Block headers, which are the log's leaves, and the proof that one is saved.
-
-use std::ops::Deref;
-use std::sync::Arc;
+//! Block headers, which are the log's leaves.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::BlsSignature;
-use crate::certificate::{Aggregate, BlockId, Certificate, Motion, Statement};
 use crate::log::{ConsistencyProof, Frontier, Subtree, leaf_hash};
 use crate::pieces::Coding;
-use crate::pool::Pool;
 use crate::version::extended;
-use crate::{BadProof, Epoch, Genesis, Hash, Height, Protocol, Round, Time, codec};
+use crate::{Epoch, Hash, Height, Protocol, Round, Time, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -65,29 +60,6 @@ pub struct Leaf {
     pub before: Frontier,
 }
 
-/// A claim that a block is saved, with all that it takes to check that against the epoch's pool.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SealedHeader {
-    pub leaf: Leaf,
-    /// The block's own certify votes or, if it has a `descendant`, its notarize votes.
-    pub votes: Aggregate,
-    pub descendant: Option<Box<Descendant>>,
-}
-
-/// Certify votes for a later block of the same epoch, and the proof that it extends this one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Descendant {
-    pub votes: Aggregate,
-    pub extends: ConsistencyProof,
-}
-
-/// A header that is saved: it will never be lost or reversed.
-#[derive(Clone, Debug)]
-pub struct CertifiedHeader(Arc<(SealedHeader, BlockId, Option<UncheckedVotes>)>);
-
-/// The votes that came with a header, which was accepted because a later one extends it.
-type UncheckedVotes = (Aggregate, Option<Box<Descendant>>);
-
 impl Header {
     pub fn leaf_hash(&self) -> Hash {
         leaf_hash(&codec::encode(self))
@@ -135,140 +107,16 @@ impl ConsistencyProof {
     }
 }
 
-impl SealedHeader {
-    pub fn verify(self, pool: &Arc<Pool>) -> Result<CertifiedHeader, BadProof> {
-        Ok(Self::verify_all(vec![self], pool)?.remove(0))
-    }
-
-    /// Accepts all or none, at about half the cost of one at a time.
-    pub fn verify_all(all: Vec<Self>, pool: &Arc<Pool>) -> Result<Vec<CertifiedHeader>, BadProof> {
-        let votes = |each: &Self| {
-            std::iter::once(each.votes).chain(each.descendant.as_ref().map(|later| later.votes))
-        };
-        let mut certificates =
-            Aggregate::verify_all(&Vec::from_iter(all.iter().flat_map(votes)), pool)?.into_iter();
-        let mut next = || certificates.next().expect("one for each aggregate");
-        let seal = |Self { leaf, descendant, .. }| {
-            CertifiedHeader::seal(leaf, next(), descendant.map(|later| (next(), later.extends)))
-        };
-        all.into_iter().map(seal).collect()
-    }
-
-    /// Accepts all or none of some consecutive headers, oldest first, at the cost of one. Only the newest has its
-    /// votes checked and so is sealed: each of the others is the parent of the next.
-    pub fn verify_newest(mut all: Vec<Self>, pool: &Arc<Pool>) -> Result<Vec<CertifiedHeader>, BadProof> {
-        let mut newest_first = Vec::from_iter(all.pop().map(|newest| newest.verify(pool)).transpose()?);
-        for older in all.into_iter().rev() {
-            let parent = newest_first.last().expect("the newest is there").leaf().parent();
-            newest_first.push(CertifiedHeader::vouched(older.leaf.clone(), parent)?.with_unchecked(older));
-        }
-        newest_first.reverse();
-        Ok(newest_first)
-    }
+/// A block, named by the root of the log that ends with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub height: Height,
+    pub root: Hash,
 }
 
-impl CertifiedHeader {
-    pub fn genesis(genesis: &Genesis) -> Self {
-        Self::without_votes(genesis.leaf())
-    }
-
-    /// Takes `leaf` as `block`, which something other than its own votes has shown to be saved: a landmark, an
-    /// invitation, or a later block that extends it.
-    pub fn vouched(leaf: Leaf, block: BlockId) -> Result<Self, BadProof> {
-        BadProof::unless(leaf.is_well_formed() && leaf.id() == block, "that is another block's header")?;
-        Ok(Self::without_votes(leaf))
-    }
-
-    fn without_votes(leaf: Leaf) -> Self {
-        let Header { epoch, round, .. } = leaf.header;
-        let statement = Statement { epoch, round, motion: Motion::Certify(leaf.id()) };
-        let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
-        Self::trust(SealedHeader { leaf, votes, descendant: None })
-    }
-
-    fn with_unchecked(self, claim: SealedHeader) -> Self {
-        let (sealed, id, _) = Arc::unwrap_or_clone(self.0);
-        Self(Arc::new((sealed, id, Some((claim.votes, claim.descendant)))))
-    }
-
-    /// Joins a leaf to certificates that were checked already.
-    pub fn seal(
-        leaf: Leaf,
-        own: Certificate,
-        descendant: Option<(Certificate, ConsistencyProof)>,
-    ) -> Result<Self, BadProof> {
-        BadProof::unless(leaf.is_well_formed(), "the header is not at its own height")?;
-        BadProof::unless(leaf.header.epoch == own.statement.epoch, "the header is of another epoch")?;
-        let id = leaf.id();
-        match &descendant {
-            None => {
-                BadProof::unless(own.statement.motion == Motion::Certify(id), "the block is not certified")?
-            }
-            Some((later, extends)) => {
-                BadProof::unless(own.statement.motion == Motion::Notarize(id), "the block is not notarized")?;
-                let Motion::Certify(later) = later.statement.motion else {
-                    return Err(BadProof("the descendant is not certified"));
-                };
-                extends.check(id.log(), later.log())?;
-            }
-        }
-        let descendant = descendant.map(|(votes, extends)| Box::new(Descendant { votes: *votes, extends }));
-        Ok(Self(Arc::new((SealedHeader { leaf, votes: *own, descendant }, id, None))))
-    }
-
-    /// Takes back a header that this same program verified and then stored on its own disk.
-    pub fn trust(stored: SealedHeader) -> Self {
-        let id = stored.leaf.id();
-        Self(Arc::new((stored, id, None)))
-    }
-
-    /// Likewise, for what [`Self::unchecked`] gave.
-    pub fn trust_leaf(stored: SealedHeader) -> Self {
-        Self::without_votes(stored.leaf.clone()).with_unchecked(stored)
-    }
-
-    /// The header as it came, if its votes were not checked. They may be false, and must be verified to be shown.
-    pub fn unchecked(&self) -> Option<SealedHeader> {
-        let (votes, descendant) = self.0.2.clone()?;
-        Some(SealedHeader { leaf: self.leaf().clone(), votes, descendant })
-    }
-
-    /// The header as it came, checked or not, for a reader that verifies the votes and blames no one for them.
-    pub fn claim(&self) -> SealedHeader {
-        self.unchecked().unwrap_or_else(|| self.sealed().clone())
-    }
-
-    pub fn id(&self) -> BlockId {
-        self.0.1
-    }
-
-    pub fn header(&self) -> &Header {
-        &self.leaf().header
-    }
-
-    pub fn leaf(&self) -> &Leaf {
-        &self.sealed().leaf
-    }
-
-    pub fn sealed(&self) -> &SealedHeader {
-        &self.0.0
-    }
-
-    /// Whether it can be shown to others, who take no one's word for a block but genesis.
-    pub fn is_sealed(&self) -> bool {
-        self.epoch == Epoch(0) || self.sealed().votes.signature != BlsSignature::NONE
-    }
-
-    /// The certify votes that saved this block.
-    pub fn certified_by(&self) -> &Aggregate {
-        self.sealed().descendant.as_ref().map_or(&self.sealed().votes, |descendant| &descendant.votes)
-    }
-}
-
-impl Deref for CertifiedHeader {
-    type Target = Header;
-
-    fn deref(&self) -> &Header {
-        self.header()
+impl BlockId {
+    /// The log's size and root, as consistency proofs take them.
+    pub fn log(&self) -> (u64, Hash) {
+        (self.height.next().0, self.root)
     }
 }

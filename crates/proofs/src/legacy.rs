@@ -7,16 +7,17 @@ use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::BlockId;
 use crate::bls::VotingKey;
-use crate::certificate::BlockId;
 use crate::codec::{self, List};
-use crate::committee::SEATS;
-use crate::genesis::Settings;
-use crate::landmark::{Cosigner, Landmarks, Route};
+use crate::landmark::Route;
 use crate::pool::{self, MemberId, Pool};
 use crate::provenance::{Earlier, Vouched};
-use crate::registry::{self, Attendance, Column, Name, Namespace, Voter};
-use crate::succession::LAST_BLOCKS_MAX;
+use crate::registry::{
+    self, Attendance, Column, Cosigner, LAST_BLOCKS_MAX, Landmarks, Name, Namespace, Voter,
+};
+use crate::seats::SEATS;
+use crate::settings::Settings;
 use crate::table::Table;
 use crate::{
     BadProof, BrokerId, Contact, Epoch, Federation, FederationId, Hash, Leaf, PeerKey, SealedHeader, Shards,

@@ -11,11 +11,9 @@ use crate::codec::List;
 use crate::lanes::Digests;
 use crate::log::Frontier;
 use crate::registry::Refusal;
-use crate::transaction::{TransactionId, WINDOW_BLOCKS};
+use crate::transaction::{BLOCK_TRANSACTIONS_MAX, TransactionId, WINDOW_BLOCKS};
 use crate::trie::{PartialTree, Sorted};
 use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position, sort};
-
-pub const BLOCK_TRANSACTIONS_MAX: usize = 32_768;
 
 /// Each `name` is a place in [`crate::transaction::Offer::names`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::codec::List;
-use crate::committee::{SEATS, Seats};
 use crate::erasure::Code;
 use crate::log::{Subtree, Tree, node_hash};
+use crate::seats::{SEATS, Seats};
 use crate::{BadProof, Hash, memo};
 
 pub const PIECES_NEEDED: usize = 50;

@@ -13,12 +13,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::VotingKey;
 use crate::codec::List;
-use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
+use crate::seats::{SEATS, Seats, spread};
 use crate::version::{Outdated, extended};
 use crate::{
-    BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey,
-    Protocol, Round,
+    BadProof, BrokerId, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey, Protocol,
 };
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
@@ -223,16 +222,8 @@ impl Pool {
         Self::new(self.federation, Roster { epoch, seed, protocol, protocol_since, ..self.roster.clone() })
     }
 
-    /// Accepts the roster that `header` names as the next.
-    pub fn verify(
-        federation: Federation,
-        roster: Roster,
-        header: &CertifiedHeader,
-    ) -> Result<Arc<Self>, BadProof> {
-        Self::named_by(federation, roster, header)
-    }
-
-    /// Likewise, for a header that may be a liar's own, and so may name a roster that no draw could make.
+    /// Accepts the roster that `header` names as the next. The header may be a liar's own, and so may name a roster
+    /// that no draw could make.
     pub(crate) fn named_by(
         federation: Federation,
         roster: Roster,
@@ -327,10 +318,6 @@ impl Pool {
     /// Every seat that `member` may hold in this epoch.
     pub fn seats_open_to(&self, member: MemberId) -> Seats {
         (0..SEATS).filter(|seat| self.crew(*seat).any(|other| other == member)).collect()
-    }
-
-    pub fn committee(self: &Arc<Self>, round: Round) -> Committee {
-        Committee::draw(self.clone(), round)
     }
 
     /// The members that take clients' transactions and pass them to the leaders. Those known to be present come first.

@@ -137,7 +137,8 @@ impl Premise {
             (None, _) if !history.is_whole() => return Ok(Held::Unknown),
             _ => None,
         };
-        let proven = ProvenRow::by_history(key, before, &history, body.as_ref()).ok_or(UNSHOWN)?;
+        let proven = ProvenRow::by_history(key, before, &history, |at| Some(body.as_ref()?.rows(at)))
+            .ok_or(UNSHOWN)?;
         Ok(Held::Row(proven.row().cloned()))
     }
 }

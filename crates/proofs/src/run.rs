@@ -7,10 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
-use crate::lent::{LentRow, take_short};
-use crate::row::Row;
+use crate::row::{LentRow, Row, take_short};
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Shard, Shards, sort};
+
+pub const UNFOLDED_RUNS_MAX: usize = 255;
 
 /// Hashing many runs starts afresh after this many hashes, so that its memory stays in the cache.
 const HASHES_KEPT_MAX: u32 = 2048;

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{List, encode, invalid};
 use crate::fold::{Fold, FoldResult};
 use crate::log::{self, InclusionProof};
-use crate::run::{Link, RunSummary};
+use crate::run::{Link, RunSummary, UNFOLDED_RUNS_MAX};
 use crate::{BadProof, Hash, Height, Shard, Shards, trie};
 
 /// The weight between two cuts. What is left of a fold's bytes is for its framing.
@@ -20,7 +20,6 @@ pub const CUT_WEIGHT_MAX: u32 = Fold::BYTES_MAX as u32 - (1 << 16);
 pub const CUTS_MAX: usize = 8;
 /// While a shard's folds keep up, it has no more cuts than this.
 const CUTS_USUAL: usize = 2;
-pub const UNFOLDED_RUNS_MAX: usize = 255;
 /// A shard that gains this weight in each block, times the number of shards, is cut at every turn. That is about 64
 /// rows among 1,024 shards. Each fold costs 160 messages and a certificate, so more shards must each fold less often.
 const BUSY_WEIGHT: u64 = 384;

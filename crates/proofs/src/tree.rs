@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use crate::lent::{Lent, LentRow, Packed};
-use crate::row::{Kept, Leaf, Past, Path};
+use crate::row::{Kept, Leaf, Lent, LentRow, Packed, Past, Path};
 use crate::run::Run;
 use crate::trie::{
     Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Sorted, Span, Trail, start_of,

@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 
 use fixtures::{Log, found, secret, voting};
 use proofs::codec::encoded_len;
-use proofs::genesis::Settings;
 use proofs::read::{ReadProof, View};
-use proofs::registry::{Action, Topic};
+use proofs::registry::{Action, Topic, cosigned_digest};
 use proofs::row::{Kept, Past, Row};
+use proofs::settings::Settings;
 use proofs::table::Table;
 use proofs::tree::Tree;
-use proofs::{Height, Key, SealedHeader, Shard, Value, landmark};
+use proofs::{Height, Key, SealedHeader, Shard, Value};
 
 const BROKERS: u32 = 1000;
 /// The most that a newcomer fetches, if landmarks are two epochs apart, and the most peers that it asks for one.
@@ -57,7 +57,7 @@ fn of_log(epochs: u64, peers: u32) -> [usize; 4] {
         log.tip = tip;
     }
     let closing = log.tip.clone();
-    let digest = landmark::digest(genesis.id(), closing.id, closing.header().brokers);
+    let digest = cosigned_digest(genesis.id(), closing.id, closing.header().brokers);
     let cosign = |broker| Action::Cosign(closing.id.height, voting(&format!("b{broker}")).sign(&digest));
     log.add(&Vec::from_iter((0..BROKERS).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker)))));
 

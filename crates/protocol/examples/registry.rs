@@ -7,8 +7,9 @@ use std::time::Instant;
 
 use fixtures::{Log, broker, peer, secret};
 use proofs::codec::{decode, encode, encoded_len};
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::registry::{Action, Peer, Registry};
+use proofs::settings::Settings;
 use proofs::{BrokerId, Genesis, Time};
 
 fn main() {

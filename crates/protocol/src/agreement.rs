@@ -12,8 +12,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::certificate::{BlockId, Motion};
-use proofs::{Height, Round};
+use proofs::certificate::Motion;
+use proofs::{BlockId, Height, Round};
 
 /// How many rounds after the last certified one may have transactions.
 const FILLED_ROUNDS_MAX: u32 = 32;

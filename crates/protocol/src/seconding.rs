@@ -10,10 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::certificate::BlockId;
-use proofs::committee::QUORUM;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Contact, Epoch, PeerKey, Round};
+use proofs::seats::QUORUM;
+use proofs::{BlockId, CertifiedHeader, Contact, Epoch, PeerKey, Round};
 
 use crate::wire::Advance;
 

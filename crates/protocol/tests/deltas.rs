@@ -12,12 +12,11 @@ use harborline_protocol::wire::{Answer, AskId, Message, Part, Question, SeatMess
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
-use proofs::genesis::Settings;
-use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
 use proofs::registry::{Action, Decree, Deed, Resolution};
 use proofs::row::Row;
 use proofs::run::Run;
-use proofs::transaction::Transaction;
+use proofs::settings::Settings;
+use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, Transaction};
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Shard, Value};
 use store::{Simulated, Store};
 

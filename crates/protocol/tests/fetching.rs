@@ -13,7 +13,7 @@ use harborline_protocol::wire::{Message, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use proofs::{Height, PeerKey};
 use store::{Simulated, Store};
 

@@ -10,7 +10,7 @@ use harborline_protocol::wire::{Answer, AskId, Message, Question};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use proofs::{Height, PeerKey, SealedHeader, Time};
 use store::{Simulated, Store};
 

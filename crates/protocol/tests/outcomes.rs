@@ -11,7 +11,7 @@ use harborline_protocol::wire::{Answer, AskId, Message, Question, SeatMessage, S
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
 use store::{Simulated, Store};

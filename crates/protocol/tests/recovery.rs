@@ -12,17 +12,17 @@ use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss,
 use harborline_protocol::storage::archive::{Page, Volume};
 use harborline_protocol::storage::{Record, Shelf, archive};
 use harborline_protocol::wire::archive::FormerBlock;
-use proofs::bundle::{BLANK, Bundle, Contents};
-use proofs::certificate::{Aggregate, BlockId, Motion};
+use proofs::bundle::{BLANK, Contents};
+use proofs::certificate::{Aggregate, Motion};
 use proofs::codec::{List, decode, encode};
-use proofs::committee::SEATS;
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
-use proofs::registry::Dropped;
+use proofs::registry::{Bundle, Dropped, Predecessor};
 use proofs::run::Link;
-use proofs::succession::{BadSuccession, Predecessor};
-use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, PeerId, SealedHeader, Shard};
+use proofs::seats::SEATS;
+use proofs::succession::BadSuccession;
+use proofs::{BlockId, BrokerId, Epoch, Genesis, Height, Leaf, PeerId, SealedHeader, Shard};
 
 /// Twelve blocks, the eighth of which closes an epoch.
 struct Stopped {
@@ -502,7 +502,7 @@ fn a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for
 /// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.
 #[test]
 fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
-    let mut log = Log::new(found(&[(1, 40); 8], proofs::genesis::Settings { crew: 1, ..settings() }));
+    let mut log = Log::new(found(&[(1, 40); 8], proofs::settings::Settings { crew: 1, ..settings() }));
     log.idle(18);
     let salvage = |peer: &str, first: u64| {
         let headers = (1..=18).map(|height: u64| log.sealed(height.max(first))).collect();
@@ -535,7 +535,7 @@ static UNARCHIVED: LazyLock<Unarchived> = LazyLock::new(Unarchived::new);
 
 impl Unarchived {
     fn new() -> Self {
-        let settings = proofs::genesis::Settings { crew: 1, epoch_blocks: 80, ..settings() };
+        let settings = proofs::settings::Settings { crew: 1, epoch_blocks: 80, ..settings() };
         let mut log = Log::new(found(&[(1, 40); 8], settings));
         let idle = |_| {
             log.idle(1);

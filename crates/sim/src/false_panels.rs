@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Contents};
+use proofs::bundle::Contents;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
-use proofs::registry::{Action, Card, Order, Orders, Post, Renewal, Report, Vault, panel};
+use proofs::registry::{Action, Bundle, Card, Order, Orders, Post, Renewal, Report, Vault, panel};
 use proofs::row::{Kept, Path};
 use proofs::table::EntryProof;
 use proofs::transaction::Offer;

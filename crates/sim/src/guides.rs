@@ -10,13 +10,14 @@ use client::{Booked, Booking, Client, Error};
 use proofs::bls::{BlsSignature, VotingSecret};
 use proofs::certificate::{Aggregate, Motion, Statement};
 use proofs::codec::{List, decode, encode};
-use proofs::committee::SEATS;
-use proofs::landmark::{self, Route};
+use proofs::landmark::Route;
 use proofs::log::{ConsistencyProof, Subtree};
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::pool::{MemberId, Pool, Roster};
 use proofs::read::{ReadProof, View};
+use proofs::registry::cosigned_digest;
 use proofs::row::{Kept, Path};
+use proofs::seats::SEATS;
 use proofs::table::Table;
 use proofs::tree::Tree;
 use proofs::{
@@ -143,7 +144,7 @@ impl Forgery {
         last.header.next_pool = Some(roster.digest());
         let (last, id) = (last.clone(), last.id());
 
-        let digest = landmark::digest(federation.id, id, last.header.brokers);
+        let digest = cosigned_digest(federation.id, id, last.header.brokers);
         let cosign = |liar: &Place| {
             let witness = sim.with(|world| world.hosts[*liar].options.witness.clone())?;
             Some((1u8 << sim.plan.peers[*liar].broker, witness.sign(&digest)))

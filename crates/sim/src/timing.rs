@@ -28,7 +28,7 @@ impl Plan {
             let is_faulty = broker >= PEERS - PEERS / 10;
             Character { broker, is_faulty, habits: is_faulty.then(Habits::default), ..Character::default() }
         };
-        let settings = proofs::genesis::Settings {
+        let settings = proofs::settings::Settings {
             shards: Shards::new(8).expect("a power of two"),
             epoch_blocks: 2 * BLOCKS,
             crew: 2,

@@ -10,10 +10,11 @@ use harborline_store::rows::RowFile;
 use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::read::KnownRuns;
 use proofs::row::Row;
 use proofs::run::Run;
+use proofs::settings::Settings;
 use proofs::{
     CertifiedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, SealedHeader, Shard, Shards, Time,
 };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode};
+use proofs::registry::Bundle;
 use proofs::{Epoch, FederationId, Height, Shard};
 use protocol::storage::archive::{Disk, Page, Volume};
 

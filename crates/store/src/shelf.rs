@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::certificate::BlockId;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
+use proofs::{BlockId, CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
 use protocol::storage::{Shelf, Shelved};
 

@@ -5,8 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use harborline_store::rows::RowFile;
-use proofs::lent::Packed;
-use proofs::row::{Kept, Path, Row};
+use proofs::row::{Kept, Packed, Path, Row};
 use proofs::run::Run;
 use proofs::tree::{self, Rows, Tree};
 use proofs::trie::Span;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harborline_client::{Client, Config, Error};
-use proofs::genesis::{Founding, Settings};
-use proofs::succession::Predecessor;
+use proofs::genesis::Founding;
+use proofs::registry::Predecessor;
+use proofs::settings::Settings;
 use proofs::{CertifiedHeader, Genesis, Hash, Height, Leaf};
 
 use crate::harness::{Federation, PEERS, root_of};

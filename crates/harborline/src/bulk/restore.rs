@@ -9,8 +9,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use client::export::Front;
-use proofs::genesis::{FoundingV2, Settings};
+use proofs::genesis::FoundingV2;
 use proofs::registry::{Broker, Namespace, Peer, Registry};
+use proofs::settings::Settings;
 use proofs::{BrokerId, Generation, Genesis, Leaf, Protocol, Time, legacy};
 
 use super::{Source, snapshot};

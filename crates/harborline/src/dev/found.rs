@@ -9,8 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
-use proofs::genesis::{self, Founding};
+use proofs::genesis::Founding;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::settings;
 use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
 use rayon::prelude::*;
 
@@ -178,11 +179,11 @@ async fn hosts_genesis(registry: &Registry) -> Result<Genesis> {
 
 /// Every peer gets a few shards to keep. A small federation crosses three epochs in a busy minute; a large one
 /// gets longer epochs and a smaller pool, since its members all link to each other and share few machines.
-fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
-    let (usual, is_large) = (genesis::Settings::default(), peers > 300);
+fn settings(args: &Args, peers: u32) -> Result<settings::Settings> {
+    let (usual, is_large) = (settings::Settings::default(), peers > 300);
     let shards =
         args.shards.unwrap_or((peers as usize / 4).next_power_of_two().clamp(64, usual.shards.count()));
-    Ok(genesis::Settings {
+    Ok(settings::Settings {
         shards: Shards::new(shards).context("--shards must be a power of two, up to 4096")?,
         epoch_blocks: args.epoch_blocks.unwrap_or(if is_large { 300 } else { 100 }),
         crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
@@ -201,7 +202,7 @@ fn registry(
     seed: Seed,
     addresses: Vec<String>,
     brokers: u32,
-    settings: genesis::Settings,
+    settings: settings::Settings,
     steward: Option<BrokerId>,
     inheritance: &Inheritance,
 ) -> Result<Registry> {

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::identity::Signature;
 use proofs::registry::{Broker, Name, Namespace, Peer, Sharing, Voter};
+use proofs::settings::Settings;
 use proofs::{BrokerId, FederationId, Genesis, Hash, Shards};
 
 use super::import::Origin;

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use client::{At, Client};
-use proofs::committee::{QUORUM, SEATS};
+use proofs::seats::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
 use protocol::seat::SeatStatus;

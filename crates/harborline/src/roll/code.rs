@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::certificate::BlockId;
+use proofs::BlockId;
 use proofs::codec::{self, List};
 use proofs::registry::{Invitation, Terms};
 use proofs::{Contact, FederationId, Hash, SecretKey};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::Client;
 use peer::Peer;
-use proofs::committee::QUORUM;
+use proofs::seats::QUORUM;
 use proofs::{PeerKey, Shard};
 use protocol::Stored;
 use protocol::archive::has_former_volumes;

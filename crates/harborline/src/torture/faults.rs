@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use proofs::committee::{QUORUM, SEATS};
+use proofs::seats::{QUORUM, SEATS};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

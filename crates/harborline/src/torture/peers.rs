@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Args;

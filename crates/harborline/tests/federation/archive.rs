@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use client::export::MAGIC;
+use proofs::Genesis;
 use proofs::bls::VotingSecret;
 use proofs::codec::{decode, encode};
 use proofs::provenance::{Provenance, ReceiptFile};
-use proofs::{Genesis, landmark};
+use proofs::registry::cosigned_digest;
 use serde_json::{Value, json};
 
 use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
@@ -143,7 +144,7 @@ fn rest_on_a_landmark(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<
 /// The same claim, with no votes. The only broker's witness signs its very block as a landmark.
 fn on_a_landmark(Provenance { leaf, tie, .. }: Provenance, genesis: &[u8], witness: [u8; 32]) -> Provenance {
     let (block, brokers) = (leaf.id(), leaf.header.brokers);
-    let digest = landmark::digest(Genesis::from_file(genesis).unwrap().id(), block, brokers);
+    let digest = cosigned_digest(Genesis::from_file(genesis).unwrap().id(), block, brokers);
     let (no_drift, hops, signers) = (0u16, 1u8, (1u16, 1u8));
     let signature = VotingSecret::from_seed(witness).sign(&digest);
     let route = decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();

@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use proofs::bls::VotingSecret;
-use proofs::genesis::Settings;
 use proofs::registry::Voter;
+use proofs::settings::Settings;
 use proofs::{Hash, SecretKey};
 use serde_json::json;
 use tempfile::TempDir;

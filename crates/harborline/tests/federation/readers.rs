@@ -5,10 +5,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use links::{Event, Lane, Links};
-use proofs::bundle::Bundle;
 use proofs::codec::{self, List};
 use proofs::pass::Pass;
 use proofs::read::Watched;
+use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
 use protocol::wire::keeper::At;
 use protocol::wire::{Answer, AskId, Cannot, Message, Question, keeper};

@@ -11,15 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
-use proofs::bundle::Bundle;
-use proofs::certificate::BlockId;
 use proofs::codec::encode;
-use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
-use proofs::registry::{Missing, Post, Topic, Vault};
+use proofs::registry::{Bundle, Missing, Post, Topic, Vault};
+use proofs::seats::Seats;
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
+use proofs::{BlockId, Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
 use protocol::Stored;
 use protocol::storage::archive::{Disk, Page, Volume};
 use rustix::process::Signal;

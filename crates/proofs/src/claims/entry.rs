@@ -2,24 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::keys::{COPIES, LABEL_END, Reading, Spelling};
-use super::{Area, Copies, Edit, Hold, Kind, Name, Page, Party, Resource, RowName, Section, Tag, Target};
+use super::keys::{COPIES, LABEL_END, Party, Position, Reading, Spelling};
+use super::{Area, Copies, Edit, Hold, Kind, Name, Page, Resource, RowName, Section, Tag, Target};
 use crate::codec::decode;
 use crate::row::Row;
-use crate::{BrokerId, Height, Key, Time};
-
-/// A row's place in the order of all claims and amendments, across recoveries and restores.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct Position {
-    pub generation: u32,
-    pub height: Height,
-    /// The transaction's place in its block.
-    pub index: u32,
-    /// The row's place in its transaction.
-    pub row: u16,
-}
+use crate::{BrokerId, Key, Time};
 
 /// What a block adds to the rows of its claims, besides its height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use super::{Page, Party, Position};
+use super::Page;
 use crate::codec::invalid;
 use crate::{BrokerId, Folder, Height, Key};
 
@@ -84,6 +84,13 @@ pub struct KeyRange {
     pub before: Key,
 }
 
+/// An owner that books at its own resource signs as the holder, and may confirm as either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Party {
+    Holder,
+    Owner,
+}
+
 /// The rows of a group, in the order of their names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Section {
@@ -91,6 +98,19 @@ pub enum Section {
     Evictions,
     /// Oldest first.
     Signed(Party),
+}
+
+/// A row's place in the order of all claims and amendments, across recoveries and restores.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Position {
+    pub generation: u32,
+    pub height: Height,
+    /// The transaction's place in its block.
+    pub index: u32,
+    /// The row's place in its transaction.
+    pub row: u16,
 }
 
 /// The name of a page's row or of its copy: `group.section.position`.

@@ -7,6 +7,7 @@
 mod area;
 mod ask;
 mod entry;
+mod grid;
 mod keys;
 mod lanes;
 mod naming;
@@ -20,7 +21,9 @@ mod view;
 
 pub use self::area::{Area, Minute, PAGE_MINUTES, Page, Span};
 pub use self::ask::{Asked, Attempt};
-pub use self::entry::{Entry, Fact, Position, Stamp};
+pub use self::entry::{Entry, Fact, Stamp};
+pub use self::keys::Party;
+pub use self::keys::Position;
 pub use self::keys::{
     Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved, may_hold_entries,
 };
@@ -28,7 +31,7 @@ pub use self::lanes::{Lane, Lanes};
 pub use self::naming::{Deed, LaneNames, Listing};
 pub use self::request::{
     AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
-    Note, PUBLICATIONS_MAX, Party, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,
+    Note, PUBLICATIONS_MAX, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,
 };
 pub use self::rows::Commit;
 pub use self::sheet::{Limits, Old, Sheet};

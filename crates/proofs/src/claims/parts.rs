@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use super::view::Grid;
-use super::{Area, Edit, Entry, Fact, Lane, Party};
+use super::grid::Grid;
+use super::keys::Party;
+use super::{Area, Edit, Entry, Fact, Lane};
 
 /// For each of `parts`, the `rows` that bear on it, by position. A release is cut down to what it takes from the part.
 /// The first part gets every note, and the others get each party's last.

@@ -4,7 +4,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Area, Label, Lane, Lanes, Name, Page, Position, Resource, Span};
+use super::keys::{Party, Position};
+use super::{Area, Label, Lane, Lanes, Name, Page, Resource, Span};
 use crate::codec::{List, invalid};
 use crate::{BrokerId, Time, Value};
 
@@ -56,13 +57,6 @@ pub struct Wish {
 pub struct Hold {
     pub lapse: Time,
     pub confirmer: Party,
-}
-
-/// An owner that books at its own resource signs as the holder, and may confirm as either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Party {
-    Holder,
-    Owner,
 }
 
 /// A further row about `holder`'s claims in one page. The holder or the owner signs it.

@@ -2,8 +2,8 @@
 
 use borsh::BorshSerialize;
 
-use super::keys::LANES;
-use super::{Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, Position, Resource, Stamp};
+use super::keys::{LANES, Position};
+use super::{Amendment, Area, Change, Claims, Entry, Fact, Granted, Grants, Resource, Stamp};
 use crate::codec::encode;
 use crate::{BrokerId, Key};
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Area, Entry, Fact, Page, Party, Position, Tag};
+use super::keys::{Party, Position};
+use super::{Area, Entry, Fact, Page, Tag};
 use crate::BrokerId;
 
 /// What bounds a flood, for each page, holder and signing party.

@@ -1,6 +1,7 @@
 //! When a claim stood, by a replay of its page's rows. A receipt needs this, and no block.
 
-use super::{Area, Entry, Fact, Position, Sheet, State, Target, View};
+use super::keys::Position;
+use super::{Area, Entry, Fact, Sheet, State, Target, View};
 use crate::{BrokerId, Time};
 
 /// A point in a page's history: just after a transaction, or at a lapse, which has no position. The default is the

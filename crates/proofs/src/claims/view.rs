@@ -2,9 +2,11 @@
 
 use foldhash::HashMap;
 
+use super::grid::Grid;
+use super::keys::Party;
 use super::lanes::LaneSet;
 use super::parts::deal;
-use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, PAGE_MINUTES, Page, Party, Sheet, Span, Tag, Target};
+use super::{Area, Edit, Entry, Fact, Hold, Lane, Old, Page, Sheet, Span, Tag, Target};
 use crate::{BrokerId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,51 +50,6 @@ pub struct View {
     page: Page,
     claims: Vec<Claim>,
     busy: Grid,
-}
-
-/// For each lane, a bit for each minute of the page.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Grid(Vec<[u64; WORDS]>);
-
-const WORDS: usize = (PAGE_MINUTES as usize).div_ceil(64);
-
-/// The words of a lane that `span` touches, each with its bits. The span lies within one page.
-fn words(span: Span) -> impl Iterator<Item = (usize, u64)> {
-    let (first, last) = (usize::from(span.offsets().0), usize::from(span.offsets().1) - 1);
-    (first / 64..=last / 64).map(move |word| {
-        (
-            word,
-            u64::MAX << first.saturating_sub(64 * word) & u64::MAX >> (64 * word + 63).saturating_sub(last),
-        )
-    })
-}
-
-impl Grid {
-    fn has(&self, span: Span, lane: Lane) -> bool {
-        let minutes = self.0.get(usize::from(lane.number()));
-        minutes.is_some_and(|minutes| words(span).any(|(word, bits)| minutes[word] & bits != 0))
-    }
-
-    pub fn has_all(&self, span: Span, lane: Lane) -> bool {
-        let minutes = self.0.get(usize::from(lane.number()));
-        minutes.is_some_and(|minutes| words(span).all(|(word, bits)| minutes[word] & bits == bits))
-    }
-
-    /// Returns whether any of `areas`, which do not overlap each other, was covered already.
-    pub fn cover(&mut self, areas: &[Area]) -> bool {
-        let mut overlap = 0;
-        for (span, lane) in areas.iter().flat_map(|area| area.lanes.iter().map(|lane| (area.span, lane))) {
-            let lane = usize::from(lane.number());
-            if self.0.len() <= lane {
-                self.0.resize(lane + 1, [0; WORDS]);
-            }
-            for (word, bits) in words(span) {
-                overlap |= self.0[lane][word] & bits;
-                self.0[lane][word] |= bits;
-            }
-        }
-        overlap != 0
-    }
 }
 
 /// What releases have left of an area: spans in order, each with its lanes.

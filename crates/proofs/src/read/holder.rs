@@ -52,3 +52,14 @@ impl HolderProof {
         keys.iter().zip(rows).map(check).collect()
     }
 }
+
+impl ReadProof {
+    /// A proof with no runs, for the keys that were asked at `places`. There is none if a run has one of those keys.
+    pub fn without_runs(&self, places: impl IntoIterator<Item = usize>) -> Option<HolderProof> {
+        let (entry, rows) =
+            (self.entry().clone(), places.into_iter().map(|place| self.rows.get(place).cloned()));
+        let rows = List::new(rows.collect::<Option<_>>()?).ok()?;
+        let is_folded = rows.iter().flatten().all(|row| row.position.height <= entry.entry.folded.height);
+        Some(HolderProof::Folded { entry, tree: self.tree.clone().filter(|_| is_folded)?, rows })
+    }
+}

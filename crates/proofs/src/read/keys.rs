@@ -3,13 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::known::KnownRun;
-use super::{Chain, CheckedRun, HolderProof, KnownRuns, ProvenHistory, Stretch, View};
-use crate::body::Body;
+use super::{Chain, CheckedRun, KnownRuns, ProvenHistory, Stretch, View};
 use crate::codec::List;
 use crate::filter::{Filter, Probe};
 use crate::row::{Leaf, Path, Row};
-use crate::run::Run;
-use crate::table::UNFOLDED_RUNS_MAX;
+use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::Damaged;
 use crate::trie::{Checked, PartialTree, Span};
 use crate::{BadProof, Hash, Height, Key, Value};
@@ -21,9 +19,9 @@ pub struct ReadProof {
     /// The tries of those of them that admit a key which no newer run holds, newest first.
     opened: List<PartialTree, UNFOLDED_RUNS_MAX>,
     /// Left out when the runs hold every key.
-    tree: Option<PartialTree<Leaf>>,
+    pub(super) tree: Option<PartialTree<Leaf>>,
     /// One for each key, in the order asked.
-    rows: List<Option<Row>, { ReadProof::KEYS_MAX }>,
+    pub(super) rows: List<Option<Row>, { ReadProof::KEYS_MAX }>,
 }
 
 /// What a key held at a height.
@@ -61,16 +59,17 @@ impl ProvenRow {
         is_unchanged.then(|| Self { height, ..self.clone() })
     }
 
-    /// What `key` held at `height`, by its `history`. `body` is that of the last block up to there that wrote it, if any did.
-    pub fn by_history(
+    /// What `key` held at `height`, by its `history`. `rows_at` is asked for the rows of the last block up to there
+    /// that wrote it, if any did.
+    pub fn by_history<R: Iterator<Item = Row>>(
         key: &Key,
         height: Height,
         history: &ProvenHistory,
-        body: Option<&Body>,
+        rows_at: impl FnOnce(Height) -> Option<R>,
     ) -> Option<Self> {
         let row = match history.last_up_to(height) {
             Some(Height(0)) => Some(history.imported().filter(|row| row.key == *key)?.clone()),
-            Some(written) => Some(body?.rows(written).filter(|row| row.key == *key).last()?),
+            Some(written) => Some(rows_at(written)?.filter(|row| row.key == *key).last()?),
             None => history.is_whole().then_some(None)?,
         };
         (height <= history.height()).then(|| Self { key: key.clone(), row, height })
@@ -173,15 +172,6 @@ impl ReadProof {
     /// What it claims of its shard, which is true if [`Self::check`] passes.
     pub fn entry(&self) -> &crate::table::EntryProof {
         &self.chain.entry
-    }
-
-    /// A proof with no runs, for the keys that were asked at `places`. There is none if a run has one of those keys.
-    pub fn without_runs(&self, places: impl IntoIterator<Item = usize>) -> Option<HolderProof> {
-        let (entry, rows) =
-            (self.entry().clone(), places.into_iter().map(|place| self.rows.get(place).cloned()));
-        let rows = List::new(rows.collect::<Option<_>>()?).ok()?;
-        let is_folded = rows.iter().flatten().all(|row| row.position.height <= entry.entry.folded.height);
-        Some(HolderProof::Folded { entry, tree: self.tree.clone().filter(|_| is_folded)?, rows })
     }
 
     /// One row for each of `keys`, which must be in the order that they were asked.

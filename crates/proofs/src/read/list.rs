@@ -6,8 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Chain, View};
 use crate::codec::List;
-use crate::lent::LentRow;
-use crate::row::{Leaf, Path, Row};
+use crate::row::{Leaf, LentRow, Path, Row};
 use crate::tree::Damaged;
 use crate::trie::{PartialTree, Span};
 use crate::{BadProof, Folder, Hash, Height, Key, Value};

@@ -4,6 +4,7 @@
 //! double booking. So each proof follows the shard's chain of runs back from its entry in the shard table, skipping
 //! none, and only then looks in its tree. Check each against the table root in a certified header.
 
+mod bound;
 mod changes;
 mod history;
 mod holder;

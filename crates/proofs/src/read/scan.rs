@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::range::Bound;
+use super::bound::Bound;
 use super::{Chain, KeyRange, View};
 use crate::codec::{List, invalid};
 use crate::row::{Kept, Leaf, Path, Row};

@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::range::Bound;
+use super::bound::Bound;
 use crate::Key;
 use crate::claims::{Party, Position, RowName, Section};
 

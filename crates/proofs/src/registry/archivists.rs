@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::bundle::Bundle;
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
 use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
-use crate::bundle::Bundle;
 use crate::codec::List;
-use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
+use crate::seats::{QUORUM, SEATS, Seats};
 use crate::table::Table;
 use crate::{BrokerId, Contact, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
 

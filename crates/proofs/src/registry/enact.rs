@@ -12,7 +12,7 @@ use super::{
     Peer, Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
-use crate::genesis::Settings;
+use crate::settings::Settings;
 use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.

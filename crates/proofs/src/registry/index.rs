@@ -3,7 +3,7 @@
 use imbl::{HashMap, OrdSet};
 
 use super::{Entry, Presence, Registry, Rows};
-use crate::committee::SEATS;
+use crate::seats::SEATS;
 use crate::{BrokerId, Height, PeerId, PeerKey, Protocol, Writer};
 
 pub const ANYONE: [PeerId; 2] = [PeerId(0), PeerId(u32::MAX)];

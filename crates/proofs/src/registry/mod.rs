@@ -7,8 +7,10 @@
 mod action;
 mod archivists;
 mod bars;
+mod bundle;
 mod closing;
 mod column;
+mod cosigned;
 mod enact;
 mod excerpt;
 mod index;
@@ -18,6 +20,7 @@ mod mark;
 mod orders;
 mod parts;
 mod places;
+mod predecessor;
 mod presence;
 mod recover;
 mod rotation;
@@ -34,7 +37,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::action::{
     Action, Applicant, Approval, Card, Decree, Deed, Invitation, NewRoot, Order, Refusal, Resolution, Terms,
 };
+pub use self::bundle::Bundle;
+pub(crate) use self::bundle::former_digest;
 pub(crate) use self::column::Column;
+pub use self::cosigned::{Cosigner, cosigned_digest};
+pub(crate) use self::cosigned::{Drift, Landmark, Landmarks, Table};
 pub use self::enact::Draft;
 pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
@@ -42,6 +49,7 @@ pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::orders::Orders;
 pub use self::parts::Gap;
+pub use self::predecessor::{Beginning, FormerEpochs, Handed, LAST_BLOCKS_MAX, Predecessor};
 pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
@@ -50,7 +58,6 @@ pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer,
 use self::upgrade::Upgrade;
 pub use self::vault::{Duty, Former, Health, Post, PostId, Rebuildable, Renewal, Report, Vault, panel};
 use crate::codec::List;
-use crate::landmark::Landmarks;
 use crate::version::extended;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Shard, Shards, Writer};
 

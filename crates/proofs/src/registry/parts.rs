@@ -5,9 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::cosigned::Landmarks;
 use super::{Excerpt, Registry, Rows};
 use crate::Hash;
-use crate::landmark::Landmarks;
 
 /// Of each column's rows.
 const PART_BYTES: usize = 2 << 20;

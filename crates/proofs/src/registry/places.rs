@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::vault::{POSTS_MAX, places};
 use super::{Draft, Post, PostId, Vault};
 use crate::codec::List;
-use crate::committee::{SEATS, Seats};
+use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
 
 pub(super) const WEAK_PLACES_MAX: usize = 30;

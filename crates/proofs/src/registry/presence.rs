@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
 use super::{Account, Draft, Entry, Peer, Refusal, Registry};
-use crate::committee::{QUORUM, SEATS};
-use crate::genesis::Settings;
+use crate::seats::{QUORUM, SEATS};
+use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Height, PeerId};
 
 /// A peer that says that it is leaving counts as present for this many more blocks. If it is only restarting,

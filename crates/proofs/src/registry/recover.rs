@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 
+use super::bundle::{Bundle, former_digest};
+use super::predecessor::{FormerEpochs, Predecessor};
 use super::vault::Elders;
 use super::{Account, Decree, Entry, Former, Orders, Presence, Refusal, Registry, Vault};
-use crate::bundle::{Bundle, Contents};
 use crate::codec::List;
-use crate::genesis::Settings;
-use crate::succession::{FormerEpochs, Predecessor};
+use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey, Shard};
 
 /// Whom a recovery leaves behind for good.
@@ -67,7 +67,7 @@ impl Registry {
                 let vault = old.vault(was.vault(shards)).unwrap_or(&nothing);
                 // Only the last was never filed.
                 let digest = vault.digest(was, shards).unwrap_or_else(|| predecessor.last.id().root);
-                let anew = |_| Contents::former_digest(*heights.start(), digest, &epochs.lost(&heights));
+                let anew = |_| former_digest(*heights.start(), digest, &epochs.lost(&heights));
                 digests.push(epoch.map_or(digest, anew));
                 sources.insert(was.vault(shards));
                 is_all_safe &= vault.is_safe(was, shards);

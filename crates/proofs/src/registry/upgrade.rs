@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Draft, Entry, Presence, Refusal, Registry, has_ready_mark};
 #[cfg(doc)]
-use crate::genesis::Settings;
+use crate::settings::Settings;
 use crate::{Height, PeerId, Protocol};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

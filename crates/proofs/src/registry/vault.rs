@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::bundle::Bundle;
 use super::places::WEAK_PLACES_MAX;
 use super::{Entry, Lacks, Missing, Orders, Registry};
-use crate::bundle::Bundle;
 use crate::codec::List;
-use crate::committee::{SEATS, Seats};
+use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 pub(super) const POSTS_MAX: usize = 4 * SEATS;

@@ -12,12 +12,12 @@ use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
 use super::encoded::{push_id, tag};
-use super::sheaf::{LEVELS_MAX, climb, join};
-use super::{Admissible, Transaction, TransactionId};
+use super::path::{LEVELS_MAX, join};
+use super::signed::climb;
+use super::{Admissible, BLOCK_TRANSACTIONS_MAX, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
 use crate::lanes::Digests;
-use crate::outcome::BLOCK_TRANSACTIONS_MAX;
 use crate::{FederationId, Hash, PeerKey};
 
 /// A bound on a batch's offers once they are decompressed.

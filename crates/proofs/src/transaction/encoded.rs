@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::sheaf::LEVELS_MAX;
+use super::path::{LEVELS_MAX, Path};
 use super::{
-    Basis, CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX,
+    Basis, CHOICES_MAX, Holders, NAMES_MAX, Offer, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX,
 };
 use crate::claims::Claims;
 use crate::codec::{decode, encode, invalid};

@@ -6,6 +6,7 @@
 
 mod batch;
 mod encoded;
+mod path;
 mod sheaf;
 mod signed;
 
@@ -16,13 +17,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
 pub use self::encoded::{LentHolders, LentPart, LentWrite, Transaction};
-pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
+pub use self::path::Path;
+pub use self::sheaf::{SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::claims::Claims;
 use crate::codec::{List, invalid};
 use crate::read::HolderProof;
 use crate::registry::{Action, Sharing};
 use crate::{Folder, Hash, Height, Key, Value};
+
+pub const BLOCK_TRANSACTIONS_MAX: usize = 32_768;
 
 /// A transaction commits only if it read at most this many blocks behind its block's parent.
 pub const WINDOW_BLOCKS: u64 = 64;

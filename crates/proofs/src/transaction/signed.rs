@@ -4,11 +4,12 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::sheaf::climb;
+use super::path::{LEVELS_MAX, PURPOSE};
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
 use crate::claims::Name;
 use crate::identity::all_signed;
-use crate::{FederationId, Protocol};
+use crate::lanes::Digests;
+use crate::{FederationId, Hash, Protocol};
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
 #[derive(Clone, Debug)]
@@ -148,4 +149,24 @@ impl Deref for SignedTransaction {
     fn deref(&self) -> &Admissible {
         &self.0
     }
+}
+
+/// For each of `all`, its id and then the node above at each level. The last is what its signature must be of, and is
+/// repeated if its path is short. Nodes cost a third as much when hashed together.
+pub(super) fn climb(all: &[&Admissible]) -> Vec<[Hash; LEVELS_MAX + 1]> {
+    let mut climbed = Vec::from_iter(all.iter().map(|each| [each.id().0; LEVELS_MAX + 1]));
+    for level in 0..LEVELS_MAX {
+        let (mut joined, mut places) = (Digests::default(), Vec::new());
+        for (place, (each, nodes)) in all.iter().zip(&climbed).enumerate() {
+            if let Some(sibling) = each.path().nth(level) {
+                joined.push(PURPOSE, &[&nodes[level].min(sibling).0, &nodes[level].max(sibling).0]);
+                places.push(place);
+            }
+        }
+        places
+            .into_iter()
+            .zip(joined.finish())
+            .for_each(|(place, node)| climbed[place][level + 1..].fill(node));
+    }
+    climbed
 }

@@ -3,11 +3,11 @@
 use harborline_proofs::Value;
 use harborline_proofs::codec::{decode, encoded_len};
 use harborline_proofs::fold::FoldResult;
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
 use harborline_proofs::row::Past;
-use harborline_proofs::run::{RunSummary, weight};
-use harborline_proofs::table::{CUT_WEIGHT_MAX, CUTS_MAX, UNFOLDED_RUNS_MAX};
+use harborline_proofs::run::{RunSummary, UNFOLDED_RUNS_MAX, weight};
+use harborline_proofs::settings::Settings;
+use harborline_proofs::table::{CUT_WEIGHT_MAX, CUTS_MAX};
 use harborline_proofs::trie::PartialTree;
 
 use super::*;

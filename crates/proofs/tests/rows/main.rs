@@ -9,9 +9,8 @@ mod scans;
 use std::collections::BTreeMap;
 
 use harborline_proofs::fold::Fold;
-use harborline_proofs::lent::Lent;
 use harborline_proofs::read::View;
-use harborline_proofs::row::{Kept, Path, Row};
+use harborline_proofs::row::{Kept, Lent, Path, Row};
 use harborline_proofs::run::{Link, Run};
 use harborline_proofs::table::{Cadence, EntryProof, Table};
 use harborline_proofs::tree::Tree;

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret};
-use harborline_proofs::bundle::{Bundle, Contents};
+use harborline_proofs::bundle::Contents;
 use harborline_proofs::codec::List;
-use harborline_proofs::committee::Seats;
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::registry::{
-    Action, Card, Deed, Missing, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
+    Action, Bundle, Card, Deed, Missing, Order, Orders, Peer, Post, Predecessor, Registry, Report, Vault,
+    panel,
 };
-use harborline_proofs::succession::Predecessor;
+use harborline_proofs::seats::Seats;
+use harborline_proofs::settings::Settings;
 use harborline_proofs::table::Table;
 use harborline_proofs::{
     CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, PeerId, PeerKey, Shard, Shards,

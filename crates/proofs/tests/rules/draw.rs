@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fixtures::{chi_squared, found, secret, settings};
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::pool::{MemberId, Pool};
+use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, Epoch, Genesis, Hash, Round, Shards};
 
 /// The poorest broker has the most peers, which must buy it nothing.

@@ -1,8 +1,8 @@
 //! Any 50 pieces rebuild a body, and no piece can be forged.
 
 use fixtures::damaged;
-use harborline_proofs::committee::SEATS;
 use harborline_proofs::pieces::{Coded, Gathered};
+use harborline_proofs::seats::SEATS;
 use proptest::prelude::*;
 
 fn body(len: usize) -> Vec<u8> {

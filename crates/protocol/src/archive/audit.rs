@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Catalog;
-use proofs::committee::Seats;
 use proofs::registry::Post;
+use proofs::seats::Seats;
 use proofs::{Contact, PeerKey};
 
 use super::fill::are_whole;

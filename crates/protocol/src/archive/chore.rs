@@ -1,20 +1,19 @@
 //! All that one vault wants of this peer: to free what is no longer its own, to fill its posts, to make a snapshot
 //! and to audit the others. It says what it has done until the vault's record shows that.
 
-use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Contents};
+use proofs::bundle::Contents;
 use proofs::codec::{List, decode};
-use proofs::committee::Seats;
-use proofs::genesis::Settings;
-use proofs::registry::{Post, Report, panel};
+use proofs::registry::{Bundle, Post, Report, panel};
+use proofs::seats::Seats;
+use proofs::settings::Settings;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height, PeerId, Shard};
 
 use super::audit::Audit;
-use super::fill::Step;
+use super::job::Outcome;
 use super::leftovers::thin;
 use super::tasks::{Held, Holdings, Left, Tasks};
 use super::view::View;
@@ -58,12 +57,6 @@ struct Making {
     commission: Weak<Commission>,
     look_at: Tick,
     made: Option<(Height, Hash)>,
-}
-
-pub enum Outcome {
-    Swept(io::Result<()>),
-    Filled(Bundle, io::Result<Step>),
-    Looked(Height, Option<Hash>),
 }
 
 impl Chore {

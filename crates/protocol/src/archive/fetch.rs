@@ -7,18 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::codec::{decode, encode};
-use proofs::committee::Seats;
 use proofs::pieces::Gathered;
-use proofs::registry::{Excerpt, Topic};
+use proofs::registry::{Bundle, Excerpt, Topic};
+use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 
 use super::canvass::{Canvass, PACE};
-use super::disk::contents;
 use super::former::{Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
-use super::read::lately;
+use super::serve::contents;
 use super::view::View;
 use super::{Done, FIRST_ASK, Host};
 use crate::Stored;
@@ -450,14 +449,21 @@ fn origin(cx: &mut Context<impl Host>, bundle: Bundle) -> Contact {
 }
 
 #[cfg(target_os = "linux")]
+
+/// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.
+pub(super) fn lately(cx: &Context<impl Host>) -> Height {
+    let tip = cx.chain.tip().height;
+    tip.minus(tip.0 % 256 + 2)
+}
+
 #[cfg(test)]
 mod tests {
     use std::io;
     use std::process::Command;
 
     use fixtures::{Log, secret};
+    use proofs::BlockId;
     use proofs::bundle::Contents;
-    use proofs::certificate::BlockId;
     use proofs::codec::List;
     use proofs::pieces::{Coded, PIECES_NEEDED, Share};
     use proofs::pool::Roster;

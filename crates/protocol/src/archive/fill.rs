@@ -4,25 +4,25 @@
 //! once and sends all the others their pieces. When nothing has come for a while, other couriers take a turn, and
 //! in the end each peer fends for itself, as it does at once for a small, safe bundle. One stripe is in memory at a time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::codec::{List, encode};
-use proofs::committee::Seats;
-use proofs::genesis::Settings;
-use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
-use proofs::registry::Post;
-use proofs::{Hash, Key, PeerId, PeerKey};
+use proofs::pieces::PIECES_NEEDED;
+use proofs::registry::{Bundle, Post};
+use proofs::seats::Seats;
+use proofs::settings::Settings;
+use proofs::{Hash, Key, PeerId};
 
 use super::disk::check_room;
-use super::glean::{Lack, Pass};
+use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::parcels::Packed;
 use super::read::table_at;
-use super::snapshot::inspect;
+use super::snapshot::{inspect, recode};
 use super::view::View;
 use super::{BYTES_A_SECOND, Host, Tools, fetch, time_for};
 use crate::consensus::BLOCK_GAP;
@@ -43,8 +43,6 @@ const QUIET_MS_A_BLOCK: u64 = 20;
 /// A bundle as small as this costs less to rebuild than to wait for.
 const SMALL_BYTES: u64 = 256 << 10;
 const SURVEY_BYTES: usize = 8 << 20;
-/// Stripes as large as this are synced one by one, or a vote's sync would wait behind them all at the end.
-pub const UNSYNCED_BYTES_MAX: usize = 512 << 10;
 
 pub struct Filling {
     view: Arc<View>,
@@ -75,27 +73,6 @@ enum Stage {
     },
 }
 
-/// What a job did.
-pub enum Step {
-    Surveyed {
-        next: usize,
-        lacking: Vec<(u32, Volume)>,
-        bytes: usize,
-    },
-    Stored {
-        written: Vec<(u32, Volume)>,
-        to_send: Vec<(PeerKey, Message)>,
-    },
-    Inspected(Option<Key>),
-    Synced,
-    Ungleaned(VecDeque<Lack>),
-    Gleaned,
-    /// A pass of gleaning has ended so, and what it got is synced.
-    Passed(Pass),
-}
-
-pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
-
 /// How long a courier is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
 /// a vault has for an epoch. Any leader can make stripes large, so each of the three parts has its bound.
 fn quiet(settings: Settings, bytes: usize, leisure: Duration) -> Duration {
@@ -122,15 +99,6 @@ pub fn are_whole(pieces: &Pieces, catalog: &Catalog, items: &Range<u32>, places:
 
 fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
     catalog.codings(items).iter().map(|coding| coding.len as usize).sum()
-}
-
-/// Rebuilds `items`, and codes them again. Pieces that pass one by one may still be no code at all.
-pub fn recode(catalog: &Catalog, items: &Range<u32>, gathered: &[Gathered]) -> io::Result<Vec<Coded>> {
-    let recode = |(gathered, coding): (&Gathered, _)| {
-        Some(Coded::new(gathered.rebuild()?)).filter(|coded| coded.coding() == coding)
-    };
-    let coded: Option<_> = gathered.iter().zip(catalog.codings(items).iter().copied()).map(recode).collect();
-    coded.ok_or_else(|| io::Error::other("whoever made it coded it wrongly"))
 }
 
 impl Filling {

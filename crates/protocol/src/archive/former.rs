@@ -10,14 +10,13 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::{Bundle, Catalog, Contents, STRIPE_ITEMS_MAX};
-use proofs::certificate::BlockId;
+use proofs::bundle::{Catalog, Contents, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
-use proofs::committee::{SEATS, Seats};
 use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
-use proofs::succession::LAST_BLOCKS_MAX;
-use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
+use proofs::registry::{Bundle, LAST_BLOCKS_MAX};
+use proofs::seats::{SEATS, Seats};
+use proofs::{BadProof, BlockId, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
 use super::disk::{gleaned, kept_contents, volumes};
 use crate::Stored;

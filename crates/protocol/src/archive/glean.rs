@@ -11,16 +11,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofs::codec::encode;
-use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered, Share};
-use proofs::registry::{Missing, PostId};
-use proofs::{CertifiedHeader, Height, PeerKey};
+use proofs::registry::Missing;
+use proofs::seats::Seats;
+use proofs::{CertifiedHeader, Height};
 
 use super::canvass::PACE;
 use super::disk::{check_room, gleaned};
 use super::fetch::Shown;
-use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
+use super::job::{Lack, Pass, Step, UNSYNCED_BYTES_MAX, Work};
+use super::view::Forerunner;
 use super::{Host, Tools};
 use crate::runtime::{Context, Tick, ms};
 use crate::storage::archive::{Disk, Page, Volume};
@@ -47,30 +48,8 @@ pub struct Gleaning {
     passed: Option<Pass>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Lack {
-    height: Height,
-    has_header: bool,
-}
-
 pub fn missing<'a>(lacking: impl IntoIterator<Item = &'a Lack>) -> Missing {
     Missing::of(lacking.into_iter().map(|lack| (lack.height, lack.has_header)))
-}
-
-/// How a pass ended.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Pass {
-    pub missing: Missing,
-    /// The relieved posts whose holders have answered that they have none of that.
-    pub disclaimed: BTreeSet<PostId>,
-}
-
-/// A relieved post whose word the log awaits from this peer.
-pub struct Forerunner {
-    pub id: PostId,
-    pub places: Seats,
-    /// Its pieces may be with any of these.
-    pub keys: Vec<PeerKey>,
 }
 
 impl Forerunner {
@@ -205,12 +184,12 @@ pub(super) mod tests {
     use std::sync::{Arc, Mutex};
 
     use fixtures::{recovered, secret};
-    use proofs::bundle::Bundle;
-    use proofs::certificate::BlockId;
+    use proofs::BlockId;
     use proofs::codec::{List, decode};
-    use proofs::committee::SEATS;
     use proofs::pieces::PIECES_NEEDED;
     use proofs::pool::Roster;
+    use proofs::registry::Bundle;
+    use proofs::seats::SEATS;
     use proofs::{Epoch, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
@@ -425,7 +404,7 @@ pub(super) mod tests {
     fn answer_from(disk: OnePage) -> Answer {
         let (genesis, leaf, _) = recovered(8, 1);
         let question = crate::wire::archive::Question::Former { block: leaf.id(), with_pieces: true };
-        let answer = super::super::disk::answer(&Stored::new(&genesis, Arc::new(disk)), question);
+        let answer = super::super::answer(&Stored::new(&genesis, Arc::new(disk)), question);
         answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
     }
 

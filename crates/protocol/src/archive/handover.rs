@@ -11,11 +11,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use proofs::bundle::Bundle;
 use proofs::codec::{List, encode};
-use proofs::committee::Seats;
 use proofs::pieces::{PIECES_NEEDED, Share};
-use proofs::registry::Missing;
+use proofs::registry::{Bundle, Missing};
+use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Genesis, Height, Leaf};
 
 use super::disk::{check_room, gleaned};

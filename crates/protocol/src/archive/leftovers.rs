@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use proofs::codec::decode;
-use proofs::committee::Seats;
+use proofs::seats::Seats;
 
 use super::disk::gleaned;
 use crate::storage::archive::{Disk, Page, Pieces, Volume};
@@ -70,9 +70,10 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use fixtures::{found, settings};
-    use proofs::bundle::{BLANK, Bundle};
+    use proofs::bundle::BLANK;
     use proofs::codec::encode;
     use proofs::pieces::Coded;
+    use proofs::registry::Bundle;
     use proofs::{CertifiedHeader, Height, Shard};
 
     use super::*;

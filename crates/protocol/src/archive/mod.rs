@@ -14,9 +14,11 @@ mod former;
 mod gather;
 mod glean;
 mod handover;
+mod job;
 mod leftovers;
 mod parcels;
 mod read;
+mod serve;
 mod snapshot;
 mod tasks;
 mod view;
@@ -26,13 +28,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Catalog};
-use proofs::registry::{Health, Report};
+use proofs::bundle::Catalog;
+use proofs::registry::{Bundle, Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
-use self::chore::{Chore, Outcome};
-pub(crate) use self::disk::answer;
+use self::chore::Chore;
 use self::fetch::Fetcher;
 pub(crate) use self::former::pieces_at;
 pub use self::former::{
@@ -40,8 +41,10 @@ pub use self::former::{
 };
 pub use self::gather::Gathering;
 use self::handover::Receiver;
+use self::job::Outcome;
 use self::parcels::Parcels;
 use self::read::Reader;
+pub(crate) use self::serve::answer;
 use self::tasks::{Holdings, Left};
 pub use self::view::View;
 pub(crate) use self::wanted::{Rebuilt, Wanted};

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofs::PeerKey;
-use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode, encoded_len};
+use proofs::registry::Bundle;
 
 use crate::runtime::{Tick, ms};
 use crate::storage::archive::{Pieces, Volume};

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::body::Body;
-use proofs::bundle::{Bundle, Catalog, Contents};
+use proofs::bundle::{Catalog, Contents};
 use proofs::codec::decode;
+use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Shard};
 
-use super::fetch::Fetcher;
+use super::fetch::{Fetcher, lately};
 use super::former::{Part, survivors};
 use super::snapshot::unpack;
 use super::wanted::Wanted;
@@ -210,10 +211,4 @@ pub(super) fn table_at(
         let Contents::Epoch { blocks, .. } = catalog.contents() else { return None };
         blocks.iter().find(|(header, ..)| header.height == height).map(|(header, ..)| header.table)
     })
-}
-
-/// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.
-pub(super) fn lately(cx: &Context<impl Host>) -> Height {
-    let tip = cx.chain.tip().height;
-    tip.minus(tip.0 % 256 + 2)
 }

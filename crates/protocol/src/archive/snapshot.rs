@@ -6,10 +6,8 @@ use std::ops::Range;
 use proofs::bundle::Catalog;
 use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::decode;
-use proofs::pieces::Gathered;
+use proofs::pieces::{Coded, Gathered};
 use proofs::{Hash, Key};
-
-use super::fill::recode;
 
 /// The rows in one of a snapshot's chunks, which must be those that follow `after`.
 pub fn unpack(catalog: &Catalog, chunk: &Gathered, after: Option<&Key>) -> Option<ProvenChunk> {
@@ -34,4 +32,13 @@ pub fn inspect(
         }
     }
     Ok(after)
+}
+
+/// Rebuilds `items`, and codes them again. Pieces that pass one by one may still be no code at all.
+pub fn recode(catalog: &Catalog, items: &Range<u32>, gathered: &[Gathered]) -> io::Result<Vec<Coded>> {
+    let recode = |(gathered, coding): (&Gathered, _)| {
+        Some(Coded::new(gathered.rebuild()?)).filter(|coded| coded.coding() == coding)
+    };
+    let coded: Option<_> = gathered.iter().zip(catalog.codings(items).iter().copied()).map(recode).collect();
+    coded.ok_or_else(|| io::Error::other("whoever made it coded it wrongly"))
 }

@@ -8,14 +8,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::Bundle;
-use proofs::registry::{Lacks, Missing, Orders, Post, PostId};
+use proofs::registry::{Bundle, Lacks, Missing, Orders, Post, PostId};
 use proofs::{Height, PeerId, Shards};
 
-use super::chore::Outcome;
-use super::fill::{Filling, Step, Work};
-use super::glean::{Gleaning, Pass, missing};
+use super::fill::Filling;
+use super::glean::{Gleaning, missing};
 use super::handover::Remnants;
+use super::job::{Outcome, Pass, Step, Work};
 use super::view::View;
 use super::{Done, Host, STUCK, Tools};
 use crate::runtime::{Context, Tick, Urgency, ms};
@@ -436,9 +435,9 @@ impl Tasks {
 mod tests {
     use fixtures::{found, secret};
     use proofs::codec::List;
-    use proofs::genesis::Settings;
+    use proofs::registry::Predecessor;
     use proofs::registry::{Action, Decree, Deed, Order, Report, Resolution};
-    use proofs::succession::Predecessor;
+    use proofs::settings::Settings;
     use proofs::table::Table;
     use proofs::{BrokerId, CertifiedHeader, Shard};
 

@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use proofs::bundle::{Bundle, Catalog, Contents};
-use proofs::committee::SEATS;
+use proofs::bundle::{Catalog, Contents};
 use proofs::pieces::PIECES_NEEDED;
-use proofs::registry::{Post, Registry, Topic, Vault};
+use proofs::registry::{Bundle, Post, PostId, Registry, Topic, Vault};
+use proofs::seats::{SEATS, Seats};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::former::has_former_volumes;
-use super::glean::Forerunner;
 use crate::Stored;
 use crate::storage::archive::Volume;
 use crate::wire::Answer;
@@ -29,6 +28,14 @@ pub struct View {
 
 /// A peer that may have pieces of a stripe, and how many.
 pub type Source = (Contact, usize);
+
+/// A relieved post whose word the log awaits from this peer.
+pub struct Forerunner {
+    pub id: PostId,
+    pub places: Seats,
+    /// Its pieces may be with any of these.
+    pub keys: Vec<PeerKey>,
+}
 
 impl View {
     /// `registry` must show the vault's archivists.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use proofs::body::{Body, Runs};
-use proofs::committee::Seats;
 use proofs::pieces::{Gathered, Share};
+use proofs::seats::Seats;
 use proofs::{Height, Leaf, Shards, codec};
 
 /// Why a block is being rebuilt.

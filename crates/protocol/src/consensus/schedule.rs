@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use proofs::Round;
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
+use proofs::seats::Seats;
 
 use super::Timing;
 use crate::ledger::State;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::erasure::Code;
 use proofs::pool::MemberId;
+use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
 use super::shred;

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::{List, encoded_len};
-use proofs::committee::{Committee, ONE_HONEST, SEATS, Seats};
+use proofs::committee::Committee;
 use proofs::fold::{Fold, FoldResult};
 use proofs::identity::{Signature, all_signed};
 use proofs::pool::MemberId;
+use proofs::seats::{ONE_HONEST, SEATS, Seats};
 use proofs::{PeerKey, Round, Shard};
 
 use super::Host;

@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofs::Round;
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pool::MemberId;
+use proofs::seats::Seats;
 
 use self::assembly::Assembly;
 pub use self::assembly::Supply;

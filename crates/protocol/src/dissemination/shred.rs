@@ -3,10 +3,11 @@
 //! Shreds are only transport. They are not the pieces that make a block durable, and every relay may be faulty.
 
 use bytes::Bytes;
-use proofs::committee::{Committee, SEATS};
+use proofs::committee::Committee;
 use proofs::erasure::Code;
 use proofs::log::Tree;
 use proofs::pool::MemberId;
+use proofs::seats::SEATS;
 use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;

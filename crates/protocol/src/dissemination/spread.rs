@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use proofs::committee::{Committee, ONE_HONEST, Seats};
+use proofs::committee::Committee;
 use proofs::pool::MemberId;
+use proofs::seats::{ONE_HONEST, Seats};
 
 use super::Host;
 use super::shred::{self, Sealed, WAVES};

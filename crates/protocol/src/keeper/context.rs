@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::codec::List;
-use proofs::committee::SEATS;
 use proofs::pool::{MemberId, Pool};
+use proofs::seats::SEATS;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::disk::Disk;
 use super::job::Spell;
-use super::serve::Request;
 use super::{Effect, FEED_BLOCKS, FEED_PATIENCE, Lane};
 use crate::recent::Recent;
 use crate::runtime::Tick;
@@ -30,6 +29,13 @@ pub fn crew_of(pool: &Pool, keeper: PeerId, nth: usize) -> impl ExactSizeIterato
 
 fn seat_of(keeper: PeerId, nth: usize) -> usize {
     (keeper.0 as usize + nth * 67) % SEATS
+}
+
+pub struct Request {
+    pub from: PeerKey,
+    pub id: AskId,
+    pub known: Height,
+    pub question: Question,
 }
 
 pub struct Context {

@@ -5,8 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::lent::{Lent, Packed};
-use proofs::row::{Kept, Path};
+use proofs::row::{Kept, Lent, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::tree::{Damaged, Rows};
 use proofs::{Height, Key, Shard};

@@ -3,8 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use proofs::lent::Packed;
-use proofs::row::{Kept, Past, Row};
+use proofs::row::{Kept, Packed, Past, Row};
 use proofs::tree::Planter;
 use proofs::trie::start_of;
 use proofs::{Hash, Height, Shard};

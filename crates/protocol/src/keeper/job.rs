@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use proofs::codec::encoded_len;
 use proofs::fold::Fold;
-use proofs::lent::Packed;
-use proofs::row::{Kept, Path};
+use proofs::row::{Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::{self, Changed, Damaged, Tree};

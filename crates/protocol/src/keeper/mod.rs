@@ -4,17 +4,13 @@
 //! to a certified root, and otherwise refuses. It promises nothing by storing a row, since the log can refill it,
 //! so it writes to disk late and in bulk. All that is slow leaves as a [`Job`], so reads never wait for it.
 
-mod catch_up;
 mod chain;
 mod context;
 mod disk;
-mod folds;
 mod holding;
 mod import;
 mod job;
 mod lane;
-mod restore;
-mod serve;
 mod snapshot;
 mod versions;
 
@@ -30,16 +26,15 @@ use proofs::table::Table;
 use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
-use self::context::Context;
 pub(crate) use self::context::{CARRIER_CREWS, crew_of};
+use self::context::{Context, Request};
 pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
+pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
-use self::serve::Request;
-pub use self::serve::is_ample;
 pub use self::snapshot::{Commission, Restored};
 use crate::recent::Recent;
 use crate::runtime::{Now, Tick, ms};

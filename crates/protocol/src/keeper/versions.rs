@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use proofs::lent::{Lent, Packed};
+use proofs::row::{Lent, Packed};
 use proofs::run::Link;
 use proofs::table::Entry;
 use proofs::tree::{Damaged, Rows, Tree};

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::List;
-use proofs::committee::{ONE_HONEST, Seats};
 use proofs::fold::FoldResult;
 use proofs::identity::Signature;
 use proofs::pool::{MemberId, Pool};
+use proofs::seats::{ONE_HONEST, Seats};
 use proofs::transaction::Signed;
 use proofs::{Hash, Round};
 

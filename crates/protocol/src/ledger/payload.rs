@@ -15,9 +15,10 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use proofs::FederationId;
 use proofs::codec::{List, encode};
-use proofs::committee::{Committee, ONE_HONEST, QUORUM, Seats};
+use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::identity::all_signed;
+use proofs::seats::{ONE_HONEST, QUORUM, Seats};
 use proofs::transaction::{Admissible, Batch};
 
 use super::{BLOCK_WEIGHT_MAX, FoldCertificate, weight};
@@ -112,7 +113,7 @@ impl Payload {
 
 #[cfg(test)]
 mod tests {
-    use proofs::committee::SEATS;
+    use proofs::seats::SEATS;
     use proofs::transaction::Transaction;
 
     use super::*;

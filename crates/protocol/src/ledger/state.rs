@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
-use proofs::certificate::BlockId;
 use proofs::codec::{List, encoded_len};
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
-use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
+use proofs::outcome::{OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{MemberId, Pool};
 use proofs::registry::{Action, Decree, Deed, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
-use proofs::{BadProof, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards};
+use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
+use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards};
 
 use super::Opening;
 use super::draw::Draw;

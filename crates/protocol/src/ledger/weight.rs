@@ -1,8 +1,7 @@
 //! What a transaction costs, in the one unit that a block is capped in.
 
 use proofs::claims::{Claims, Take};
-use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
-use proofs::transaction::Transaction;
+use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, Transaction};
 
 use super::marks::BLOCK_MARKS_MAX;
 

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, decode, encode};
 use proofs::read::{ListProof, RUNS_MAX, ReadProof, Scan, ScanProof};
 use proofs::row::{Leaf, Row};
-use proofs::run::{Link, RunProof};
-use proofs::table::{EntryProof, UNFOLDED_RUNS_MAX};
+use proofs::run::{Link, RunProof, UNFOLDED_RUNS_MAX};
+use proofs::table::EntryProof;
 use proofs::trie::PartialTree;
 use proofs::{Height, Key, PeerKey};
 

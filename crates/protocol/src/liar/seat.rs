@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use proofs::certificate::{BlockId, Motion, Statement, Vote};
+use proofs::certificate::{Motion, Statement, Vote};
 use proofs::codec::List;
-use proofs::{Hash, Leaf, PeerKey, Time};
+use proofs::{BlockId, Hash, Leaf, PeerKey, Time};
 
 use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};

@@ -6,11 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::outcome::{Outcome, OutcomeTree, Outcomes, Search};
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
-use proofs::{Height, PeerKey};
+use proofs::{BlockId, Height, PeerKey};
 
 use super::Host;
 use super::ingress::Client;

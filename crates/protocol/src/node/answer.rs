@@ -5,8 +5,7 @@ use std::sync::Arc;
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::registry::Registry;
-use proofs::succession::Predecessor;
+use proofs::registry::{Predecessor, Registry};
 use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;

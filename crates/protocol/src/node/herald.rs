@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 
 use proofs::codec::List;
-use proofs::registry::{Action, Presence, with_ready_mark};
+use proofs::registry::{Action, Presence, cosigned_digest, with_ready_mark};
 use proofs::transaction::{Offer, SignedTransaction, Transaction};
-use proofs::{Hash, Height, PeerKey, Protocol, Shard, landmark};
+use proofs::{Hash, Height, PeerKey, Protocol, Shard};
 
 use super::Context;
 use super::place::Place;
@@ -127,7 +127,7 @@ impl Herald {
         let secret = cx.me.options.witness.as_ref().filter(|_| is_due)?;
         enrolled.broker.witness.as_ref().filter(|witness| witness.key == secret.key())?;
         let header = cx.chain.header(height)?;
-        let signature = secret.sign(&landmark::digest(cx.federation().id, header.id(), header.brokers));
+        let signature = secret.sign(&cosigned_digest(cx.federation().id, header.id(), header.brokers));
         said.say(cx, place, Some(Action::Cosign(height, signature)));
         Some(())
     }

@@ -12,9 +12,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
+use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
 
 use super::{Context, Done, Finished};

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofs::committee::Seats;
-use proofs::genesis::Settings;
 use proofs::pool::{MemberId, Pool, Roster};
 use proofs::registry::Presence;
+use proofs::seats::Seats;
+use proofs::settings::Settings;
 use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader};
 
 use super::pruner::Pruner;

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use proofs::genesis::Settings;
 use proofs::registry::Orders;
+use proofs::settings::Settings;
 use proofs::{Epoch, Height};
 
 use super::Effects;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::MemberId;
+use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Height, Leaf, PeerKey};
 
 use super::{Context, Done, Finished};

@@ -1,12 +1,11 @@
 //! The last blocks from before a recovery. Their committees are gone, so each peer was given all of each.
 
 use proofs::body::Body;
-use proofs::certificate::BlockId;
 use proofs::outcome::Searched;
 use proofs::pieces::{Gathered, Share};
-use proofs::succession::Handed;
+use proofs::registry::Handed;
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
+use proofs::{BlockId, CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
 use crate::storage::Shelf;
 

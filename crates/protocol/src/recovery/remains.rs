@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::bundle::Bundle;
-use proofs::certificate::BlockId;
 use proofs::codec::List;
-use proofs::committee::{Committee, ONE_HONEST, SEATS};
-use proofs::genesis::{BadGenesis, Founding, Settings};
+use proofs::committee::Committee;
+use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
-use proofs::registry::{Dropped, Refusal};
-use proofs::succession::{Beginning, Handed, LAST_BLOCKS_MAX, Predecessor};
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard};
+use proofs::registry::{Beginning, Bundle, Dropped, Handed, LAST_BLOCKS_MAX, Predecessor, Refusal};
+use proofs::seats::{ONE_HONEST, SEATS};
+use proofs::settings::Settings;
+use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard};
 
 use super::Salvage;
 use super::stock::Stock;

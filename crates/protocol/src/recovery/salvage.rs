@@ -8,7 +8,7 @@ use proofs::certificate::Aggregate;
 use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::succession::LAST_BLOCKS_MAX;
+use proofs::registry::LAST_BLOCKS_MAX;
 use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use proofs::bundle::Bundle;
-use proofs::committee::{SEATS, Seats};
 use proofs::pieces::PIECES_NEEDED;
+use proofs::registry::Bundle;
+use proofs::seats::{SEATS, Seats};
 use proofs::{BrokerId, Height};
 
 use crate::archive::Inventory;

@@ -12,11 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::body::Runs;
-use proofs::certificate::BlockId;
 use proofs::codec::encoded_len;
 use proofs::registry::Registry;
 use proofs::table::Table;
-use proofs::{Height, PeerKey};
+use proofs::{BlockId, Height, PeerKey};
 
 use super::transfer::Transfer;
 use super::{Done, Host};

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofs::Round;
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, Certificate, Evidence, Motion, Statement, Vote};
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pool::MemberId;
+use proofs::seats::Seats;
 
 use super::{Done, Host};
 use crate::runtime::{Effects, Urgency};
@@ -235,7 +236,7 @@ mod tests {
         (votes[0].1, votes[1].1) = (votes[1].1, votes[0].1);
         let liars = BTreeSet::from([votes[0].0, votes[1].0]);
         // Once both have passed, one gets itself shunned, and leaves the other's error behind.
-        let block = proofs::certificate::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
+        let block = proofs::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
         let contradiction = Statement { motion: Motion::Certify(block), ..statement };
         votes.insert(EARLY_VOTES, (votes[0].0, Vote { statement: contradiction, ..votes[0].1 }));
 

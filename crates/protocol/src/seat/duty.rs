@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::certificate::{Aggregate, BlockId, Certificate, Motion, Statement, Vote};
+use proofs::certificate::{Aggregate, Certificate, Motion, Statement, Vote};
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
-use proofs::{PeerKey, Round};
+use proofs::{BlockId, PeerKey, Round};
 
 use super::blocks::send_step;
 use super::collector::{Collector, Counted};

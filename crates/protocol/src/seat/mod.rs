@@ -21,12 +21,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::certificate::BlockId;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
+use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use status::SeatStatus;
 pub use work::Work;
 

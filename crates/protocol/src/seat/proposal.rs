@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use proofs::certificate::BlockId;
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pieces::Share;
 use proofs::pool::MemberId;
-use proofs::{Epoch, Round};
+use proofs::seats::Seats;
+use proofs::{BlockId, Epoch, Round};
 
 use super::blocks::Blocks;
 use super::{Done, Host};

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use proofs::certificate::{Motion, Statement};
-use proofs::committee::{Committee, SEATS};
+use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
+use proofs::seats::SEATS;
 use proofs::{Height, PeerKey, Round};
 
 use crate::consensus::LEADER_WARNING_ROUNDS;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use proofs::certificate::Vote;
 use proofs::codec::List;
-use proofs::committee::{Committee, SEATS};
+use proofs::committee::Committee;
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
+use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Height, Round, SealedHeader};
 

@@ -2,8 +2,8 @@
 
 use proofs::Round;
 use proofs::certificate::Evidence;
-use proofs::committee::Seats;
 use proofs::registry::Name;
+use proofs::seats::Seats;
 
 use super::Seat;
 use super::standing::Standing;

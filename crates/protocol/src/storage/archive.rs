@@ -3,9 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::Bundle;
 use proofs::codec::List;
 use proofs::pieces::Share;
+use proofs::registry::Bundle;
 use proofs::{Height, Shard};
 
 /// Shares of a stripe's items, each with its item's place in the stripe.

@@ -6,11 +6,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::certificate::{Aggregate, BlockId, Evidence, Statement};
+use proofs::certificate::{Aggregate, Evidence, Statement};
 use proofs::pieces::Share;
 use proofs::pool::{Pool, Roster};
-use proofs::succession::FormerEpochs;
-use proofs::{CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
+use proofs::registry::FormerEpochs;
+use proofs::{BlockId, CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
 
 use super::archive;
 use super::resume::Doubt;

@@ -1,13 +1,12 @@
 //! What archivists are asked, what they answer, and what they are sent to keep.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::Bundle;
-use proofs::certificate::BlockId;
 use proofs::codec::List;
-use proofs::committee::{SEATS, Seats};
-use proofs::genesis::Settings;
 use proofs::pieces::Share;
-use proofs::{Height, Key, Leaf};
+use proofs::registry::Bundle;
+use proofs::seats::{SEATS, Seats};
+use proofs::settings::Settings;
+use proofs::{BlockId, Height, Key, Leaf};
 
 use crate::storage::archive::{Pieces, Volume};
 

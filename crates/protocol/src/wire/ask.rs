@@ -1,17 +1,16 @@
 //! The questions that anyone may ask a peer, and their answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::{Bundle, Contents};
-use proofs::certificate::BlockId;
+use proofs::bundle::Contents;
 use proofs::codec::List;
 use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::Search;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Excerpt, Topic};
+use proofs::registry::{Bundle, Excerpt, Topic};
 use proofs::transaction::TransactionId;
-use proofs::{Contact, Epoch, Height, Leaf, SealedHeader, Shard, Shards};
+use proofs::{BlockId, Contact, Epoch, Height, Leaf, SealedHeader, Shard, Shards};
 
 use super::{archive, keeper};
 use crate::storage::archive::Pieces;

@@ -2,8 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, within};
-use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
-use proofs::transaction::{BadTransaction, Transaction};
+use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, BadTransaction, Transaction};
 use proofs::{Epoch, Height, Round};
 
 use crate::ledger::BLOCK_WEIGHT_MAX;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::BlsSignature;
-use proofs::certificate::{Aggregate, BlockId, Vote};
+use proofs::certificate::{Aggregate, Vote};
 use proofs::codec::List;
-use proofs::committee::Seats;
 use proofs::fold::Fold;
 use proofs::identity::Signature;
-use proofs::{Epoch, Height, Round, Shard, Time};
+use proofs::seats::Seats;
+use proofs::{BlockId, Epoch, Height, Round, Shard, Time};
 
 use super::mempool::{Part, Taken};
 use super::shred::{PayloadId, Shred};

@@ -15,10 +15,11 @@ use proofs::bls::VotingSecret;
 use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::registry::{Broker, Peer, Registry, Voter};
 use proofs::row::Row;
 use proofs::run::Run;
+use proofs::settings::Settings;
 use proofs::table::{Cadence, Table};
 use proofs::tree::{Damaged, Rows};
 use proofs::{

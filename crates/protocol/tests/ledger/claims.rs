@@ -8,10 +8,10 @@ use proofs::claims::{
     Listing, Name, Party, Refusal, Resource, State, Take, Target,
 };
 use proofs::codec::List;
-use proofs::committee::Seats;
-use proofs::genesis::Settings;
 use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, Decree, Namespace, Sharing};
+use proofs::seats::Seats;
+use proofs::settings::Settings;
 use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, Protocol, Shards, Time};
 

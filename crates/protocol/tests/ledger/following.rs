@@ -3,8 +3,9 @@
 use fixtures::{Log, broker, damaged, found, peer};
 use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, Step};
 use proofs::codec::{decode, encode};
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::registry::{Decree, Peer, Registry};
+use proofs::settings::Settings;
 use proofs::{BrokerId, Genesis, Hash, Height, PeerKey, Shards};
 
 use crate::conflict;

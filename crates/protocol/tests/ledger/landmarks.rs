@@ -3,14 +3,15 @@
 use fixtures::{Log, card, found, secret, settings, voting};
 use harborline_protocol::seconding::Seconding;
 use harborline_protocol::wire::Advance;
-use proofs::bundle::{Bundle, Contents};
+use proofs::bundle::Contents;
 use proofs::codec::{List, decode, encode};
-use proofs::genesis::{Founding, Settings};
-use proofs::landmark::{self, Route};
+use proofs::genesis::Founding;
+use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Roster;
 use proofs::provenance::{Provenance, Witnesses};
-use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
+use proofs::registry::{Action, Bundle, Decree, Order, Refusal, Topic, Voter, cosigned_digest};
+use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{
     BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Genesis, Hash, Header, Height, PeerId, Writer,
@@ -23,7 +24,7 @@ const PERIOD: u64 = 24;
 /// By `broker`'s peer, with the witness key of this name, of the newest landmark.
 fn cosign(log: &Log, broker: u32, key: &str) -> SignedTransaction {
     let state = &log.block(log.tip.id.height.0 / PERIOD * PERIOD).state;
-    let digest = landmark::digest(log.genesis.id(), state.id, state.header().brokers);
+    let digest = cosigned_digest(log.genesis.id(), state.id, state.header().brokers);
     log.act(&format!("b{broker}.0"), Action::Cosign(state.id.height, voting(key).sign(&digest)))
 }
 
@@ -172,7 +173,7 @@ fn a_contact_that_hides_brokers_from_the_genesis_front_cannot_sign_a_landmark_al
     let mut forged = Log::new(genesis.clone());
     to_landmark(&mut forged);
     let (block, brokers) = (forged.tip.id, forged.tip.header().brokers);
-    let signature = voting("b10").sign(&landmark::digest(genesis.id(), block, brokers));
+    let signature = voting("b10").sign(&cosigned_digest(genesis.id(), block, brokers));
     let (no_drift, hops, signers) = (0u16, 1u8, (2u16, [0u8, 1 << 2]));
     let route: Route =
         decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();

@@ -11,18 +11,18 @@ use harborline_protocol::ledger::{Snapshot, State, Step};
 use proofs::bls::{BlsSignature, VotingSecret};
 use proofs::certificate::{Aggregate, Motion, Statement};
 use proofs::codec::{List, decode, encode};
-use proofs::committee::{SEATS, Seats};
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::pool::Pool;
 use proofs::registry::{
-    Action, Applicant, Broker, Card, Decree, Dropped, Lacks, Namespace, NewRoot, Order, Orders, Presence,
-    Registry, Report, Resolution, Sharing, Terms, Topic, Voter,
+    Action, Applicant, Beginning, Broker, Card, Decree, Dropped, Lacks, Namespace, NewRoot, Order, Orders,
+    Predecessor, Presence, Registry, Report, Resolution, Sharing, Terms, Topic, Voter, cosigned_digest,
 };
-use proofs::succession::{Beginning, Predecessor};
+use proofs::seats::{SEATS, Seats};
+use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{
     Address, BrokerId, CertifiedHeader, Epoch, Genesis, Hash, Height, PeerId, PeerKey, SealedHeader,
-    SecretKey, Shard, Shards, Time, Writer, landmark,
+    SecretKey, Shard, Shards, Time, Writer,
 };
 
 const BROKERS_MAX: u32 = 6;
@@ -243,7 +243,7 @@ impl Story<'_> {
         let height = settings.landmark_by(self.log.tip.id.height);
         let state = &self.log.block(Some(height.since(settings.origin)).filter(|nth| *nth > 0)?).state;
         let secret = self.keys.voting(self.registry().broker(broker)?.witness.as_ref()?.key.bytes())?;
-        let good = secret.sign(&landmark::digest(self.log.genesis.id(), state.id, state.header().brokers));
+        let good = secret.sign(&cosigned_digest(self.log.genesis.id(), state.id, state.header().brokers));
         let infinity = BlsSignature(std::array::from_fn(|at| if at == 0 { 0xc0 } else { 0 }));
         let signature = self.dice.of([good, good, good, infinity, BlsSignature::NONE, state.header().lot]);
         Some(Action::Cosign(Height(self.dice.about(height.0)), signature))

@@ -6,8 +6,8 @@ use fixtures::{Log, card, found, secret, settings};
 use harborline_protocol::ledger::{FoldCertificate, Opening, Payload};
 use proofs::codec::List;
 use proofs::fold::FoldResult;
-use proofs::genesis::Settings;
 use proofs::registry::{Action, Card, Decree, Deed, Order, Peer, Presence, Refusal, Registry};
+use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards, trie};
 
@@ -336,7 +336,7 @@ fn a_last_voter_retires_only_if_no_draw_can_leave_a_round_short_of_a_quorum() {
             let pool = proofs::pool::Pool::draw(federation, Epoch(2), seed, registry, &[]).unwrap();
             for committee in (1..=16).map(|round| pool.committee(proofs::Round(round))) {
                 let filled = committee.holders().iter().filter(|id| !pool.member(**id).is_empty()).count();
-                assert!(filled >= proofs::committee::QUORUM, "without {stake}, a round has {filled} seats");
+                assert!(filled >= proofs::seats::QUORUM, "without {stake}, a round has {filled} seats");
             }
         }
         has_retired

@@ -167,7 +167,7 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
 #[test]
 fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
     let mut log =
-        Log::new(found(&[(1, 3); 4], proofs::genesis::Settings { keepers_per_shard: 3, ..settings() }));
+        Log::new(found(&[(1, 3); 4], proofs::settings::Settings { keepers_per_shard: 3, ..settings() }));
     log.idle(1);
     let (registry, header, topic) = (&log.tip.registry, log.tip.header(), Topic::Keepers(Shard(2)));
     let keepers: Vec<_> = registry.keepers(Shard(2)).collect();

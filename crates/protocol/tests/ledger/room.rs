@@ -2,8 +2,8 @@
 
 use fixtures::{Log, found, settings};
 use proofs::Shards;
-use proofs::genesis::Settings;
 use proofs::outcome::Verdict;
+use proofs::settings::Settings;
 use proofs::table::{CUT_WEIGHT_MAX, CUTS_MAX};
 
 use crate::{COMMITTED, winners};

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use fixtures::{Log, card, found, settings};
 use proofs::codec::List;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::registry::{Action, Order, Registry};
+use proofs::settings::Settings;
 use proofs::{BrokerId, Epoch, Genesis, Hash, PeerId, Shard, Shards};
 
 use crate::snapshots::{archiving, with_snapshots};

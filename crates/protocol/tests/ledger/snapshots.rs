@@ -2,8 +2,9 @@
 
 use fixtures::{Log, found};
 use proofs::codec::List;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::registry::{Action, Orders, Report};
+use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{Genesis, Hash};
 

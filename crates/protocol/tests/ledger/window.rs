@@ -5,8 +5,8 @@ use std::sync::Arc;
 use fixtures::{Draft, Log, found, part};
 use harborline_protocol::ledger::{BLOCK_WEIGHT_MAX, Block, WINDOW_BYTES_MAX, weight};
 use proofs::codec::{decode, encode};
-use proofs::genesis::Settings;
 use proofs::outcome::Verdict;
+use proofs::settings::Settings;
 use proofs::transaction::{SignedTransaction, WRITES_MAX};
 
 fn full_size() -> Log {

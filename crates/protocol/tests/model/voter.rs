@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use harborline_protocol::agreement::Agreement;
-use proofs::certificate::{BlockId, Motion, Statement};
-use proofs::{Epoch, Hash, Height, Round};
+use proofs::certificate::{Motion, Statement};
+use proofs::{BlockId, Epoch, Hash, Height, Round};
 
 const GENESIS: BlockId = BlockId { height: Height(0), root: Hash::ZERO };
 

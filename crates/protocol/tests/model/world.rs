@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, RwLock};
 
-use proofs::certificate::{BlockId, Motion, Statement};
-use proofs::{Epoch, Round};
+use proofs::certificate::{Motion, Statement};
+use proofs::{BlockId, Epoch, Round};
 use stateright::{Model, Property};
 
 use crate::restore::Backup;

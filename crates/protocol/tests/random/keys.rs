@@ -6,18 +6,18 @@ use fixtures::{Contents, Dice, Draft, Log, STEWARD, found, secret, voting};
 use harborline_protocol::ledger::State;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
-use proofs::genesis::Settings;
 use proofs::outcome::{Denial, Verdict};
 use proofs::read::{ChangesProof, HistoryProof, HolderProof, KnownRuns, ListProof, ReadProof, Watched};
 use proofs::registry::{
     Action, Card, Decree, Namespace, Order, Orders, Registry, Report, Resolution, Sharing, Terms, Topic,
-    Voter,
+    Voter, cosigned_digest,
 };
 use proofs::row::Row;
+use proofs::settings::Settings;
 use proofs::transaction::{Basis, Offer, Part, Read, SignedTransaction, Write};
 use proofs::{
     BrokerId, CertifiedHeader, Epoch, Folder, Hash, Height, Key, PeerId, PeerKey, Position, Shard, Shards,
-    Time, Value, landmark,
+    Time, Value,
 };
 
 use crate::{Counts, Follower, again, search};
@@ -206,7 +206,7 @@ impl World {
                 let at = self.log.genesis.federation().settings.landmark_by(height);
                 let state = if at.0 == 0 { tip.clone() } else { self.log.block(at.0).state.clone() };
                 let broker = registry.find(&secret(&peer).peer_key()).map_or(0, |(_, peer)| peer.broker.0);
-                let digest = landmark::digest(federation, state.id, state.header().brokers);
+                let digest = cosigned_digest(federation, state.id, state.header().brokers);
                 (peer, Action::Cosign(at, voting(&format!("b{broker}")).sign(&digest)))
             }
             14..19 => {

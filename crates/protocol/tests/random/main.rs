@@ -13,8 +13,8 @@ use fixtures::{Dice, Log};
 use harborline_protocol::ledger::{Ran, Snapshot, Sources, State, Step};
 use proofs::body::Body;
 use proofs::codec::{decode, encode};
-use proofs::committee::Seats;
 use proofs::pieces::Gathered;
+use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Height};
 
 /// How often each kind of thing happened.

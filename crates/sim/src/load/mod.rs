@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use clap::builder::TypedValueParser;
 use client::{Booked, Booking, Error, Request};
-use proofs::committee::SEATS;
-use proofs::genesis::Settings;
+use proofs::seats::SEATS;
+use proofs::settings::Settings;
 use proofs::{Protocol, Shards};
 use protocol::liar::{Habits, Lie};
 use tokio::task::JoinSet;

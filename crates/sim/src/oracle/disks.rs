@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use proofs::certificate::{BlockId, Statement};
+use proofs::certificate::Statement;
 use proofs::pieces::{Gathered, Share};
-use proofs::{Height, Leaf};
+use proofs::{BlockId, Height, Leaf};
 use protocol::runtime::Disk;
 use protocol::storage::{Doubt, Record, Shelf, Shelved};
 

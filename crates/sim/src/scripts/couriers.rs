@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::{join_all, select};
-use proofs::bundle::Bundle;
 use proofs::codec::encoded_len;
+use proofs::registry::Bundle;
 use proofs::{Protocol, Shard};
 use protocol::liar::{Habits, Lie};
 

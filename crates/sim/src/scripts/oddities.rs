@@ -2,8 +2,8 @@
 //! other seeds.
 
 use proofs::codec::List;
-use proofs::committee::SEATS;
 use proofs::registry::{Action, Card, Order, Orders, Report, Voter};
+use proofs::seats::SEATS;
 use proofs::{BrokerId, Hash, SecretKey, Shard};
 
 use super::*;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use proofs::Epoch;
-use proofs::bundle::Bundle;
+use proofs::registry::Bundle;
 use protocol::wire::{Question, archive};
 use store::Store;
 

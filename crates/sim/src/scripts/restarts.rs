@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking};
-use proofs::bundle::Bundle;
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
-use proofs::registry::Order;
+use proofs::registry::{Bundle, Order};
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round};
 use protocol::runtime::Disk;
 use protocol::storage::{Doubt, Record};

@@ -2,8 +2,7 @@
 
 use std::cmp::Ordering;
 
-use proofs::lent::{Lent, LentRow};
-use proofs::row::Path;
+use proofs::row::{Lent, LentRow, Path};
 use proofs::trie::{PATH_BYTES_MAX, start_of};
 use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Writer};
 

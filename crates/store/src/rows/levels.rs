@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::BorshSerialize;
-use proofs::lent::Lent;
+use proofs::row::Lent;
 use proofs::trie::Span;
 
 use super::format::{Line, Paths, Place};

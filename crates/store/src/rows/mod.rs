@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofs::codec::{decode, encode};
-use proofs::lent::Lent;
+use proofs::row::Lent;
 use proofs::run::Run;
 use proofs::tree::{Damaged, Rows};
 use proofs::trie::{Span, start_of};

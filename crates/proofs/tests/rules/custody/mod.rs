@@ -4,9 +4,9 @@ mod rogues;
 mod world;
 
 use harborline_proofs::codec::List;
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::pieces::PIECES_NEEDED;
 use harborline_proofs::registry::{Action, Order, Orders, Post, Report};
+use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, Height, PeerId, Shard, Shards};
 
 use self::world::{Lies, World, usual};

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use harborline_proofs::codec::List;
-use harborline_proofs::genesis::Settings;
 use harborline_proofs::pieces::PIECES_NEEDED;
 use harborline_proofs::registry::{Action, Deed, Order, Orders, Report};
+use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, Hash, Height, PeerId, Shard, Shards};
 
 use super::world::{Lies, World};

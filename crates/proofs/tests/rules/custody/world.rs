@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use fixtures::{found, secret};
 use harborline_proofs::codec::List;
-use harborline_proofs::committee::Seats;
-use harborline_proofs::genesis::{Founding, Settings};
+use harborline_proofs::genesis::Founding;
 use harborline_proofs::registry::{
     Action, Card, Deed, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
 };
+use harborline_proofs::seats::Seats;
+use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, CertifiedHeader, Genesis, Hash, Height, Leaf, PeerId, Shard, Shards};
 
 /// What the liars say of the archive. They never make a snapshot, and always say that they have filled their shards.

@@ -11,9 +11,9 @@ use fixtures::claims::{dock, page};
 use fixtures::{Dice, Draft, Log, found, settings};
 use harborline_protocol::ledger::State;
 use proofs::claims::{Area, Claim, Entry, Hold, Limits, Old, Sheet, Tag, Target, View, Wish};
-use proofs::genesis::Settings;
 use proofs::outcome::Verdict;
 use proofs::row::Row;
+use proofs::settings::Settings;
 use proofs::{BrokerId, Key, Time};
 
 use crate::{Counts, Follower, again, search};

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::catch_up::UNWRITTEN_CHUNKS_MAX;
-use super::holding::{Holding, Stage};
-use super::job::Job;
-use super::snapshot::{Commission, Restored};
-use super::{Context, Effect};
+use super::{Holding, Stage, UNWRITTEN_CHUNKS_MAX};
+use crate::keeper::job::Job;
+use crate::keeper::snapshot::{Commission, Restored};
+use crate::keeper::{Context, Effect};
 use crate::runtime::{Tick, ms};
 use crate::wire::Message;
 use crate::wire::archive::Bookmark;

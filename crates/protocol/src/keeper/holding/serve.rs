@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofs::Height;
 use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::List;
 use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, ScanProof, View, Watched};
@@ -9,14 +10,14 @@ use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::Damaged;
-use proofs::{Height, PeerKey};
 
-use super::Context;
-use super::holding::{Holding, Stage};
-use super::versions::{Layered, Version};
+use super::{Holding, Stage};
+use crate::keeper::Context;
+use crate::keeper::context::Request;
+use crate::keeper::versions::{Layered, Version};
 use crate::runtime::{Tick, ms};
+use crate::wire::Cannot;
 use crate::wire::keeper::{Answer, At, Question, WATCH_PATIENCE};
-use crate::wire::{AskId, Cannot};
 
 /// A shard that is further than this behind the tip has not caught up.
 const LAG_MAX: u64 = 8;
@@ -30,13 +31,6 @@ pub const BULK_BYTES: usize = 2 << 20;
 /// Whether `chunk` is as large as an honest keeper makes one. Small ones could draw a copy out without end.
 pub fn is_ample(chunk: &ProvenChunk) -> bool {
     chunk.next.is_none() || chunk.rows.iter().map(Kept::bytes).sum::<usize>() >= BULK_BYTES
-}
-
-pub struct Request {
-    pub from: PeerKey,
-    pub id: AskId,
-    pub known: Height,
-    pub question: Question,
 }
 
 #[derive(Default)]

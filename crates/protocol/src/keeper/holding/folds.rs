@@ -10,11 +10,11 @@ use proofs::codec::encoded_len;
 use proofs::fold::Fold;
 use proofs::run::Link;
 
-use super::holding::{Holding, Stage};
-use super::job::Job;
-use super::{CARRIER_CREWS, Context, Effect};
+use super::{Holding, Stage};
 use crate::consensus::BLOCK_GAP;
 use crate::dissemination::SLOW_BYTES_A_SECOND;
+use crate::keeper::job::Job;
+use crate::keeper::{CARRIER_CREWS, Context, Effect};
 use crate::wire::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One

@@ -3,22 +3,28 @@
 //! A shard is served only from a tree whose root the seats have certified, through runs that lead to a certified
 //! entry. Whatever does not add up sends it back to the start.
 
+mod catch_up;
+mod folds;
+mod restore;
+mod serve;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::lent::Packed;
+use proofs::row::Packed;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::Damaged;
 use proofs::{Contact, Hash, Height};
 
-use super::catch_up::Search;
+use self::catch_up::Search;
+use self::folds::Turn;
+use self::serve::Waiting;
+pub use self::serve::is_ample;
 use super::chain::Chain;
 use super::disk::{Mark, Save};
-use super::folds::Turn;
 use super::job::{Errand, Finding, Spell};
-use super::serve::Waiting;
 use super::versions::Versions;
 use super::{Context, HEIGHTS_SERVED, Progress};
 use crate::runtime::{Tick, ms};
@@ -39,6 +45,8 @@ const UNSAVED_BYTES_MAX: usize = 256 << 10;
 const WATCHED_BLOCKS: u64 = 32;
 /// A run is seldom opened once its fold is this many blocks old.
 const OPEN_BLOCKS: u64 = 8;
+
+pub const UNWRITTEN_CHUNKS_MAX: usize = 2;
 
 pub enum Stage {
     /// The disk is to be read, no sooner than `at`.

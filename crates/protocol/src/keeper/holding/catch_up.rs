@@ -12,11 +12,11 @@ use proofs::chunk::ProvenChunk;
 use proofs::run::{Link, Run};
 use proofs::{Hash, Key, PeerKey};
 
-use super::Context;
-use super::chain::AHEAD_MAX;
-use super::holding::{Holding, REPLAY_RUNS, Stage};
 use super::restore::Restoring;
 use super::serve::{BULK_BYTES, is_ample};
+use super::{Holding, REPLAY_RUNS, Stage, UNWRITTEN_CHUNKS_MAX};
+use crate::keeper::Context;
+use crate::keeper::chain::AHEAD_MAX;
 use crate::runtime::{Tick, ms};
 use crate::wire::AskId;
 use crate::wire::keeper::{Answer, Question};
@@ -33,7 +33,6 @@ const COPIES_MAX: usize = 3;
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
-pub const UNWRITTEN_CHUNKS_MAX: usize = 2;
 
 #[derive(Default)]
 pub struct Search {

@@ -1,11 +1,15 @@
 //! A key's newest write, and the place and the leaf that a trie gives it.
 
+mod lent;
+
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use self::lent::Contents;
+pub(crate) use self::lent::take_short;
+pub use self::lent::{Lent, LentRow, Packed};
 use crate::codec::{List, decode, encode};
-use crate::lent::{Contents, Lent, LentRow};
 use crate::trie::{Hashed, Span};
 use crate::{Folder, Hash, Height, Key, Position, Value, Writer};
 
