@@ -448,14 +448,13 @@ fn origin(cx: &mut Context<impl Host>, bundle: Bundle) -> Contact {
     member.unwrap_or_else(|| cx.some_member())
 }
 
-#[cfg(target_os = "linux")]
-
 /// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.
 pub(super) fn lately(cx: &Context<impl Host>) -> Height {
     let tip = cx.chain.tip().height;
     tip.minus(tip.0 % 256 + 2)
 }
 
+#[cfg(target_os = "linux")]
 #[cfg(test)]
 mod tests {
     use std::io;
