@@ -11,14 +11,13 @@ use std::time::Duration;
 use futures::future::FusedFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use proofs::certificate::BlockId;
 use proofs::committee::Committee;
-use proofs::genesis::Settings;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::{BadProof, CertifiedHeader, Epoch, Height};
+use proofs::settings::Settings;
+use proofs::{BadProof, BlockId, CertifiedHeader, Epoch, Height};
 use protocol::archive::Part;
-use protocol::message::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Question};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::Pace;

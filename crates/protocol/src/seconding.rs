@@ -10,12 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::certificate::BlockId;
-use proofs::committee::QUORUM;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Contact, Epoch, PeerKey, Round};
+use proofs::seats::QUORUM;
+use proofs::{BlockId, CertifiedHeader, Contact, Epoch, PeerKey, Round};
 
-use crate::message::Advance;
+use crate::wire::Advance;
 
 /// How long those who are asked get to answer.
 pub const PATIENCE: Duration = Duration::from_millis(1500);

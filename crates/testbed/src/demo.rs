@@ -11,7 +11,7 @@ use home::Home;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use operator::signals::Signals;
-use proofs::committee::{QUORUM, SEATS};
+use proofs::seats::{QUORUM, SEATS};
 use proofs::{Hash, Height, SecretKey};
 
 use crate::dev::{self, Federation};

@@ -13,7 +13,7 @@ use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{Epoch, PeerKey, codec};
 use protocol::Stored;
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
 use tokio::time::sleep;
 
 use super::enrolment::Enrolment;

@@ -8,10 +8,10 @@ use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use gateway::shapes::Status;
 use home::Home;
-use proofs::genesis::Settings;
 use proofs::registry::{Entry, Order, Refusal, Topic, Vault};
+use proofs::settings::Settings;
 use proofs::{Epoch, Height, PeerId, PeerKey, Shard};
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -201,8 +201,8 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
 mod tests {
     use fixtures::{Log, secret};
     use proofs::pieces::Share;
-    use protocol::effect::Disk;
-    use protocol::record::Shelved;
+    use protocol::runtime::Disk;
+    use protocol::storage::Shelved;
     use store::{Directory, Store};
 
     use super::*;

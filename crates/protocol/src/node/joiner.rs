@@ -12,18 +12,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
+use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
 
-use super::{Context, Done, Finished};
-use crate::archive::{self, View};
-use crate::chain::QUIET_MAX;
-use crate::effect::{Effect, Urgency};
-use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use super::{Done, Finished};
+use crate::archive::View;
+use crate::runtime::{Context, Effect, QUIET_MAX, Tick, Urgency, ms};
 use crate::seconding::{self, Seconding};
-use crate::time::{Tick, ms};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question, archive};
 
 pub const JOIN_ASK: AskId = AskId(4);
 pub const SECOND_ASK: AskId = AskId(5);

@@ -21,7 +21,7 @@ pub(crate) use operator::list::{self, Listed, homes, peer_home, writer};
 pub(crate) use operator::ports::{self, Claims};
 use operator::signals::Signals;
 use proofs::{BrokerId, Genesis, Height};
-use protocol::resume::Doubt;
+use protocol::storage::Doubt;
 
 pub use self::grow::Grower;
 use self::process::Processes;

@@ -10,7 +10,7 @@ use gateway::shapes::Status;
 use home::{Home, write_private};
 use operator::import::Source;
 use operator::remote::Remote;
-use proofs::genesis::Settings;
+use proofs::settings::Settings;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Args;

@@ -7,19 +7,20 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
-use proofs::bundle::{Bundle, Contents};
+use proofs::bundle::Contents;
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Order, Terms, Topic};
+use proofs::registry::{Action, Bundle, Decree, Order, Terms, Topic, cosigned_digest};
 use proofs::transaction::Offer;
-use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
-use protocol::archive::{self, Parcel, Volume};
+use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
-use protocol::mempool::{Part, Taken};
-use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
-use protocol::seat::Proposal;
-use protocol::time::{Now, Tick, ms};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::storage::archive::Volume;
+use protocol::wire::archive::Parcel;
+use protocol::wire::{
+    Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Submission, Taken, TurnedBack, archive,
+};
 use protocol::{Effect, Effects, Node};
 use store::{Simulated, Store};
 
@@ -238,7 +239,7 @@ fn about_the_registry() -> Vec<Message> {
     log.add(&acts[4..]);
     log.idle(23);
     let closing = log.tip.clone();
-    let digest = landmark::digest(id, closing.id, closing.header().brokers);
+    let digest = cosigned_digest(id, closing.id, closing.header().brokers);
     let cosign = |broker| Action::Cosign(closing.id.height, voting(&format!("b{broker}")).sign(&digest));
     acts.extend((0..3).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker))));
     log.add(&acts[5..]);
@@ -318,7 +319,7 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
-        SeatMessage::Abstaining { epoch, doubt: protocol::resume::Doubt::Copied },
+        SeatMessage::Abstaining { epoch, doubt: protocol::storage::Doubt::Copied },
     ];
     let submission = Submission { transaction, insist: true };
     let others = [

@@ -13,18 +13,19 @@ use std::time::Duration;
 use client::Client;
 use futures::future::join_all;
 use proofs::bls::VotingSecret;
-use proofs::certificate::BlockId;
 use proofs::codec::List;
-use proofs::committee::SEATS;
-use proofs::genesis::Settings;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::registry::{Action, Card, Decree, Order, Orders, Presence, Report, Resolution, Voter};
+use proofs::seats::SEATS;
+use proofs::settings::Settings;
 use proofs::transaction::Offer;
-use proofs::{BrokerId, CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, SealedHeader, SecretKey, Shards};
+use proofs::{
+    BlockId, BrokerId, CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, SealedHeader, SecretKey, Shards,
+};
 use protocol::liar::{Habits, Lie};
-use protocol::message::{Message, Submission};
-use protocol::record::Shelf;
+use protocol::storage::Shelf;
+use protocol::wire::{Message, Submission};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -591,7 +592,7 @@ impl Shelf for Bare {
         self.keeps(block.height).and_then(|()| self.0.share(block))
     }
 
-    fn archive(&self) -> &dyn protocol::archive::Disk {
+    fn archive(&self) -> &dyn protocol::storage::archive::Disk {
         self.0.archive()
     }
 }

@@ -12,9 +12,10 @@ use operator::members::join::Newcomer;
 use operator::members::root::Keys;
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::identity::Signature;
 use proofs::registry::{Broker, Name, Namespace, Peer, Sharing, Voter};
+use proofs::settings::Settings;
 use proofs::{BrokerId, FederationId, Genesis, Hash, Shards};
 
 use super::import::Origin;

@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use proofs::certificate::{BlockId, Statement};
+use proofs::certificate::Statement;
 use proofs::pieces::{Gathered, Share};
-use proofs::{Height, Leaf};
-use protocol::effect::Disk;
-use protocol::record::{Record, Shelf, Shelved};
-use protocol::resume::Doubt;
+use proofs::{BlockId, Height, Leaf};
+use protocol::runtime::Disk;
+use protocol::storage::{Doubt, Record, Shelf, Shelved};
 
 use super::Oracle;
 use crate::network::Place;

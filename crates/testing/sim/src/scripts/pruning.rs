@@ -3,9 +3,8 @@
 use std::rc::Rc;
 
 use proofs::Epoch;
-use proofs::bundle::Bundle;
-use protocol::archive;
-use protocol::message::Question;
+use proofs::registry::Bundle;
+use protocol::wire::{Question, archive};
 use store::Store;
 
 use super::*;

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::catch_up::UNWRITTEN_CHUNKS_MAX;
-use super::holding::{Holding, Stage};
-use super::job::Job;
-use super::{Context, Effect};
-use crate::archive::{Bookmark, Commission, Restored};
-use crate::message::Message;
-use crate::time::{Tick, ms};
+use super::{Holding, Stage, UNWRITTEN_CHUNKS_MAX};
+use crate::keeper::job::Job;
+use crate::keeper::snapshot::{Commission, Restored};
+use crate::keeper::{Context, Effect};
+use crate::runtime::{Tick, ms};
+use crate::wire::Message;
+use crate::wire::archive::Bookmark;
 
 /// A shard that is no further behind than this is better filled from the blocks.
 const NEAR_BLOCKS: u64 = 256;
