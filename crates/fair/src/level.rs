@@ -33,8 +33,9 @@ pub trait Node: Default {
     fn divide(&self, path: Self::Path, shares: &[u32], total: usize) -> usize;
     fn push(&mut self, path: Self::Path, shares: &[u32], end: End, queued: Queued<Self::Item>);
     fn pop(&mut self) -> Option<(Self::Path, Queued<Self::Item>)>;
-    fn evict(&mut self) -> Option<(Self::Path, Queued<Self::Item>)>;
-    fn remove(&mut self, path: Self::Path) -> VecDeque<Queued<Self::Item>>;
+    fn heaviest(&self) -> Option<Self::Path>;
+    /// Changes the items of one key, if it has any.
+    fn edit<R>(&mut self, path: Self::Path, edit: impl FnOnce(&mut Fifo<Self::Item>) -> R) -> Option<R>;
 }
 
 pub struct Fifo<T> {
@@ -49,14 +50,26 @@ impl<T> Default for Fifo<T> {
 }
 
 impl<T> Fifo<T> {
-    fn take(&mut self, end: End) -> Option<((), Queued<T>)> {
-        let queued = if end == End::Front { self.items.pop_front() } else { self.items.pop_back() }?;
+    pub fn take_all(&mut self) -> VecDeque<Queued<T>> {
+        std::mem::take(self).items
+    }
+
+    pub fn take_newest(&mut self) -> Option<Queued<T>> {
+        self.take(self.items.len().checked_sub(1)?)
+    }
+
+    pub fn take_first(&mut self, wanted: impl Fn(&T) -> bool) -> Option<Queued<T>> {
+        self.take(self.items.iter().position(|queued| wanted(&queued.item))?)
+    }
+
+    fn take(&mut self, index: usize) -> Option<Queued<T>> {
+        let queued = self.items.remove(index)?;
         self.weight -= queued.weight;
         // Otherwise each key in turn could fill the queue, and then keep that memory with one item.
         if self.items.capacity() > 4 * (self.items.len() + 1) {
             self.items.shrink_to(2 * self.items.len());
         }
-        Some(((), queued))
+        Some(queued)
     }
 }
 
@@ -86,15 +99,15 @@ impl<T> Node for Fifo<T> {
     }
 
     fn pop(&mut self) -> Option<((), Queued<T>)> {
-        self.take(End::Front)
+        Some(((), self.take(0)?))
     }
 
-    fn evict(&mut self) -> Option<((), Queued<T>)> {
-        self.take(End::Back)
+    fn heaviest(&self) -> Option<()> {
+        Some(())
     }
 
-    fn remove(&mut self, (): ()) -> VecDeque<Queued<T>> {
-        std::mem::take(self).items
+    fn edit<R>(&mut self, (): (), edit: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        Some(edit(self))
     }
 }
 
@@ -280,14 +293,12 @@ impl<K: Ord + Copy, N: Node> Node for Level<K, N> {
         self.serve(self.winners()?.next)
     }
 
-    fn evict(&mut self) -> Option<Taken<K, N>> {
-        let index = self.winners()?.heaviest;
-        let name = self.children[index].name;
-        self.change(index, N::evict).map(|(path, queued)| ((name, path), queued))
+    fn heaviest(&self) -> Option<Self::Path> {
+        let child = &self.children[self.winners()?.heaviest];
+        Some((child.name, child.node.heaviest()?))
     }
 
-    fn remove(&mut self, (name, path): Self::Path) -> VecDeque<Queued<N::Item>> {
-        let index = self.indexes.get(&name).copied();
-        index.map(|index| self.change(index, |node| node.remove(path))).unwrap_or_default()
+    fn edit<R>(&mut self, (name, path): Self::Path, edit: impl FnOnce(&mut Fifo<N::Item>) -> R) -> Option<R> {
+        self.change(*self.indexes.get(&name)?, |node| node.edit(path, edit))
     }
 }

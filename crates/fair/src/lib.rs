@@ -101,9 +101,15 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
         std::iter::from_fn(|| if self.weight() > capacity { self.evict() } else { None }).collect()
     }
 
-    /// Removes the newest item of the heaviest sender. Among equally heavy siblings, the one with the oldest item loses.
+    /// The heaviest key of the heaviest broker of the heaviest class. Among equals, the one with the oldest item.
+    pub fn heaviest(&self) -> Option<(C, B, K)> {
+        self.classes.heaviest().map(sender)
+    }
+
+    /// Removes the newest item of the [heaviest](Self::heaviest) sender.
     pub fn evict(&mut self) -> Option<Entry<(C, B, K), T>> {
-        self.classes.evict().map(|taken| self.left(taken))
+        let path = self.classes.heaviest()?;
+        self.classes.edit(path, Fifo::take_newest)?.map(|queued| self.left((path, queued)))
     }
 
     /// Removes the item whose turn has come.
@@ -131,7 +137,16 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
     /// Removes all of `sender`'s items, in order.
     pub fn remove(&mut self, sender: &(C, B, K)) -> Vec<Entry<(C, B, K), T>> {
         let path = path(*sender);
-        self.classes.remove(path).into_iter().map(|queued| self.left((path, queued))).collect()
+        let all = self.classes.edit(path, Fifo::take_all).unwrap_or_default();
+        all.into_iter().map(|queued| self.left((path, queued))).collect()
+    }
+
+    /// Removes the first of `sender`'s items that is `wanted`. This looks through that sender's items in order.
+    pub fn remove_first(&mut self, sender: &(C, B, K), wanted: impl Fn(&T) -> bool) -> Option<T> {
+        let path = path(*sender);
+        self.classes
+            .edit(path, |items| items.take_first(wanted))?
+            .map(|queued| self.left((path, queued)).item)
     }
 
     /// The item that [`Self::pop`] would return, and its sender.

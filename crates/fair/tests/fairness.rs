@@ -15,6 +15,7 @@ enum Step {
     PopAmong(u8),
     Evict,
     Remove(Sender),
+    RemoveNth(usize),
 }
 
 fn sender() -> impl Strategy<Value = Sender> {
@@ -28,6 +29,7 @@ fn step() -> impl Strategy<Value = Step> {
         3 => Just(Step::Pop),
         1 => (0..3u8).prop_map(Step::PopAmong),
         1 => Just(Step::Evict),
+        1 => (0..40usize).prop_map(Step::RemoveNth),
         1 => sender().prop_map(Step::Remove),
     ]
 }
@@ -72,6 +74,12 @@ proptest! {
                     let removed = queue.remove(&sender);
                     prop_assert_eq!(queue.oldest_of(&sender), None);
                     removed
+                }
+                Step::RemoveNth(nth) if nth >= list.len() => continue,
+                Step::RemoveNth(nth) => {
+                    let Entry { sender, item, .. } = list.remove(nth);
+                    prop_assert_eq!(queue.remove_first(&sender, |other| *other == item), Some(item));
+                    Vec::new()
                 }
                 Step::Evict => {
                     let Some(evicted) = queue.evict() else { continue };

@@ -11,7 +11,7 @@ const LAYERS: [&[&str]; 7] = [
     &["peer", "client"],
     &["store", "links", "fixtures"],
     &["protocol"],
-    &["proofs"],
+    &["fair", "proofs"],
 ];
 
 /// Clocks, sockets, disks, threads and the system's randomness. One of these would keep a seed from replaying a run.
@@ -73,7 +73,7 @@ fn crates_depend_only_downward() {
 
 #[test]
 fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
-    for name in ["protocol", "proofs"] {
+    for name in ["protocol", "proofs", "fair"] {
         assert!(!dependencies(name).iter().any(|used| IMPURE.contains(&used.as_str())), "{name}");
         for path in sources(&crates().join(name).join("src")) {
             let text = fs::read_to_string(&path).unwrap();

@@ -6,6 +6,7 @@
 pub mod bls;
 pub mod body;
 pub mod bundle;
+pub mod caller;
 pub mod certificate;
 pub mod chunk;
 pub mod claims;

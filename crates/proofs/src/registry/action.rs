@@ -245,6 +245,12 @@ impl Terms {
     }
 }
 
+impl Invitation {
+    pub fn is_signed(&self, federation: FederationId) -> bool {
+        self.root.signed(&self.terms.digest(federation), &self.signature)
+    }
+}
+
 impl Resolution {
     fn applicants(&self) -> impl Iterator<Item = &Applicant> {
         self.decrees

@@ -98,17 +98,21 @@ impl Registry {
 
     /// The broker that stands behind a transaction, whether or not that will commit.
     pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>, now: Time) -> Option<BrokerId> {
-        let (broker, root) = match action {
-            Some(Action::Order { broker, .. }) => (*broker, *signer),
+        match action {
+            Some(Action::Order { broker, .. }) => self.is_root(*broker, signer).then_some(*broker),
             // Anyone can copy an invitation out of the log.
-            Some(Action::Join(Invitation { terms, root, .. }, _)) if terms.key == *signer => {
-                // Whoever has had a code keeps it.
-                let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
-                (!is_spent && now < terms.expires).then_some((terms.broker, *root))?
+            Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => {
+                self.inviter(invitation, now)
             }
-            _ => return self.index.keys.get(signer).map(|(writer, _)| writer.broker),
-        };
-        self.is_root(broker, &root).then_some(broker)
+            _ => self.index.keys.get(signer).map(|(writer, _)| writer.broker),
+        }
+    }
+
+    /// The broker that `invitation` can still enrol a peer of. Its signature is not looked at.
+    pub fn inviter(&self, Invitation { terms, root, .. }: &Invitation, now: Time) -> Option<BrokerId> {
+        // Whoever has had a code keeps it.
+        let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
+        (!is_spent && now < terms.expires && self.is_root(terms.broker, root)).then_some(terms.broker)
     }
 
     /// Whether these are of the root keys of over two-thirds of the stake. Their signatures are not looked at.

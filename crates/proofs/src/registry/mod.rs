@@ -10,6 +10,7 @@ mod bars;
 mod closing;
 mod column;
 mod enact;
+mod enrolment;
 mod excerpt;
 mod index;
 mod keepers;
@@ -36,6 +37,7 @@ pub use self::action::{
 };
 pub(crate) use self::column::Column;
 pub use self::enact::Draft;
+pub use self::enrolment::{EnrolmentClaim, EnrolmentProof};
 pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
 pub use self::lacks::{Lacks, Missing};
