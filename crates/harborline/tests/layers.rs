@@ -15,7 +15,7 @@ const LAYERS: [&[&str]; 11] = [
     &["peer", "client"],
     &["store", "links", "fixtures"],
     &["protocol"],
-    &["proofs"],
+    &["fair", "proofs"],
 ];
 
 /// Clocks, sockets, disks, threads and the system's randomness. One of these would keep a seed from replaying a run.
@@ -77,7 +77,7 @@ fn crates_depend_only_downward() {
 
 #[test]
 fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
-    for name in ["protocol", "proofs"] {
+    for name in ["protocol", "proofs", "fair"] {
         assert!(
             !dependencies(&crates().join(name)).iter().any(|used| IMPURE.contains(&used.as_str())),
             "{name}"
