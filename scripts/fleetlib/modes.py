@@ -38,6 +38,11 @@ def spans(args: argparse.Namespace) -> list[float]:
     return list(itertools.accumulate(lengths))
 
 
+def calm_until(usual: float, start: float) -> float:
+    """The last of the usual load is not measured, since the trouble that follows may catch those requests."""
+    return usual + 0.6 * (start - usual)
+
+
 def steady(scene: Scene, args: argparse.Namespace, rate: float) -> Summary:
     start, end = args.warm_up, args.warm_up + args.seconds
     ops = scene.offer(rate, 0, end + 1)
@@ -103,7 +108,7 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
             "served": waits([each for each in during if each["result"] in SERVED]),
             "refusals": {"count": len(refused)} | percentiles(refusals_ms),
             "mb_at_start_middle_end": [round(sum(each.megabytes.values())) for each in scene.censuses.values()],
-            "before": waits(scene.due(ops, usual, start)),
+            "before": waits(scene.due(ops, usual, calm_until(usual, start))),
             "after": waits(scene.due(ops, recovered)),
             "during": scene.spent(start, end).totals() | scene.spent(start, end).traffic(),
         }
@@ -116,7 +121,7 @@ def stall(scene: Scene, args: argparse.Namespace, rate: float) -> Summary:
     ops = scene.offer(rate, 0, last)
     warm_up(scene, ops, scene.brokers, usual)
     # Counting takes time, so it keeps clear of the moments at which members are paused and resumed.
-    ahead, early, late = start - args.usual_seconds * 0.4, start + args.seconds * 0.1, end - args.seconds * 0.2
+    ahead, early, late = calm_until(usual, start), start + args.seconds * 0.1, end - args.seconds * 0.2
     scene.count_at(usual, ahead, early, late)
     moments: list[float] = []
     scene.at(start, lambda: scene.pause(scene.censuses[ahead].members()[::2]))
@@ -133,7 +138,6 @@ def stall(scene: Scene, args: argparse.Namespace, rate: float) -> Summary:
         return {
             "paused_seconds": round(moments[1] - moments[0], 1),
             "traffic_against_before": {name: ratio(now, usual_traffic[name]) for name, now in during.traffic().items()},
-            # Later requests may have been caught by the stall.
             "before": waits(scene.due(ops, usual, ahead)),
             "after": waits(scene.due(ops, recovered)),
             "results": waits(scene.due(ops, start, end))["results"],
@@ -161,7 +165,7 @@ def flood(scene: Scene, args: argparse.Namespace, rate: float, flood_rate: float
         return {"disks_mb_per_s": round(sum(rates), 3), "disk_mb_per_s_max": round(max(rates), 3)}
 
     def summary() -> Figures:
-        before, during = waits(scene.due(ops, usual, start)), waits(scene.due(ops, start, end))
+        before, during = waits(scene.due(ops, usual, calm_until(usual, start))), waits(scene.due(ops, start, end))
         return {
             "p99_against_before": ratio(during["p99_ms"], before["p99_ms"]),
             "before": before | growth(0),
@@ -179,7 +183,7 @@ def share(scene: Scene, args: argparse.Namespace) -> Summary:
     scene.offer(rate, 0, switch, scene.owners)
     ops = scene.offer(rate, switch, end + 1)
     warm_up(scene, ops, scene.brokers, start)
-    ahead = switch - args.usual_seconds * 0.2
+    ahead = calm_until(usual, switch)
     scene.count_at(usual, ahead, start, end)
 
     def summary() -> Figures:

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, join, stream};
 use parking_lot::Mutex;
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
+use proofs::registry::Bundle;
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
-use protocol::message::{Answer, Question};
+use protocol::wire::{Answer, Question};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 

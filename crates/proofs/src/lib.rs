@@ -6,7 +6,9 @@
 pub mod bls;
 pub mod body;
 pub mod bundle;
+pub mod caller;
 pub mod certificate;
+mod certified;
 pub mod chunk;
 pub mod claims;
 pub mod codec;
@@ -23,7 +25,6 @@ mod key;
 pub mod landmark;
 pub mod lanes;
 pub mod legacy;
-pub mod lent;
 pub mod log;
 pub mod memo;
 mod numbers;
@@ -36,6 +37,8 @@ pub mod read;
 pub mod registry;
 pub mod row;
 pub mod run;
+pub mod seats;
+pub mod settings;
 pub mod sort;
 pub mod succession;
 pub mod table;
@@ -45,12 +48,14 @@ pub mod trie;
 mod twig;
 pub mod version;
 
-pub use genesis::{Federation, Genesis};
+pub use certified::{CertifiedHeader, Descendant, SealedHeader};
+pub use genesis::Genesis;
 pub use hash::{FederationId, Hash};
-pub use header::{CertifiedHeader, Descendant, Header, Leaf, SealedHeader};
+pub use header::{BlockId, Header, Leaf};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
 pub use numbers::{BrokerId, Epoch, Generation, Height, PeerId, Position, Round, Shard, Time, Writer};
+pub use settings::Federation;
 pub use version::Protocol;
 
 /// Why a proof was rejected. Whoever sent it is lying, or belongs to another federation.

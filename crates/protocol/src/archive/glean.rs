@@ -11,19 +11,20 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofs::codec::encode;
-use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered, Share};
-use proofs::registry::{Missing, PostId};
-use proofs::{CertifiedHeader, Height, PeerKey};
+use proofs::registry::Missing;
+use proofs::seats::Seats;
+use proofs::{CertifiedHeader, Height};
 
-use super::Tools;
 use super::canvass::PACE;
-use super::disk::{Disk, Page, Volume, check_room, gleaned};
+use super::disk::{check_room, gleaned};
 use super::fetch::Shown;
-use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
-use crate::node::Context;
-use crate::time::{Tick, ms};
+use super::job::{Lack, Pass, Step, UNSYNCED_BYTES_MAX, Work};
+use super::view::Forerunner;
+use super::{Host, Tools};
+use crate::runtime::{Context, Tick, ms};
+use crate::storage::archive::{Disk, Page, Volume};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// Before those that were missed are sought again.
@@ -47,30 +48,8 @@ pub struct Gleaning {
     passed: Option<Pass>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Lack {
-    height: Height,
-    has_header: bool,
-}
-
 pub fn missing<'a>(lacking: impl IntoIterator<Item = &'a Lack>) -> Missing {
     Missing::of(lacking.into_iter().map(|lack| (lack.height, lack.has_header)))
-}
-
-/// How a pass ended.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Pass {
-    pub missing: Missing,
-    /// The relieved posts whose holders have answered that they have none of that.
-    pub disclaimed: BTreeSet<PostId>,
-}
-
-/// A relieved post whose word the log awaits from this peer.
-pub struct Forerunner {
-    pub id: PostId,
-    pub places: Seats,
-    /// Its pieces may be with any of these.
-    pub keys: Vec<PeerKey>,
 }
 
 impl Forerunner {
@@ -93,7 +72,7 @@ impl Gleaning {
     /// The next job, if one can be started. If that fails, this must be begun anew.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl Host>,
         tools: &mut Tools,
         forerunners: impl FnOnce() -> Vec<Forerunner>,
     ) -> Option<Work> {
@@ -205,21 +184,23 @@ pub(super) mod tests {
     use std::sync::{Arc, Mutex};
 
     use fixtures::{recovered, secret};
-    use proofs::bundle::Bundle;
-    use proofs::certificate::BlockId;
+    use proofs::BlockId;
     use proofs::codec::{List, decode};
-    use proofs::committee::SEATS;
     use proofs::pieces::PIECES_NEEDED;
     use proofs::pool::Roster;
+    use proofs::registry::Bundle;
+    use proofs::seats::SEATS;
     use proofs::{Epoch, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
-    use crate::chain::{Chain, Stored};
-    use crate::effect::{Effect, Effects};
-    use crate::message::{Answer, Cannot, Message, Question};
-    use crate::node::Me;
-    use crate::record::Shelf;
-    use crate::time::Now;
+    use crate::Node;
+    use crate::Stored;
+    use crate::runtime::Chain;
+    use crate::runtime::Me;
+    use crate::runtime::Now;
+    use crate::runtime::{Effect, Effects};
+    use crate::storage::Shelf;
+    use crate::wire::{Answer, Cannot, Message, Question};
 
     const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
 
@@ -324,7 +305,7 @@ pub(super) mod tests {
     ) -> (bool, Vec<Pass>) {
         let ((genesis, leaf, coded), disk) = (recovered(members, blocks), Arc::new(OnePage::default()));
         assert_eq!(genesis.pool().members().len(), members);
-        let (secret, out) = (secret("archivist"), &mut Effects::default());
+        let (secret, out) = (secret("archivist"), &mut Effects::<Node>::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
         let chain = &mut Chain::start(Tick::default(), key, stored, Height(0), out);
         let (voting, serving, favours, options) = Default::default();
@@ -422,8 +403,8 @@ pub(super) mod tests {
     /// What a holder with that `disk` says when it is asked for the block.
     fn answer_from(disk: OnePage) -> Answer {
         let (genesis, leaf, _) = recovered(8, 1);
-        let question = super::super::Question::Former { block: leaf.id(), with_pieces: true };
-        let answer = super::super::disk::answer(&Stored::new(&genesis, Arc::new(disk)), question);
+        let question = crate::wire::archive::Question::Former { block: leaf.id(), with_pieces: true };
+        let answer = super::super::answer(&Stored::new(&genesis, Arc::new(disk)), question);
         answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
     }
 

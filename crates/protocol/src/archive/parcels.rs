@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofs::PeerKey;
-use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode, encoded_len};
+use proofs::registry::Bundle;
 
-use super::{Parcel, Pieces, Volume};
-use crate::time::{Tick, ms};
+use crate::runtime::{Tick, ms};
+use crate::storage::archive::{Pieces, Volume};
+use crate::wire::archive::Parcel;
 
 const PARCELS_MAX: usize = 1024;
 const WAIT: Duration = ms(10_000);

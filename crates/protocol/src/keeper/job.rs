@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use proofs::codec::encoded_len;
 use proofs::fold::Fold;
-use proofs::lent::Packed;
-use proofs::row::{Kept, Path};
+use proofs::row::{Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::{self, Changed, Damaged, Tree};
@@ -13,8 +12,8 @@ use proofs::trie::Span;
 use proofs::{Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
+use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
-use crate::archive::Commission;
 
 /// A fold takes in more than one cut only while it stays this small, since its carrier sends it 80 times.
 const LONG_FOLD_BYTES_MAX: usize = 2 << 20;

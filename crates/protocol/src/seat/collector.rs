@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofs::Round;
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, Certificate, Evidence, Motion, Statement, Vote};
-use proofs::committee::{Committee, Seats};
+use proofs::committee::Committee;
 use proofs::pool::MemberId;
+use proofs::seats::Seats;
 
-use super::Done;
-use crate::effect::{Effects, Urgency};
+use super::{Done, Host};
+use crate::runtime::{Effects, Urgency};
 
 /// So many votes are checked together, ahead of the count.
 const EARLY_VOTES: usize = 24;
@@ -56,7 +57,7 @@ impl Collector {
         committee: impl FnOnce() -> Committee,
         voter: MemberId,
         vote: Vote,
-        out: &mut Effects,
+        out: &mut Effects<impl Host>,
     ) -> Option<Evidence> {
         let Statement { round, motion, .. } = vote.statement;
         let ballot = self.ballots.entry(round).or_insert_with(|| Ballot {
@@ -87,7 +88,7 @@ impl Collector {
         None
     }
 
-    pub fn counted(&mut self, counted: &Counted, out: &mut Effects) {
+    pub fn counted(&mut self, counted: &Counted, out: &mut Effects<impl Host>) {
         self.shunned.extend(&counted.spoilers);
         let Some(ballot) = self.ballots.get_mut(&counted.statement.round) else { return };
         let motion = counted.statement.motion;
@@ -135,7 +136,7 @@ impl Collector {
 }
 
 impl Ballot {
-    fn count(&mut self, statement: Statement, out: &mut Effects) {
+    fn count(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let motion = statement.motion;
         if self.closed.contains(&motion) {
             return;
@@ -147,7 +148,7 @@ impl Ballot {
         }
     }
 
-    fn check_early(&mut self, statement: Statement, out: &mut Effects) {
+    fn check_early(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let checked = self.unchecked.remove(&statement.motion).unwrap_or_default();
         let committee = self.committee.clone();
         out.work(Urgency::Now, move || {
@@ -166,7 +167,7 @@ impl Ballot {
     }
 
     /// Tries for a certificate, and otherwise finds who spoiled it.
-    fn add_up(&mut self, statement: Statement, out: &mut Effects) {
+    fn add_up(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
         let (motion, committee) = (statement.motion, self.committee.clone());
         self.unchecked.remove(&motion);
         self.closed.insert(motion);
@@ -221,8 +222,9 @@ mod tests {
     use proofs::Epoch;
 
     use super::*;
-    use crate::effect::Effect;
+    use crate::Node;
     use crate::node::Finished;
+    use crate::runtime::Effect;
 
     #[test]
     fn liars_whose_errors_cancel_in_an_early_check_get_no_honest_seat_shunned() {
@@ -234,11 +236,12 @@ mod tests {
         (votes[0].1, votes[1].1) = (votes[1].1, votes[0].1);
         let liars = BTreeSet::from([votes[0].0, votes[1].0]);
         // Once both have passed, one gets itself shunned, and leaves the other's error behind.
-        let block = proofs::certificate::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
+        let block = proofs::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
         let contradiction = Statement { motion: Motion::Certify(block), ..statement };
         votes.insert(EARLY_VOTES, (votes[0].0, Vote { statement: contradiction, ..votes[0].1 }));
 
-        let (mut collector, mut out, mut certificate) = (Collector::default(), Effects::default(), None);
+        let (mut collector, mut out, mut certificate) =
+            (Collector::default(), Effects::<Node>::default(), None);
         for (voter, vote) in votes {
             collector.hear(|| committee.clone(), voter, vote, &mut out);
             while let Some(Effect::Work(job)) = Vec::from_iter(out.drain()).pop() {

@@ -1,0 +1,94 @@
+//! Invitations, and the text that they and cards are passed around as.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::BlockId;
+use proofs::codec::{self, List};
+use proofs::registry::{Invitation, Terms};
+use proofs::{Contact, FederationId, Hash, SecretKey};
+
+use super::root::Root;
+
+/// So that a code never starts with a dash, and its format can change.
+const PREFIX: &str = "hl1";
+
+/// All that a new peer needs. It is a secret until it has been used or has expired, and opens no load.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Code {
+    pub federation: FederationId,
+    pub invitation: Invitation,
+    /// The seed of the invitation's key.
+    pub seed: [u8; 32],
+    /// The block that closed the last epoch, so that keys which were retired before it can fool no one.
+    pub pin: BlockId,
+    /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
+    pub contacts: List<Contact, 8>,
+    /// Whether a sibling has been told to hand the newcomer the sealing key, so that it is worth waiting for.
+    pub has_sibling: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rights {
+    All,
+    /// It may write, and never holds a seat.
+    Writer,
+    Kiosk,
+}
+
+impl Root {
+    pub async fn invite(&self, lasts: Duration, rights: Rights) -> Result<Code> {
+        let (federation, tip) = (self.client.genesis().federation(), self.client.latest().await?);
+        let pin = self.client.opening(tip.epoch).await?;
+        let seed = rand::random();
+        let key = SecretKey::from_seed(seed).peer_key();
+        let terms = Terms {
+            broker: self.broker,
+            key,
+            // It expires by the log's clock, which may be behind this machine's.
+            expires: tip.time + lasts,
+            may_write: rights != Rights::Kiosk,
+            may_vote: rights == Rights::All,
+        };
+        let mut contacts: Vec<_> = self.contacts.iter().take(1).cloned().collect();
+        if tip.epoch.0 > 0 {
+            let committee = self.client.committee(&tip).await?;
+            // Those who signed the newest block are up.
+            let mut signers = committee.holders_of(tip.sealed().votes.seats.iter());
+            signers.sort_by_cached_key(|_| rand::random::<u32>());
+            contacts.extend(signers.into_iter().map(|id| committee.pool().member(id).contact.clone()));
+        }
+        Ok(Code {
+            federation: federation.id,
+            invitation: terms.sign(federation.id, &self.keys.root()),
+            seed,
+            pin,
+            contacts: List::first_of(contacts),
+            has_sibling: false,
+        })
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (Hash::of("code", bytes).number() as u32).to_le_bytes()
+}
+
+pub fn write(value: &impl BorshSerialize) -> String {
+    let bytes = codec::encode(value);
+    PREFIX.to_owned() + &BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes)].concat())
+}
+
+/// Ignores what email adds when it wraps or quotes a line: white space, `>` and `=`. No code has any of those.
+pub fn read<T: BorshDeserialize>(text: &str) -> Result<T> {
+    let text = text.replace(|each: char| each.is_whitespace() || ">=".contains(each), "");
+    let bytes = text.strip_prefix(PREFIX).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+    let whole =
+        bytes.as_ref().and_then(|all| all.split_last_chunk()).filter(|(bytes, sum)| checksum(bytes) == **sum);
+    let (bytes, _) = whole.context("nothing changed: that code is cut short or mistyped. Copy all of it")?;
+    codec::decode(bytes).ok().context(
+        "nothing changed: that code is of another kind, or another release made it. Ask for a new one from this release",
+    )
+}

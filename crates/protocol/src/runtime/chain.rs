@@ -1,0 +1,431 @@
+//! The certified log, as every peer follows it: header after header, and each epoch's pool.
+//!
+//! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around. One
+//! that is far behind leaps instead, and has no headers from before it landed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::certificate::{Certificate, Motion};
+use proofs::pool::{Pool, Roster};
+use proofs::{CertifiedHeader, Contact, Epoch, Height, PeerKey, SealedHeader};
+
+use super::effect::{Disk, Effect, Effects, Host, Urgency};
+use super::time::{Tick, ms};
+use crate::recent::Recent;
+use crate::storage::{Shelved, Stored};
+use crate::wire::{Advance, AskId, Message, Question};
+
+/// Even an idle federation makes a block in less than this.
+pub const QUIET_MAX: Duration = ms(1800);
+const ASK_AGAIN: Duration = ms(400);
+const ASK_AGAIN_MAX: Duration = ms(4000);
+/// In a pool larger than this, a peer outside it keeps to a few members.
+const SMALL_POOL_MAX: usize = 64;
+/// Over this many blocks at most, everyone outside the pool fetches the next one.
+const FETCHING_BLOCKS_MAX: u64 = 32;
+const ASKED_MAX: usize = 8;
+/// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
+const STRANGER_GAP: Duration = ms(100);
+/// One answer is checked at a time, and others are dropped meanwhile. So whoever sends a false one is not heard for this long.
+const UNHEARD: Duration = ms(10_000);
+pub const NEXT_ASK: AskId = AskId(2);
+pub const SKIPPED_ASK: AskId = AskId(6);
+
+/// The result of checking the headers that a peer sent: those that were good.
+pub struct Verified(pub PeerKey, pub Vec<CertifiedHeader>);
+
+pub struct Chain {
+    pub stored: Stored,
+    pub recent: Recent,
+    me: PeerKey,
+    /// The pools of the tip's epoch and its neighbours, as far as they are known.
+    pools: BTreeMap<Epoch, Arc<Pool>>,
+    /// Headers that the other roles have not been told of yet.
+    fresh: Vec<CertifiedHeader>,
+    pub moved_at: Tick,
+    asked: BTreeMap<PeerKey, Tick>,
+    /// The headers that were skipped and are wanted after all, each with when it was last asked for.
+    sought: BTreeMap<Height, Tick>,
+    poll_at: Tick,
+    polls: usize,
+    /// The member that last fed us.
+    pub feeder: Option<PeerKey>,
+    is_verifying: bool,
+    /// Those whose last answer began with a false header, and since when.
+    unheard: BTreeMap<PeerKey, Tick>,
+    /// While the joiner is at work it does all the asking, so that no roster is fetched twice.
+    pub is_joining: bool,
+    /// No header is taken one at a time below this height, which an invitation has pinned.
+    pub floor: Height,
+    /// Peers that the operator named. They are asked too, in case every member that we know of has gone.
+    pub contacts: Vec<PeerKey>,
+    /// The header that the last leap started from. It may open our epoch, and not be on disk yet.
+    anchor: Option<CertifiedHeader>,
+    extended_at: Option<Tick>,
+    ask_stranger_at: Tick,
+    /// Members that have sent a false header since the last pool was drawn. Each costs a pairing to find out.
+    forgers: BTreeSet<PeerKey>,
+    /// The certificate that our seat checked last, which spares a pairing if its header comes from elsewhere.
+    pub checked: Option<Certificate>,
+    /// Set once a leap has ended at a pool whose protocol version this program does not know.
+    pub unknown_ahead: Option<proofs::version::Outdated>,
+}
+
+impl Chain {
+    pub fn start(
+        now: Tick,
+        me: PeerKey,
+        stored: Stored,
+        journal_floor: Height,
+        out: &mut Effects<impl Host>,
+    ) -> Self {
+        let tip = stored.tip(journal_floor);
+        let mut chain = Self {
+            recent: Recent::new(tip.clone()),
+            me,
+            pools: BTreeMap::new(),
+            fresh: vec![tip.clone()],
+            moved_at: now,
+            asked: BTreeMap::new(),
+            sought: BTreeMap::new(),
+            poll_at: now,
+            polls: 0,
+            feeder: None,
+            is_verifying: false,
+            unheard: BTreeMap::new(),
+            is_joining: false,
+            floor: Height(0),
+            contacts: Vec::new(),
+            anchor: None,
+            extended_at: None,
+            ask_stranger_at: now,
+            forgers: BTreeSet::new(),
+            checked: None,
+            unknown_ahead: None,
+            stored,
+        };
+        let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
+        pools.into_iter().flatten().for_each(|pool| chain.note(pool, out));
+        chain
+    }
+
+    pub fn tip(&self) -> &CertifiedHeader {
+        self.recent.tip()
+    }
+
+    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        let held = self.recent.get(height).or(self.anchor.as_ref().filter(|anchor| anchor.height == height));
+        (height <= self.tip().height).then(|| held.cloned().or_else(|| self.stored.header(height)))?
+    }
+
+    /// Asks a member, by `lot`, for a header that was skipped, unless that was done just now. Returns when to ask again.
+    pub fn seek(&mut self, now: Tick, height: Height, lot: usize, out: &mut Effects<impl Host>) -> Tick {
+        self.sought.retain(|_, at| now.since(*at) < ASK_AGAIN_MAX);
+        if self.sought.get(&height).is_none_or(|at| now.since(*at) >= ASK_AGAIN) {
+            self.sought.insert(height, now);
+            let (known, question) = (self.tip().height, Question::Header(height));
+            out.send(self.some_member(lot).key, Message::Ask { id: SKIPPED_ASK, known, question });
+        }
+        self.sought[&height] + ASK_AGAIN
+    }
+
+    pub fn hear_skipped(&mut self, advance: Advance, out: &mut Effects<impl Host>) -> Option<()> {
+        self.sought.get(&advance.header.leaf.header.height)?;
+        out.disk(Disk::Shelve((&self.vouch_for(advance)?).into()));
+        Some(())
+    }
+
+    /// A header that the shelf lacks, if one that it has is shown to extend it. That needs no pool to check votes by.
+    pub fn vouch_for(&self, Advance { header, consistency }: Advance) -> Option<CertifiedHeader> {
+        let (known, proof) = consistency.filter(|_| header.leaf.is_well_formed())?;
+        let id = Some(header.leaf.id()).filter(|id| id.height < known && self.header(id.height).is_none())?;
+        proof.check(id.log(), self.header(known)?.id().log()).ok()?;
+        CertifiedHeader::vouched(header.leaf, id).ok()
+    }
+
+    /// The epoch of the next block.
+    pub fn epoch(&self) -> Epoch {
+        self.stored.federation.settings.epoch_of(self.tip().height.next())
+    }
+
+    pub fn pool(&self, epoch: Epoch) -> Option<&Arc<Pool>> {
+        self.pools.get(&epoch)
+    }
+
+    /// The pool that makes the next block or, until that is known, the one that made the last.
+    pub fn latest_pool(&self) -> &Arc<Pool> {
+        self.pools.range(..=self.epoch()).next_back().expect("the tip's pool is known").1
+    }
+
+    /// Whether `peer` is in the pool, was in the last one, or will be in the next.
+    pub fn is_member(&self, peer: &PeerKey) -> bool {
+        self.pools.values().any(|pool| pool.find(peer).is_some())
+    }
+
+    /// Whether `peer` sends receipts, or will in the next epoch.
+    pub fn is_batcher(&self, peer: &PeerKey) -> bool {
+        let mut pools = self.pools.range(self.tip().epoch..).map(|(_, pool)| pool);
+        pools.any(|pool| pool.find(peer).is_some_and(|member| pool.is_batcher(member)))
+    }
+
+    pub fn has_forged(&self, member: &PeerKey) -> bool {
+        self.forgers.contains(member)
+    }
+
+    /// `member` has sent a false header.
+    pub fn note_forger(&mut self, member: PeerKey) {
+        self.forgers.insert(member);
+    }
+
+    pub fn take_fresh(&mut self) -> Vec<CertifiedHeader> {
+        std::mem::take(&mut self.fresh)
+    }
+
+    pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
+        if header.height != self.tip().height.next() || header.height <= self.floor {
+            return;
+        }
+        if header.leaf().parent() != self.tip().id() {
+            return tracing::error!(height = %header.height, "two logs are certified: over a third of a committee lied");
+        }
+        self.extended_at = Some(now);
+        self.move_to(now, header, out);
+    }
+
+    /// Moves to `header`, which `pool` certified. That is the pool of the block after `anchor`.
+    pub fn leap(
+        &mut self,
+        now: Tick,
+        anchor: CertifiedHeader,
+        pool: Arc<Pool>,
+        header: CertifiedHeader,
+        out: &mut Effects<impl Host>,
+    ) {
+        if header.height <= self.tip().height {
+            return;
+        }
+        if anchor.height > self.tip().height {
+            out.disk(Disk::Shelve((&anchor).into()));
+        }
+        if self.pool(pool.epoch()).is_none_or(|known| known.digest() != pool.digest()) {
+            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            self.pools.retain(|epoch, _| *epoch < pool.epoch());
+            self.note(pool, out);
+        }
+        self.anchor = Some(anchor);
+        self.move_to(now, header, out);
+        self.poll_at = now;
+    }
+
+    /// Whether `peer` was asked for the next headers.
+    pub fn has_asked(&self, peer: &PeerKey) -> bool {
+        self.asked.contains_key(peer)
+    }
+
+    /// Whether headers have lately been coming one by one, be they new or old.
+    pub fn is_growing(&self, now: Tick) -> bool {
+        self.extended_at.is_some_and(|at| now.since(at) < QUIET_MAX)
+    }
+
+    fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
+        out.disk(Disk::Shelve((&header).into()));
+        self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
+        self.fresh.push(header.clone());
+        self.recent.push(header);
+        self.moved_at = now;
+        // A member that draws the pool itself is given a moment to do so.
+        self.poll_at = now + if self.is_time_for_pool(self.tip().height) { ms(50) } else { QUIET_MAX };
+    }
+
+    fn lacks_pool(&self) -> bool {
+        self.tip().next_pool.is_some() && self.pool(self.tip().epoch.next()).is_none()
+    }
+
+    /// Were all to fetch it at the block that draws it, each member would send a hundred rosters at once.
+    pub fn is_time_for_pool(&self, height: Height) -> bool {
+        let (settings, tip) = (self.stored.federation.settings, self.tip());
+        let turn = self.own_place() as u64 % (settings.epoch_blocks / 8).clamp(1, FETCHING_BLOCKS_MAX);
+        self.lacks_pool() && (!self.keeps_to_a_few() || height >= settings.drawing(tip.epoch).plus(turn))
+    }
+
+    fn own_place(&self) -> usize {
+        u16::from_le_bytes([self.me.0[0], self.me.0[1]]).into()
+    }
+
+    pub fn keeps_to_a_few(&self) -> bool {
+        self.latest_pool().members().len() > SMALL_POOL_MAX && !self.is_member(&self.me)
+    }
+
+    /// A member to ask, by `lot`. It is mostly one of a few, since each new one costs both ends a handshake, and
+    /// thousands of peers have questions just when the log is slow.
+    pub fn some_member(&self, lot: usize) -> &Contact {
+        let (pool, few) = (self.latest_pool(), lot % 8);
+        let members = &pool.roster().members;
+        // A broker can enrol hundreds of silent voters, so in a large pool every other turn goes by stake.
+        let in_turn = |turn: usize| match turn % 2 {
+            _ if members.len() <= SMALL_POOL_MAX => self.own_place() + turn % members.len(),
+            0 => self.own_place() + turn / 2 % members.len(),
+            _ => pool.by_stake(self.own_place() + turn / 2).0.into(),
+        };
+        let place = match self.feeder.and_then(|feeder| pool.find(&feeder)) {
+            _ if !self.keeps_to_a_few() => in_turn(lot),
+            Some(feeder) if few % 2 == 1 => feeder.0.into(),
+            _ if few == 0 => in_turn(lot / 8),
+            _ => self.own_place() + few / 3,
+        };
+        &members[place % members.len()].contact
+    }
+
+    /// Takes the next pool, if the tip names it.
+    pub fn adopt(&mut self, pool: &Arc<Pool>, out: &mut Effects<impl Host>) {
+        if self.lacks_pool() && self.tip().next_pool == Some(pool.digest()) {
+            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            self.note(pool.clone(), out);
+        }
+    }
+
+    fn note(&mut self, pool: Arc<Pool>, out: &mut Effects<impl Host>) {
+        pool.members().for_each(|(_, member)| out.push(Effect::Learn(member.contact.clone())));
+        self.pools.insert(pool.epoch(), pool);
+        self.forgers.clear();
+    }
+
+    /// A header that `from` sent unasked.
+    pub fn hear_header(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        sealed: SealedHeader,
+        out: &mut Effects<impl Host>,
+    ) {
+        let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
+        match self.pool(self.epoch()) {
+            _ if height < next || self.has_forged(&from) => {}
+            Some(pool) if height == next && self.is_member(&from) => {
+                let is_its =
+                    |votes: &Certificate| votes.statement.motion == Motion::Certify(sealed.leaf.id());
+                let header = match self.checked.filter(is_its) {
+                    Some(votes) => CertifiedHeader::seal(sealed.leaf, votes, None),
+                    None => sealed.verify(pool),
+                };
+                match header {
+                    Ok(header) => self.extend(now, header, out),
+                    Err(_) => self.note_forger(from),
+                }
+            }
+            _ => self.catch_up(now, from, out),
+        }
+    }
+
+    /// Asks `peer`, who seems to be ahead. Several may be asked at once, so that a liar holds no one up.
+    pub fn catch_up(&mut self, now: Tick, peer: PeerKey, out: &mut Effects<impl Host>) {
+        self.asked.retain(|_, at| now.since(*at) < 10 * ASK_AGAIN);
+        let is_fresh = |at: &Tick| now.since(*at) < ASK_AGAIN;
+        let is_crowded = self.asked.values().filter(|at| is_fresh(at)).count() >= ASKED_MAX;
+        if is_crowded || self.is_verifying || self.asked.get(&peer).is_some_and(is_fresh) {
+            return;
+        }
+        if !self.is_member(&peer) && !self.contacts.contains(&peer) {
+            if now < self.ask_stranger_at {
+                return;
+            }
+            self.ask_stranger_at = now + STRANGER_GAP;
+        }
+        self.ask(now, peer, out);
+    }
+
+    /// Asks `peer` for the next headers, however many others are being asked.
+    pub fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects<impl Host>) {
+        if self.is_joining {
+            return;
+        }
+        self.asked.insert(peer, now);
+        let known = self.tip().height;
+        if self.lacks_pool() {
+            out.send(
+                peer,
+                Message::Ask { id: AskId(0), known, question: Question::Roster(self.tip().epoch.next()) },
+            );
+        }
+        out.send(peer, Message::Ask { id: NEXT_ASK, known, question: Question::Next });
+    }
+
+    pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects<impl Host>) {
+        if self.lacks_pool()
+            && let Ok(pool) = Pool::verify(self.stored.federation, roster, self.tip())
+        {
+            self.adopt(&pool, out);
+            self.ask(now, from, out);
+        }
+    }
+
+    pub fn hear_headers(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        mut headers: Vec<SealedHeader>,
+        out: &mut Effects<impl Host<Done: From<Verified>>>,
+    ) {
+        let Some(pool) = self.pool(self.epoch()).cloned() else { return };
+        // Only those that would move the tip are worth checking. Those of a later epoch are asked for again once its
+        // pool is known.
+        let mut next = self.tip().height.next();
+        headers.retain(|sealed| {
+            let is_next = (sealed.leaf.header.height, sealed.leaf.header.epoch) == (next, pool.epoch());
+            next = next.plus(is_next.into());
+            is_next
+        });
+        self.unheard.retain(|_, at| now.since(*at) < UNHEARD);
+        let is_wanted = !self.is_verifying && !headers.is_empty() && !self.unheard.contains_key(&from);
+        if !is_wanted || self.asked.remove(&from).is_none() {
+            return;
+        }
+        self.is_verifying = true;
+        // Others turn to members for headers, and receipts carry them, so those peers check the votes of all.
+        let is_member = pool.find(&self.me).is_some() || self.is_batcher(&self.me);
+        out.work(Urgency::Now, move || {
+            let at_once = (!is_member).then(|| SealedHeader::verify_newest(headers.clone(), &pool).ok());
+            let each = || headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect();
+            Verified(from, at_once.flatten().unwrap_or_else(each))
+        });
+    }
+
+    pub fn verified(
+        &mut self,
+        now: Tick,
+        from: PeerKey,
+        headers: Vec<CertifiedHeader>,
+        out: &mut Effects<impl Host>,
+    ) {
+        self.is_verifying = false;
+        self.unheard.extend(headers.is_empty().then_some((from, now)));
+        let before = self.tip().height;
+        headers.into_iter().for_each(|header| self.extend(now, header, out));
+        if self.tip().height > before {
+            self.ask(now, from, out);
+        }
+    }
+
+    /// Asks the members in turn while the log is quiet. Returns when to call again.
+    pub fn poll(&mut self, now: Tick, out: &mut Effects<impl Host>) -> Tick {
+        if self.is_joining {
+            return now + ASK_AGAIN;
+        }
+        if now >= self.poll_at {
+            let quiet = now.since(self.moved_at);
+            if self.polls == 0 || self.is_time_for_pool(self.tip().height) || quiet >= QUIET_MAX {
+                self.polls += 1;
+                self.ask(now, self.some_member(self.polls).key, out);
+                let turn = self.own_place() + self.polls;
+                let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);
+                contact.into_iter().for_each(|contact| self.catch_up(now, self.contacts[contact], out));
+            }
+            // One that has been fed will be again when the log moves.
+            let is_patient = self.keeps_to_a_few() && self.feeder.is_some();
+            self.poll_at = now + if is_patient { quiet.clamp(ASK_AGAIN, ASK_AGAIN_MAX) } else { ASK_AGAIN };
+        }
+        self.poll_at
+    }
+}
