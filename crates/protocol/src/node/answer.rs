@@ -8,10 +8,10 @@ use proofs::log::{ConsistencyProof, Subtree};
 use proofs::registry::{Predecessor, Registry};
 use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
+use super::Context;
 use super::place::STALE_BLOCKS;
 use crate::mempool::Client;
 use crate::recent::{Recent, advance};
-use crate::runtime::Context;
 use crate::seat::Seat;
 use crate::wire::keeper::Feed;
 use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};

@@ -11,9 +11,10 @@ use proofs::registry::{Action, Presence, cosigned_digest, with_ready_mark};
 use proofs::transaction::{Offer, SignedTransaction, Transaction};
 use proofs::{Hash, Height, PeerKey, Protocol, Shard};
 
+use super::Context;
 use super::place::Place;
 use crate::keeper;
-use crate::runtime::{Context, Effect, Enrolled};
+use crate::runtime::{Effect, Enrolled};
 use crate::wire::{Message, Submission};
 
 const REPEAT_BLOCKS: u64 = 4;

@@ -18,9 +18,9 @@ use proofs::pool::Pool;
 use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
 
-use super::{Done, Finished};
+use super::{Context, Done, Finished};
 use crate::archive::View;
-use crate::runtime::{Context, Effect, QUIET_MAX, Tick, Urgency, ms};
+use crate::runtime::{Effect, QUIET_MAX, Tick, Urgency, ms};
 use crate::seconding::{self, Seconding};
 use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question, archive};
 

@@ -14,9 +14,9 @@ use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader
 
 use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
-use super::{Done, Finished};
+use super::{Context, Done, Finished};
 use crate::Stored;
-use crate::runtime::{Context, Disk, Enrolled, Tick, Urgency, ms};
+use crate::runtime::{Disk, Enrolled, Tick, Urgency, ms};
 use crate::storage::Shelved;
 use crate::wire::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Question};
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 use proofs::registry::{Excerpt, Health, Orders, Presence, Registry, Topic};
 use proofs::{Hash, Height, PeerKey};
 
+use super::Context;
 use crate::keeper;
 use crate::ledger::State;
-use crate::runtime::{Context, Effect, Enrolled, Tick, ms};
+use crate::runtime::{Effect, Enrolled, Tick, ms};
 use crate::wire::{AskId, Message, Question};
 
 pub const PLACE_ASK: AskId = AskId(3);

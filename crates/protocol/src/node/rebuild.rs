@@ -10,10 +10,10 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Height, Leaf, PeerKey};
 
-use super::{Done, Finished};
+use super::{Context, Done, Finished};
 use crate::archive::{Rebuilt, Wanted};
 use crate::keeper;
-use crate::runtime::{Context, Disk, Effect, Tick, Urgency, ms};
+use crate::runtime::{Disk, Effect, Tick, Urgency, ms};
 use crate::storage::Shelved;
 use crate::wire::{AskId, Message, Question};
 

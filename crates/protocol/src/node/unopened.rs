@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use proofs::{Height, PeerKey, SealedHeader};
 
+use super::Context;
 use super::place::Place;
 use crate::keeper::{self, FEED_BLOCKS};
-use crate::runtime::{Context, Effect, ms};
+use crate::runtime::{Effect, ms};
 use crate::wire::keeper::Feed;
 
 /// Feeds wait until the tip has stood still for between three quarters of this and all of it, so that peers which

@@ -5,8 +5,9 @@
 
 use proofs::Epoch;
 
+use super::Context;
 use crate::ledger::State;
-use crate::runtime::{Context, Effect};
+use crate::runtime::Effect;
 
 /// How many members are dealt with in each block, once their epoch is about to begin.
 const LATE_MEMBERS_A_BLOCK: usize = 16;
