@@ -46,3 +46,4 @@ The first guess was that each gateway's first answer waited for a block. A profi
 - `flood` goes through the flooder's own gateway, which booked only 180 of 1,000 a second among four sites. A stolen key that writes straight to members, or a leader that fills payloads, needs other tests.
 - `share` gives a member the clients that it would have if they spread evenly over 1,000 members. Its count of links includes other peers'.
 - The driver's calls in flight are bounded by its limit on files. Later calls queue in the driver, and their waits include that.
+- Members have no cores of their own. With 2,000 peers and 16 voters on 9.7 cores, 100 appointments a second left each member 0.065 of a core, and 10 a second were booked.
