@@ -10,7 +10,7 @@ use crate::claims::{self, Cause, Grants};
 use crate::codec::List;
 use crate::lanes::Digests;
 use crate::log::Frontier;
-use crate::registry::Refusal;
+use crate::registry::{Refusal, Registry};
 use crate::transaction::{BLOCK_TRANSACTIONS_MAX, TransactionId, WINDOW_BLOCKS};
 use crate::trie::{PartialTree, Sorted};
 use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position, sort};
@@ -238,5 +238,23 @@ impl Search {
             Some(receipt) => Ok(Searched::Found(receipt)),
             None => final_proof.check_absent(id, last).map(|()| Searched::AbsentThrough(last.height)),
         }
+    }
+}
+
+impl Registry {
+    /// The verdict, in the next block, of a transaction that would get `verdict` in an open log.
+    ///
+    /// Only a verdict that would commit is changed. So [`Denial::Closed`] also proves that what the transaction read, such
+    /// as the absence of its request key's record, is final.
+    pub fn unless_closed(&self, verdict: Verdict) -> Verdict {
+        let commits = match verdict {
+            Verdict::Committed { .. } | Verdict::Claimed { .. } => true,
+            Verdict::Conflict { .. }
+            | Verdict::Contested { .. }
+            | Verdict::TooOld
+            | Verdict::Denied(_)
+            | Verdict::Full => false,
+        };
+        if commits && self.closed_at().is_some() { Verdict::Denied(Denial::Closed) } else { verdict }
     }
 }

@@ -4,29 +4,12 @@
 //! restore would carry. So every export of a closed log has every confirmed write. There is no way to open it again.
 
 use super::{Account, Action, Order, Refusal, Registry};
-use crate::outcome::{Denial, Verdict};
 use crate::{BrokerId, Height};
 
 impl Registry {
     /// The block that closed the log. Its own transactions are the last that could write.
     pub fn closed_at(&self) -> Option<Height> {
         self.rows.head.v2.closed_at
-    }
-
-    /// The verdict, in the next block, of a transaction that would get `verdict` in an open log.
-    ///
-    /// Only a verdict that would commit is changed. So [`Denial::Closed`] also proves that what the transaction read, such
-    /// as the absence of its request key's record, is final.
-    pub fn unless_closed(&self, verdict: Verdict) -> Verdict {
-        let commits = match verdict {
-            Verdict::Committed { .. } | Verdict::Claimed { .. } => true,
-            Verdict::Conflict { .. }
-            | Verdict::Contested { .. }
-            | Verdict::TooOld
-            | Verdict::Denied(_)
-            | Verdict::Full => false,
-        };
-        if commits && self.closed_at().is_some() { Verdict::Denied(Denial::Closed) } else { verdict }
     }
 
     /// A closed log takes only the actions that keep its peers running.
