@@ -171,7 +171,7 @@ pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
 ) -> Result<(), E> {
     read_shards(input, table, |row: Row, first| {
         let was_rewritten = first < row.position.height;
-        found(crate::once::restored(row, was_rewritten), first)
+        found(crate::txn::idempotency::restored(row, was_rewritten), first)
     })
 }
 

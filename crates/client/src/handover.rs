@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::client::Core;
-use crate::remote::Remote;
+use crate::rpc::remote::Remote;
 use crate::{Client, Trouble};
 
 /// How long an archivist gets to answer, and to take in half a megabyte and sync it.

@@ -25,77 +25,42 @@
 //! Only a [`Transport`] touches the network. The rest runs on Tokio's clock and one seeded generator, and never
 //! depends on a hash map's order, so a paused runtime with one thread replays it exactly.
 
-mod admission;
-mod archive;
-mod ask;
-mod attempt;
-mod booking;
 mod client;
 mod errand;
 mod error;
-mod expelled;
 pub mod export;
-mod fate;
-mod follow;
-mod former;
+mod flow;
 mod fresh;
 mod handover;
-mod history;
-mod keepers;
-mod lag;
-mod leap;
-mod lease;
 mod legible;
-mod offer;
-mod once;
-mod pen;
-mod place;
+mod light;
 mod read;
-mod reader;
-mod rebuild;
-mod recent;
-mod registry;
-mod remote;
-mod request;
-mod request_key;
-mod rewind;
-mod room;
-mod scan;
-mod shard;
-mod sift;
-mod snapshot;
-mod standing;
-mod stored;
-mod submit;
-mod transport;
-mod trust;
-mod tx;
-mod walk;
-mod watch;
+mod rpc;
+mod txn;
 
-pub use attempt::{Attempt, Outcome};
-pub use booking::{Booked, Booking, Won};
 pub use client::{Client, Config};
 pub use errand::Errand;
 pub use error::{Ending, Error, FirstUse, Trouble};
-pub use fate::{BadTicket, Fate, Ticket};
-pub use history::Written;
-pub use lease::Lease;
+pub use fresh::lease::Lease;
 pub use legible::check_bookable;
+pub use light::place::{BadPlace, Place};
 pub use links::entropy;
-pub use offer::Choice;
-pub use once::{
-    Evidence, MarkerPlace, Namer, changed_anything, is_marker, leaves, marker_key, stored_result,
-    unnamed_result,
-};
-pub use place::{BadPlace, Place};
 pub use proofs::read::{KeyRange, Watched};
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
+pub use read::history::Written;
+pub use read::snapshot::Snapshot;
+pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
-pub use request::{Broker, Done, Request};
-pub use request_key::RequestKey;
-pub use snapshot::Snapshot;
-pub use transport::{Inbox, Transport};
-pub use tx::Tx;
-pub use watch::{Changes, Displaced, Watch, Witness};
+pub use rpc::transport::{Inbox, Transport};
+pub use txn::attempt::{Attempt, Outcome};
+pub use txn::booking::{Booked, Booking, Won};
+pub use txn::fate::{BadTicket, Fate, Ticket};
+pub use txn::idempotency::{
+    Evidence, MarkerPlace, Namer, changed_anything, is_marker, leaves, marker_key, stored_result,
+    unnamed_result,
+};
+pub use txn::offer::Choice;
+pub use txn::request::{Broker, Done, Request};
+pub use txn::request_key::RequestKey;
+pub use txn::tx::Tx;

@@ -3,17 +3,19 @@
 use proofs::row::Row;
 use serde_json::from_slice;
 
-use crate::booked::{Booked, MovedTo};
-use crate::frozen::{self, Recorded};
-use crate::load::Load;
-use crate::name::{Id, Name};
-use crate::pair::PairKeys;
-use crate::plan::Schedule;
-use crate::run::Run;
-use crate::site::Published;
-use crate::time::{Minute, Span, parse_day};
+use crate::model::name::{Id, Name};
+use crate::model::pair::PairKeys;
+use crate::model::plan::Schedule;
+use crate::model::sealing;
+use crate::model::time::{Minute, Span, parse_day};
+use crate::ops::booked::{Booked, MovedTo};
+use crate::ops::frozen::{self, Recorded};
+use crate::ops::keyring;
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::run::Run;
+use crate::ops::site::Published;
 use crate::{AppointmentRequest, Capacity, MoveRequest, Replaces, SealingKey, SpaceRequest};
-use crate::{keyring, keys, sealing};
 
 fn facility() -> Name {
     Name::new("facility", "ord").expect("it is a name")
@@ -37,7 +39,7 @@ pub fn row(row: &Row, start: &str) -> bool {
     let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
     _ = keys::confers_ownership(&row.key);
     _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
-    _ = crate::notice::Notice::parse(value.as_bytes());
+    _ = crate::model::notice::Notice::parse(value.as_bytes());
     let seal = |to| {
         (sealing::seal(&row.key, b"grant", &[to]), PairKeys::default().seal(&row.key, b"load", &key, to))
     };

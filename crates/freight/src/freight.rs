@@ -10,10 +10,10 @@ use proofs::{BrokerId, Height, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::known::Known;
-use crate::name::Name;
-use crate::naming::EarlierMarkers;
-use crate::time::Minute;
+use crate::model::name::Name;
+use crate::model::time::Minute;
+use crate::ops::known::Known;
+use crate::ops::naming::EarlierMarkers;
 use crate::{Error, Keyring, Secret};
 
 /// Books for one broker. Cheap to clone.
@@ -93,7 +93,7 @@ impl Freight {
         &self.shared.secret
     }
 
-    pub(crate) fn known(&self) -> &crate::known::Known {
+    pub(crate) fn known(&self) -> &crate::ops::known::Known {
         &self.shared.known
     }
 

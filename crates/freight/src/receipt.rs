@@ -17,12 +17,12 @@ use proofs::read::{Scan, ScanProof, Sieve};
 use proofs::row::Row;
 use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key};
 
-use crate::frozen::{self, Era, Unmeasured};
-use crate::name::{Id, Name};
-use crate::owner::Title;
-use crate::site::Site;
-use crate::survey::{Survey, counted, header_of};
-use crate::time::Span;
+use crate::model::name::{Id, Name};
+use crate::model::time::Span;
+use crate::ops::frozen::{self, Era, Unmeasured};
+use crate::ops::owner::Title;
+use crate::ops::site::Site;
+use crate::ops::survey::{Survey, counted, header_of};
 use crate::{Error, Freight, State};
 
 /// What [`Freight::receipt`] gives.
@@ -193,7 +193,7 @@ impl Evidence {
         }
         let from = tenures.iter().map(|tenure| tenure.from).max().ok_or(NEVER_STOOD)?;
         let areas = tenures.into_iter().flat_map(|tenure| tenure.areas).collect();
-        let (lane, span): (_, Span) = crate::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
+        let (lane, span): (_, Span) = crate::ops::story::first_stretch(areas).ok_or(NEVER_STOOD)?;
         // A borrowed lane stands for its door only in these pages, and only until the owner names that door again.
         let door = survey.door(lane).filter(|_| are_cells || survey.site.lanes.label(lane).is_some());
         let door = door.ok_or(Unproved::Untrue("its claim is on a lane that names no door"))?;
@@ -271,7 +271,7 @@ impl Freight {
         let index =
             moments.iter().rposition(|moment| height.is_none_or(|_| self.height_of(*moment) == height));
         let placed = index.map(|index| (index, story.revision(index)));
-        let has_claims = |placed: &crate::story::Placed| {
+        let has_claims = |placed: &crate::ops::story::Placed| {
             placed.moment.position.is_some()
                 || placed.state == State::Booked && self.era(snapshot) == Era::Frozen
         };

@@ -3,7 +3,7 @@
 
 use serde_json::{Value, json};
 
-use crate::name::Name;
+use crate::model::name::Name;
 
 /// No later character is in a name.
 const LAST_NAMING: char = '\u{ffff}';

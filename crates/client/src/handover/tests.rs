@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use self::Archivist::*;
 use super::*;
 use crate::Config;
-use crate::transport::Transport;
+use crate::rpc::transport::Transport;
 
 const BLOCK: Height = Height(1);
 const EPOCH: Bundle = Bundle::Former(0);

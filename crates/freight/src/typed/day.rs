@@ -5,7 +5,7 @@ use jiff::civil::Date;
 
 use super::{abbreviated, number, plain, refusal, weekday};
 use crate::Error;
-use crate::time::YEARS;
+use crate::model::time::YEARS;
 
 const MONTHS: [&str; 12] = [
     "january",

@@ -2,7 +2,7 @@
 
 use super::{DASHES, number, refusal};
 use crate::Error;
-use crate::plan::DOORS_MAX;
+use crate::model::plan::DOORS_MAX;
 
 /// A name, split around its last number.
 #[derive(Clone, Copy)]

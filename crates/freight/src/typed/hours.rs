@@ -2,8 +2,8 @@
 
 use super::clock::{Clock, Seconds};
 use super::{plain, refusal, weekday};
-use crate::time::DAY_MINUTES;
-use crate::week::clock;
+use crate::model::time::DAY_MINUTES;
+use crate::model::week::clock;
 use crate::{Error, Hours};
 
 /// The days of [`Hours`], in order.

@@ -5,9 +5,10 @@ use jiff::tz::TimeZone;
 use super::clock::Clock;
 use super::{TypedTime, doors, parse_day, plain, refusal};
 use crate::error::require;
-use crate::name::Name;
-use crate::plan::DOORS_MAX;
-use crate::{Closure, Error, Freight, Plan, zone};
+use crate::model::name::Name;
+use crate::model::plan::DOORS_MAX;
+use crate::model::zone;
+use crate::{Closure, Error, Freight, Plan};
 
 impl Freight {
     /// The canonical form of a plan that was typed for `facility`. The result must not be tidied again, since a door

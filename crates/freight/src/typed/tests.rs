@@ -3,7 +3,7 @@ use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::time::Minute;
+use crate::model::time::Minute;
 use crate::{Hours, Plan};
 
 #[track_caller]

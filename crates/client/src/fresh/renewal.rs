@@ -1,0 +1,94 @@
+//! Keeping a [`Lease`]: reading the machine's clocks, noting receipts, and renewing in the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Core, until};
+use crate::fresh::lease::{Clocks, Leases};
+use crate::{Client, Fate, Lease};
+
+/// Timers stop while a machine sleeps, so the clocks are polled.
+const RENEWAL_POLL: Duration = Duration::from_secs(5);
+
+#[cfg(target_os = "linux")]
+const RUNS_IN_SLEEP: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const RUNS_IN_SLEEP: ClockId = ClockId::Monotonic;
+
+pub struct Recency {
+    leases: Mutex<Leases>,
+    used: Notify,
+    /// A simulated client's machine boots when the client starts, by Tokio's clock.
+    simulated_boot: Option<Instant>,
+}
+
+impl Recency {
+    pub fn new(is_simulated: bool) -> Self {
+        Self {
+            leases: Mutex::default(),
+            used: Notify::new(),
+            simulated_boot: is_simulated.then(Instant::now),
+        }
+    }
+}
+
+impl Client {
+    /// Whether the client has a lease. It renews one in the background for an hour from this call.
+    pub fn keep_lease(&self) -> bool {
+        let core = &self.core;
+        core.recency.leases.lock().note_use(core.clocks());
+        core.recency.used.notify_waiters();
+        core.lease().is_some()
+    }
+
+    /// Whether what was read under `lease`, which is one of this client's, is still recent enough to seal to.
+    pub fn holds(&self, lease: &Lease) -> bool {
+        self.core.holds(lease)
+    }
+}
+
+impl Core {
+    pub(crate) fn clocks(&self) -> Clocks {
+        let since_boot = match self.recency.simulated_boot {
+            Some(boot) => boot.elapsed(),
+            None => clock_gettime(RUNS_IN_SLEEP).try_into().expect("the machine booted in the past"),
+        };
+        Clocks { wall: self.transport.time(), since_boot }
+    }
+
+    pub fn lease(&self) -> Option<Lease> {
+        let tip = self.trust.read().tip().time;
+        self.recency.leases.lock().current(self.clocks(), tip)
+    }
+
+    /// A fork halts the client, which ends every lease.
+    pub fn holds(&self, lease: &Lease) -> bool {
+        self.halt.get().is_none() && lease.holds(self.clocks(), self.trust.read().tip().time)
+    }
+
+    /// `fate` is that of a transaction whose nonce this client drew after `drawn`.
+    pub(crate) fn renew_lease(&self, drawn: Clocks, fate: &Fate) {
+        if let Fate::Included(receipt) = fate {
+            let lease = Lease::new(drawn, self.clocks(), receipt.header().height, receipt.header().time);
+            self.recency.leases.lock().add(lease);
+        }
+    }
+
+    pub async fn keep_renewing(self: Arc<Self>) {
+        let Recency { leases, used, .. } = &self.recency;
+        while self.unhalted().is_ok() {
+            until(used, || leases.lock().is_in_use(self.clocks()).then_some(())).await;
+            sleep(RENEWAL_POLL).await;
+            let tip = self.tip().time;
+            if leases.lock().is_renewal_due(self.clocks(), tip) {
+                // If this fails, the next poll tries again.
+                _ = self.fresh_height(self.deadline()).await;
+            }
+        }
+    }
+}

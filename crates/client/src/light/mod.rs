@@ -1,0 +1,12 @@
+//! The light client: certified headers and the registry, however far behind the client is.
+
+pub mod archive;
+pub mod expelled;
+pub mod follow;
+pub mod former;
+pub mod leap;
+pub mod place;
+pub mod registry;
+pub mod stored;
+pub mod trust;
+pub mod walk;

@@ -1,0 +1,146 @@
+//! Passing many epochs without a landmark. Each is checked against the one before, but several are fetched at once:
+//! where epochs are small and quick, a client that waited for each in turn would hardly gain on the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, join, stream};
+use parking_lot::Mutex;
+use proofs::bundle::Catalog;
+use proofs::registry::Bundle;
+use proofs::{BadProof, Epoch, Shard};
+use protocol::archive::View;
+use protocol::wire::{Answer, Question};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
+
+use crate::Trouble;
+use crate::client::Core;
+use crate::light::archive::sealed;
+use crate::light::follow::{STEP_TIME_MAX, check_height};
+use crate::light::leap::NOT_HELD;
+use crate::rpc::ask::Pace;
+use crate::rpc::remote::Remote;
+
+/// How long archivists that a member has named get, to send an epoch's headers.
+const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
+/// How many members and headers may be on their way at once, unless one epoch has more.
+const ROWS_AHEAD_MAX: usize = 512;
+/// Each epoch takes two questions, and a peer works on only so many for strangers.
+const SHELVED_AHEAD_MAX: usize = 10;
+/// Each epoch takes one question, and those are spread over the archivists.
+const ARCHIVED_AHEAD_MAX: usize = 32;
+
+impl Core {
+    /// Moves the tip from a closing header towards the start of `until`, by the headers and rosters that `from` has.
+    pub async fn walk_the_shelves(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
+        let settings = self.settings();
+        let fetch = |epoch: Epoch| async move {
+            let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
+            let known = self.height().clamp(opening, closing.previous());
+            // These wait for every earlier epoch, so nothing is kept of them but what was asked for, which is small.
+            let header = async {
+                self.ask_as_of(known, from, Question::Header(closing))
+                    .await?
+                    .advance
+                    .ok_or(Trouble::OFF_THE_POINT)
+            };
+            let roster = async {
+                match self.ask(from, Question::Roster(epoch)).await?.answer {
+                    roster @ Answer::Roster(_) => Ok(roster),
+                    _ => Err(Trouble::OFF_THE_POINT),
+                }
+            };
+            (epoch, join!(header, roster))
+        };
+        let ahead = (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, SHELVED_AHEAD_MAX);
+        let mut fetched = stream::iter(self.unpassed(until)).map(fetch).buffered(ahead);
+        while let Some((epoch, (header, roster))) =
+            timeout(STEP_TIME_MAX, fetched.next()).await.map_err(|_| Trouble::Silent)?
+        {
+            if epoch < self.open_epoch() {
+                continue;
+            }
+            let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
+            let Some(naming) = self.trust.read().header(opening).cloned() else { break };
+            let pool = self.keep_roster(roster?, epoch, &naming)?;
+            let header = check_height(header?, closing)?;
+            self.adopt(from, *header, &pool).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves the tip at least an epoch towards the start of `until`, by the archive's copies.
+    pub async fn walk_the_archive(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
+        let (tip, open) = (self.tip(), self.open_epoch());
+        let is_stuck = || self.open_epoch() == open && open < until;
+        _ = self.walk_the_vaults(from, until).await;
+        // Only members know who the archivists are.
+        if is_stuck() {
+            for member in self.landmark_of(from, &tip).await?.1 {
+                if is_stuck() && member.key != from.key {
+                    _ = self.walk_the_vaults(&self.meet_stranger(member), until).await;
+                }
+            }
+        }
+        if is_stuck() { Err(NOT_HELD) } else { Ok(()) }
+    }
+
+    /// The larger the epochs, the sooner this leaves off, for the caller to try a landmark or the shelves again.
+    async fn walk_the_vaults(&self, member: &Remote, until: Epoch) -> Result<(), Trouble> {
+        let (settings, vaults) =
+            (self.settings(), &Mutex::new(BTreeMap::<Shard, Arc<OnceCell<View>>>::new()));
+        let fetch = |epoch: Epoch| async move {
+            let vault = vaults.lock().entry(Bundle::Epoch(epoch).vault(settings.shards)).or_default().clone();
+            let view = vault.get_or_try_init(|| self.vault_by(member, epoch)).await?;
+            // The digest does not cover votes, so an archivist that spoils them must be passed over here.
+            let check = |catalog: Catalog| sealed(&catalog, settings.closing(epoch)).map(|_| catalog);
+            Ok::<_, Trouble>((epoch, self.archived(view, epoch, check).await?))
+        };
+        let rows = self.newest_pool().members().len() + settings.epoch_blocks as usize;
+        let ahead = (ROWS_AHEAD_MAX / rows).clamp(1, ARCHIVED_AHEAD_MAX);
+        let mut fetched = stream::iter(self.unpassed(until).take(ahead * ahead)).map(fetch).buffered(ahead);
+        while let Some((epoch, catalog)) = fetched.next().await.transpose()? {
+            let tip = self.tip();
+            if tip.height < settings.closing(epoch) {
+                let walked = catalog.walk_from(&tip)?;
+                self.trust.write().keep_pool(walked.pool);
+                self.keep(&walked.closing, Some((tip.height, walked.tie)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The epochs before `until`, in order, but for those that the tip has passed by the time that each is wanted.
+    fn unpassed(&self, until: Epoch) -> impl Iterator<Item = Epoch> {
+        let mut next = Epoch(0);
+        std::iter::from_fn(move || {
+            let epoch = next.max(self.open_epoch());
+            next = epoch.next();
+            (epoch < until).then_some(epoch)
+        })
+    }
+
+    /// What `member` says of the vault that has `epoch`.
+    pub async fn vault_by(&self, member: &Remote, epoch: Epoch) -> Result<View, Trouble> {
+        let shards = self.settings().shards;
+        let answer = self.step(member, Question::Registry(View::topic(epoch, shards))).await?.answer;
+        View::unproved(epoch, shards, answer).ok_or(NOT_HELD)
+    }
+
+    /// What `read` makes of an epoch's contents, as far as `view` can be trusted to name its root and its archivists.
+    pub async fn archived<T>(
+        &self,
+        view: &View,
+        epoch: Epoch,
+        read: impl Fn(Catalog) -> Result<T, BadProof> + Copy,
+    ) -> Result<T, Trouble> {
+        let (digest, archivists) = view.whereabouts(epoch, self.nonce()[0].into()).ok_or(NOT_HELD)?;
+        let ask = |from: Arc<Remote>| async move {
+            Ok(read(self.catalog_of(&from, Bundle::Epoch(epoch), digest).await?)?)
+        };
+        let (archivists, deadline) = (self.strangers(&archivists), Instant::now() + ARCHIVE_TIME_MAX);
+        self.ask_any(&archivists, Pace::Slow, deadline, ask).await.map_err(|_| NOT_HELD)
+    }
+}

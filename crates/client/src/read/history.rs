@@ -1,0 +1,287 @@
+//! The past: old blocks, all that was ever written to a key, and proofs that can be kept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::body::Body;
+use proofs::codec::{List, encoded_len};
+use proofs::landmark::Route;
+use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
+use proofs::provenance::{Earlier, Premise, Provenance, ReceiptFile};
+use proofs::read::{HistoryProof, ProvenHistory};
+use proofs::row::Row;
+use proofs::transaction::TransactionId;
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, Cannot, Question, keeper};
+use tokio::time::Instant;
+
+use crate::client::persist;
+use crate::read::ShardRead;
+use crate::rpc::ask::Pace;
+use crate::rpc::remote::Remote;
+use crate::{Client, Error, Trouble};
+
+const BLOCKS_AT_ONCE: usize = 4;
+/// The most that is spent on showing every epoch since genesis. Each may have to be fetched from the archive.
+const EPOCHS_MAX: usize = 256;
+const ROSTERS_BYTES_MAX: usize = 4 << 20;
+const EPOCHS_TIME_MAX: Duration = Duration::from_secs(10);
+/// A federation may have no landmark, and no one can prove that.
+const LANDMARK_TIME_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Written {
+    pub row: Row,
+    pub time: Time,
+    pub id: TransactionId,
+}
+
+impl Client {
+    /// A block with all that it holds, from its seats or from the archive. A genesis holds nothing: imported rows are
+    /// in no block.
+    pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
+        let (header, body) = self.unreported_block(height).await?;
+        Ok((self.core.report(header).await?, body))
+    }
+
+    /// The same, though the header file may lack its height. An outcome is told even while that cannot be written.
+    pub(crate) async fn unreported_block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let header = persist(deadline, || core.header(height, deadline)).await?;
+        let header = persist(deadline, || core.with_votes(header.clone(), deadline)).await?;
+        persist(deadline, || core.body_of(&header, deadline)).await.map(|body| (header.clone(), body))
+    }
+
+    /// The heights at which `key` was written, as of `min_height` or later, with none left out.
+    pub async fn history(&self, key: &Key, min_height: Height) -> Result<ProvenHistory, Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let at = At::AtLeast(core.floor(min_height, deadline).await?);
+        let (header, (history, _)) = persist(deadline, || core.history_proof(key, at, deadline)).await?;
+        core.report(header).await.map(|_| history)
+    }
+
+    /// What the blocks at `heights` wrote to `key`, in order.
+    pub async fn writes(&self, key: &Key, heights: Vec<Height>) -> Result<Vec<Written>, Error> {
+        self.first_writes(key, heights, usize::MAX).await
+    }
+
+    /// The same, but it ends with the block that takes the rows past `bytes_max`. One block can have megabytes of them.
+    pub async fn first_writes(
+        &self,
+        key: &Key,
+        heights: Vec<Height>,
+        bytes_max: usize,
+    ) -> Result<Vec<Written>, Error> {
+        let mut blocks = stream::iter(heights).map(|height| self.block(height)).buffered(BLOCKS_AT_ONCE);
+        let (mut writes, mut bytes) = (Vec::<Written>::new(), 0);
+        while bytes <= bytes_max
+            && let Some((header, body)) = blocks.try_next().await?
+        {
+            let id_of =
+                |index: usize| body.transactions[index].transaction.id(self.genesis().id_at(header.height));
+            for (row, id) in with_ids(body.rows(header.height).filter(|row| row.key == *key), id_of) {
+                bytes += row.bytes();
+                writes.push(Written { row, time: header.time, id });
+            }
+        }
+        Ok(writes)
+    }
+
+    /// A receipt for the last write to `key` in the block at `height`, if there is one. For a key of freight's, use
+    /// `freight::receipt`.
+    pub async fn receipt(&self, key: &Key, height: Height) -> Result<Option<ReceiptFile>, Error> {
+        self.receipt_with(key, height, |_| None).await
+    }
+
+    /// The same. If `premise` names a key for the transaction's writes, it also proves what that key held then.
+    pub async fn receipt_with(
+        &self,
+        key: &Key,
+        height: Height,
+        premise: fn(&[Row]) -> Option<Key>,
+    ) -> Result<Option<ReceiptFile>, Error> {
+        let (header, body) = self.block(height).await?;
+        let Some(row) = body.rows(height).filter(|row| row.key == *key).last() else { return Ok(None) };
+        let writes = Vec::from_iter(body.rows(height).filter(|each| each.position == row.position));
+        let (last, premise) = match premise(&writes) {
+            Some(key) => Box::pin(self.premise(key, &header)).await.map(|(last, its)| (last, Some(its)))?,
+            None => (header, None),
+        };
+        let provenance = self.provenance(&self.core.report(last).await?).await?;
+        Ok(Some(ReceiptFile { provenance, body, index: row.position.index, premise }))
+    }
+
+    /// What shows what `key` held before `block`, to one who believes the header that is returned.
+    async fn premise(
+        &self,
+        key: Key,
+        block: &CertifiedHeader,
+    ) -> Result<(CertifiedHeader, Box<Premise>), Error> {
+        let (core, deadline, before) = (&self.core, self.core.deadline(), block.height.previous());
+        let (shard, keys) = (core.shard(&key.folder_hash()), std::slice::from_ref(&key));
+        let read = || async {
+            let read = core.read_shard(shard, keys, At::AtLeast(block.height), deadline).await?;
+            let history = match read.rows[0].unchanged_since(before) {
+                Some(_) => None,
+                None => Some(core.history_proof(&key, At::Exactly(read.header.height), deadline).await?.1),
+            };
+            Ok((read, history))
+        };
+        let (ShardRead { header: last, proof, .. }, history) = persist(deadline, read).await?;
+        let (proven, history) = history.unzip();
+        let mut written = None;
+        if let Some(height) = proven.and_then(|it| it.last_up_to(before)).filter(|it| *it > Height(0)) {
+            match self.block(height).await {
+                Ok((header, body)) => written = Some((self.earlier(&header, &last).await?, body)),
+                Err(Error::NotHeld) if Premise::may_lack(self.genesis(), height) => {}
+                Err(trouble) => return Err(trouble),
+            }
+        }
+        let block = self.earlier(block, &last).await?;
+        Ok((last, Box::new(Premise { block, key, read: *proof, history, written })))
+    }
+
+    async fn earlier(&self, block: &CertifiedHeader, last: &CertifiedHeader) -> Result<Earlier, Error> {
+        Ok(Earlier { leaf: block.leaf().clone(), tie: self.prove(block, last).await?.1 })
+    }
+
+    /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
+    /// its own. Where those are too many or cannot be had, it begins at a landmark, and so does not prove it alone.
+    pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
+        let first = CertifiedHeader::genesis(self.genesis());
+        let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));
+        let deadline = self.core.deadline().min(Instant::now() + EPOCHS_TIME_MAX);
+        // A recovery's genesis vouches for every block before it.
+        if block.height < first.height {
+            return self.provenance_from((first, None), block, usize::MAX, self.core.deadline()).await;
+        }
+        if block.epoch.0 as usize <= epochs_max
+            && let Ok(whole) =
+                self.provenance_from((first.clone(), None), block, ROSTERS_BYTES_MAX, deadline).await
+        {
+            return Ok(whole);
+        }
+        let (core, deadline, first) = (&self.core, self.core.deadline(), &first);
+        let ask = |from: Arc<Remote>| async move {
+            let answer = core.ask(&from, Question::Landmark { from: first.height }).await?.answer;
+            let Answer::Landmark { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
+            let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
+            Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
+        };
+        let found =
+            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
+        self.provenance_from(found.unwrap_or((first.clone(), None)), block, usize::MAX, deadline).await
+    }
+
+    async fn provenance_from(
+        &self,
+        (mut last, landmark): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
+        block: &CertifiedHeader,
+        mut roster_bytes_left: usize,
+        deadline: Instant,
+    ) -> Result<Provenance, Error> {
+        let (core, mut epochs) = (&self.core, Vec::new());
+        while last.height < block.height {
+            let epoch: Epoch = last.epoch.next();
+            last = core.header(block.height.min(core.settings().closing(epoch)), deadline).await?;
+            last = core.with_votes(last, deadline).await?;
+            let roster = core.pool(epoch, deadline).await?.roster().clone();
+            // The pool may have grown a thousandfold since genesis.
+            roster_bytes_left = roster_bytes_left.checked_sub(encoded_len(&roster)).ok_or(Error::NotHeld)?;
+            epochs.push((roster, last.sealed().clone()));
+        }
+
+        let (_, tie) = self.prove(block, &last).await?;
+        let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
+        Ok(Provenance { landmark, epochs, leaf: block.leaf().clone(), tie })
+    }
+
+    /// Proves that the log which ends with `last` has `block` in it, and extends the log which ends with `block`.
+    pub async fn prove(
+        &self,
+        block: &CertifiedHeader,
+        last: &CertifiedHeader,
+    ) -> Result<(InclusionProof, ConsistencyProof), Error> {
+        let (old, new, mut wanted) = (block.id().log().0, last.id().log().0, Vec::new());
+        let prove = |find: &mut dyn FnMut(Subtree) -> Option<Hash>| {
+            InclusionProof::prove(old - 1, new, &mut *find).zip(ConsistencyProof::prove(old, new, find))
+        };
+        prove(&mut |subtree| {
+            wanted.push(subtree);
+            Some(Hash::ZERO)
+        });
+        // Each header has the subtrees that end with it, and no one peer need have all of those headers.
+        let mut headers = vec![block.clone(), last.clone()];
+        let find = |headers: &[CertifiedHeader], subtree: Subtree| {
+            headers.iter().find_map(|header| header.leaf().subtree(subtree))
+        };
+        for subtree in wanted {
+            if find(&headers, subtree).is_none() {
+                headers.push(self.core.header(Height(subtree.end).previous(), self.core.deadline()).await?);
+            }
+        }
+        prove(&mut |subtree| find(&headers, subtree)).ok_or(Error::NotHeld)
+    }
+}
+
+impl crate::client::Core {
+    pub async fn history(&self, key: &Key, at: At, deadline: Instant) -> Result<ProvenHistory, Error> {
+        let (_, (history, _)) = self.history_proof(key, at, deadline).await?;
+        Ok(history)
+    }
+
+    async fn history_proof(
+        &self,
+        key: &Key,
+        at: At,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, (ProvenHistory, HistoryProof)), Error> {
+        let question = |at| keeper::Question::History { key: key.clone(), at };
+        let check = |answer, table| match answer {
+            keeper::Answer::History(proof) => Ok((proof.check(table, key)?, *proof)),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        self.ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check).await
+    }
+}
+
+/// Each of a block's `rows` with its transaction's id. That is a hash of all of the transaction, which may write one key
+/// a thousand times, so `id_of` is asked once for each.
+fn with_ids(
+    rows: impl Iterator<Item = Row>,
+    mut id_of: impl FnMut(usize) -> TransactionId,
+) -> impl Iterator<Item = (Row, TransactionId)> {
+    let mut last = None;
+    rows.map(move |row| {
+        let index = row.position.index as usize;
+        last.take_if(|(of, _)| *of != index);
+        (row, last.get_or_insert_with(|| (index, id_of(index))).1)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::{BrokerId, Hash, PeerId, Position, Writer};
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_hashed_once_however_often_it_writes_a_key() {
+        let (indexes, mut hashed) = ([0, 0, 0, 2, 2, 5], Vec::new());
+        let rows = indexes.map(|index| Row {
+            key: "dock/a/0800".parse().unwrap(),
+            value: None,
+            writer: Writer { broker: BrokerId(0), peer: PeerId(0) },
+            position: Position { height: Height(1), index },
+        });
+        let id = |index: usize| TransactionId(Hash([index as u8; 32]));
+        let id_of = |index| {
+            hashed.push(index);
+            id(index)
+        };
+        let ids = Vec::from_iter(with_ids(rows.into_iter(), id_of).map(|(_, id)| id));
+        assert_eq!((ids, hashed), (indexes.map(|index| id(index as usize)).into(), vec![0, 2, 5]));
+    }
+}

@@ -1,0 +1,320 @@
+//! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
+//! names no height, or a `min_height` of 0, is also proved fresh.
+
+pub mod filter;
+pub mod history;
+pub mod keepers;
+pub mod rebuild;
+pub mod rewind;
+pub mod scan;
+pub mod shard;
+pub mod snapshot;
+pub mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use proofs::codec::List;
+use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
+use proofs::row::Row;
+use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
+use protocol::wire;
+use protocol::wire::Cannot;
+pub use protocol::wire::keeper::At;
+use protocol::wire::keeper::{Answer, Question};
+use tokio::time::Instant;
+
+use crate::client::{Core, persist};
+use crate::rpc::ask::{EXCUSES_MAX, GRACE, Pace};
+use crate::rpc::remote::Remote;
+use crate::{Client, Error, Trouble};
+
+#[derive(Clone, Debug)]
+pub struct Rows {
+    pub header: CertifiedHeader,
+    /// One for each key, in the order asked.
+    pub rows: Vec<ProvenRow>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub header: CertifiedHeader,
+    /// The keys that hold a value, in order, with none left out.
+    pub rows: Vec<Row>,
+    /// The key that the next page comes after, unless the folder ends here.
+    pub next: Option<Key>,
+}
+
+/// What one keeper proved about some keys of its shard.
+pub struct ShardRead {
+    pub header: CertifiedHeader,
+    pub proof: Box<ReadProof>,
+    pub rows: Vec<ProvenRow>,
+}
+
+impl Client {
+    /// What `keys` hold at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
+    pub async fn get(&self, keys: &[Key], min_height: Height) -> Result<Rows, Error> {
+        let folder = keys.first().map_or(Hash::ZERO, Key::folder_hash);
+        let rows = self.admit(folder, min_height, |at, deadline| self.core.read(keys, at, deadline)).await?;
+        Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
+    }
+
+    /// What `keys` held at exactly `height`, which keepers can answer for during 64 blocks.
+    pub async fn get_at(&self, keys: &[Key], height: Height) -> Result<Rows, Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let read = core.read(keys, At::Exactly(height), deadline);
+        let rows = core.or_rewound(read, || core.rewind_rows(keys, height, deadline)).await?;
+        Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
+    }
+
+    /// Every key directly in `folder`.
+    pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
+        let at = At::AtLeast(min_height);
+        let (rows, header) = Box::pin(self.sift_pages(folder, None, at, Some)).await?;
+        Ok(Listing { header, rows, next: None })
+    }
+
+    /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height, which
+    /// keepers can answer for during 64 blocks.
+    pub async fn page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+    ) -> Result<Listing, Error> {
+        let page = match at {
+            At::AtLeast(height) => {
+                self.admit(folder.hash(), height, |at, deadline| {
+                    self.core.page(folder, after, at, limit, deadline)
+                })
+                .await?
+            }
+            At::Exactly(height) => {
+                let (core, deadline) = (&self.core, self.core.deadline());
+                let page = core.page(folder, after, at, limit, deadline);
+                core.or_rewound(page, || core.rewind_page(folder, after, height, limit, deadline)).await?
+            }
+        };
+        Ok(Listing { header: self.core.report(page.header).await?, ..page })
+    }
+
+    pub(crate) async fn admit<T, F>(
+        &self,
+        folder: Hash,
+        min_height: Height,
+        read: impl Fn(At, Instant) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
+        // Reads are no broker's. Shards take turns instead, so that those of a silent one cannot crowd out the rest.
+        let mut queue = PeerKey([0; 32]);
+        queue.0[..2].copy_from_slice(&self.core.shard(&folder).0.to_be_bytes());
+        let mut permit = self.core.reads.enter(queue).await?;
+        let deadline = self.core.deadline();
+        permit.read(Box::pin(persist(deadline, || read(at, deadline)))).await
+    }
+}
+
+impl Core {
+    pub fn shard(&self, folder: &Hash) -> Shard {
+        self.settings().shards.of(folder)
+    }
+
+    /// The places in `keys` that each proof would cover.
+    pub fn by_shard(&self, keys: &[Key]) -> Vec<(Shard, Vec<usize>)> {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, key) in keys.iter().enumerate() {
+            places.entry(self.shard(&key.folder_hash())).or_default().push(place);
+        }
+        let chunks = places.iter().flat_map(|(shard, places)| {
+            places.chunks(ReadProof::KEYS_MAX).map(|places| (*shard, places.to_vec()))
+        });
+        chunks.collect()
+    }
+
+    pub async fn read(&self, keys: &[Key], at: At, deadline: Instant) -> Result<Rows, Error> {
+        self.read_showing(keys, at, deadline, |_, _| {}).await
+    }
+
+    /// Also gives `show` each shard's proof, with the rows that it proves. The proof may leave out known runs.
+    pub async fn read_showing(
+        &self,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+        mut show: impl FnMut(&[ProvenRow], Box<ReadProof>),
+    ) -> Result<Rows, Error> {
+        let groups = self.by_shard(keys);
+        if let [(shard, _)] = groups[..] {
+            let ShardRead { header, rows, proof } =
+                self.read_knowing(shard, keys, at, deadline, self.keepers.runs(shard)).await?;
+            show(&rows, proof);
+            return Ok(Rows { header, rows });
+        }
+        let read = async |(shard, places): &(Shard, Vec<usize>), at| {
+            let keys: Vec<_> = places.iter().map(|place| keys[*place].clone()).collect();
+            self.read_knowing(*shard, &keys, at, deadline, self.keepers.runs(*shard)).await
+        };
+        let mut reads = try_join_all(groups.iter().map(|group| read(group, at))).await?;
+        let newest = reads.iter().map(|read| &read.header).max_by_key(|header| header.height);
+        let header = newest.ok_or(Error::BadRequest("no key was named: name at least one"))?.clone();
+        // Keepers are nearly always at one height, so to ask them all at once usually saves a round trip.
+        let lagging = reads.iter_mut().zip(&groups).filter(|(old, _)| old.header.height != header.height);
+        let again = At::Exactly(header.height);
+        try_join_all(lagging.map(async |(old, group)| read(group, again).await.map(|new| *old = new)))
+            .await?;
+        let placed = groups.iter().zip(reads).flat_map(|((_, places), read)| {
+            show(&read.rows, read.proof);
+            places.iter().zip(read.rows)
+        });
+        let mut rows: Vec<_> = placed.collect();
+        rows.sort_unstable_by_key(|(place, _)| **place);
+        Ok(Rows { header, rows: rows.into_iter().map(|(_, row)| row).collect() })
+    }
+
+    /// The proof stands alone, so it can be shown to others.
+    pub async fn read_shard(
+        &self,
+        shard: Shard,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+    ) -> Result<ShardRead, Error> {
+        self.read_knowing(shard, keys, at, deadline, KnownRuns::default()).await
+    }
+
+    async fn read_knowing(
+        &self,
+        shard: Shard,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+        runs: KnownRuns,
+    ) -> Result<ShardRead, Error> {
+        let question =
+            |at| Question::Read { keys: List::first_of(keys.iter().cloned()), at, known: runs.stretch() };
+        let check = |answer, table| match answer {
+            Answer::Read(proof) => {
+                let mut runs = runs.clone();
+                let rows = proof.check_knowing(table, keys, &mut runs)?;
+                self.keepers.keep_runs(shard, runs);
+                Ok((rows, proof))
+            }
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let (header, (rows, proof)) =
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+        Ok(ShardRead { header, proof, rows })
+    }
+
+    pub async fn list(&self, folder: &Folder, at: At, deadline: Instant) -> Result<Listing, Error> {
+        let mut listing = self.page(folder, None, at, ListProof::ROWS_MAX, deadline).await?;
+        let at = At::Exactly(listing.header.height);
+        while let Some(after) = &listing.next {
+            let page = self.page(folder, Some(after), at, ListProof::ROWS_MAX, deadline).await?;
+            listing.rows.extend(page.rows);
+            listing.next = page.next;
+        }
+        Ok(listing)
+    }
+
+    pub async fn page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<Listing, Error> {
+        let (header, page) = self.proven_page(folder, after, at, limit, deadline).await?;
+        Ok(Listing { header, rows: page.rows().to_vec(), next: page.next().cloned() })
+    }
+
+    pub async fn proven_page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, ProvenPage), Error> {
+        let limit = limit.min(ListProof::ROWS_MAX) as u16;
+        let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
+        let check = |answer, table| match answer {
+            Answer::List(proof) => match proof.check(table, folder, after)? {
+                page if !page.is_within(limit.into()) => Err(BadProof("the page is too long").into()),
+                page if page.is_ample(limit.into()) => Ok(page),
+                _ => Err(BadProof("the page is cut short").into()),
+            },
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let shard = self.shard(&folder.hash());
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
+    }
+
+    /// Gets an answer that passes `check` against the shard table at a height that suits `at`. Unless that
+    /// height is exact, the answer is also as fresh as these keepers can make it.
+    pub async fn ask_keepers<T>(
+        &self,
+        shard: Shard,
+        at: At,
+        pace: Pace,
+        deadline: Instant,
+        question: impl Fn(At) -> Question,
+        check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
+    ) -> Result<(CertifiedHeader, T), Error> {
+        let (question, check) = (&question, &check);
+        let grace = match (pace, at) {
+            // A watch has another way.
+            (Pace::Parked(_), _) => GRACE,
+            // Some keeper holds the present, however slow that one is.
+            (_, At::AtLeast(_)) => self.config.patience,
+            (_, At::Exactly(_)) => EXCUSES_MAX,
+        };
+        let (mut at, mut is_second_try) = (at, false);
+        loop {
+            let ask = |from: Arc<Remote>| async move {
+                let reply = self.ask(&from, wire::Question::Keeper(question(at))).await?;
+                let wire::Answer::Keeper(answer) = reply.answer else {
+                    return Err(Trouble::OFF_THE_POINT);
+                };
+                let height = height_of(&answer).ok_or(Trouble::OFF_THE_POINT)?;
+                match at {
+                    At::AtLeast(least) if height < least => {
+                        return Err(Trouble::Cannot(Cannot::Behind(height)));
+                    }
+                    At::Exactly(wanted) if height != wanted => return Err(Trouble::OFF_THE_POINT),
+                    _ => {}
+                }
+                let (header, answer) =
+                    self.certify_holding((answer, reply.size), &from, height, reply.advance).await?;
+                Ok((check(answer, header.table)?, header, from))
+            };
+            let ((proven, header, from), keepers) =
+                self.ask_any_keeper(shard, (pace, grace), deadline, ask).await?;
+            match at {
+                At::Exactly(_) => return Ok((header, proven)),
+                _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, &keepers)).await => {
+                    (at, is_second_try) = (At::AtLeast(self.height()), true);
+                }
+                _ => return Ok((header, proven)),
+            }
+        }
+    }
+}
+
+fn height_of(answer: &Answer) -> Option<Height> {
+    match answer {
+        Answer::Read(proof) => Some(proof.height()),
+        Answer::List(proof) => Some(proof.height()),
+        Answer::Scan(proof) => Some(proof.height()),
+        Answer::Changes(proof) => Some(proof.height()),
+        Answer::History(proof) => Some(proof.height()),
+        _ => None,
+    }
+}

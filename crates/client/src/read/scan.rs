@@ -1,0 +1,129 @@
+//! Scans of several ranges of one shard. The ranges that were read lately are kept, so that a keeper need prove only what
+//! has been written to them since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
+use proofs::row::Row;
+use proofs::{CertifiedHeader, Height};
+use protocol::wire::keeper::{Answer, At, Question};
+use tokio::time::Instant;
+
+use crate::client::Core;
+use crate::rpc::ask::Pace;
+use crate::{Error, Trouble};
+
+/// A range's rows in order, with tombstones.
+pub type Scanned = Arc<[Row]>;
+
+/// The ranges that were read lately, each as of some height. When the newer half is full, the older is dropped.
+#[derive(Default)]
+pub struct ScanCache(Mutex<Halves>);
+
+#[derive(Default)]
+struct Halves {
+    newer: BTreeMap<KeyRange, (Height, Scanned)>,
+    newer_bytes: usize,
+    older: BTreeMap<KeyRange, (Height, Scanned)>,
+}
+
+impl ScanCache {
+    const HALF_BYTES_MAX: usize = 16 << 20;
+
+    fn bytes(rows: &[Row]) -> usize {
+        const RANGE_BYTES: usize = 512;
+        RANGE_BYTES + size_of_val(rows) + rows.iter().map(Row::bytes).sum::<usize>()
+    }
+
+    fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
+        let halves = self.0.lock();
+        halves.newer.get(range).or_else(|| halves.older.get(range)).cloned()
+    }
+
+    fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
+        let (bytes, halves) = (Self::bytes(rows), &mut *self.0.lock());
+        if bytes > Self::HALF_BYTES_MAX / 4
+            || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
+        {
+            return;
+        }
+        let replaced = halves.newer.insert(range.clone(), (height, rows.clone()));
+        halves.newer_bytes = halves.newer_bytes + bytes - replaced.map_or(0, |(_, rows)| Self::bytes(&rows));
+        if halves.newer_bytes > Self::HALF_BYTES_MAX {
+            *halves = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
+        }
+    }
+}
+
+impl Core {
+    /// The rows of `ranges`, which must make one [`Scan`].
+    pub async fn scan(
+        &self,
+        ranges: &[KeyRange],
+        at: At,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, Vec<Scanned>), Error> {
+        let is_usable = |(height, _): &(Height, _)| !matches!(at, At::Exactly(wanted) if wanted < *height);
+        let known = Vec::from_iter(ranges.iter().map(|range| self.scans.get(range).filter(is_usable)));
+        let heights = || known.iter().map(|known| known.as_ref().map(|(height, _)| *height));
+        let at = match at {
+            At::AtLeast(least) => At::AtLeast(heights().flatten().fold(least, Height::max)),
+            exact => exact,
+        };
+        let scan = Scan::new(ranges.iter().cloned().zip(heights()).collect()).expect("they make one scan");
+        let (header, proven) = self.scan_showing(scan, at, deadline, drop).await?;
+        let complete =
+            |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
+                let rows = match known.filter(|_| is_update) {
+                    Some((_, old)) if rows.is_empty() => old,
+                    Some((_, old)) => {
+                        let mut all = Vec::from_iter(rows.into_iter().chain(old.iter().cloned()));
+                        all.sort_by(|a, b| a.key.cmp(&b.key));
+                        all.dedup_by(|older, newer| older.key == newer.key);
+                        range.clone().select(all).collect()
+                    }
+                    None => rows.into(),
+                };
+                self.scans.put(range, header.height, &rows);
+                rows
+            };
+        let rows = ranges.iter().zip(known).zip(proven).map(complete).collect();
+        Ok((header, rows))
+    }
+
+    /// Asks for as many proofs as `scan` takes, all of one height, and gives `show` each.
+    pub async fn scan_showing(
+        &self,
+        mut scan: Scan,
+        mut at: At,
+        deadline: Instant,
+        mut show: impl FnMut(Box<ScanProof>),
+    ) -> Result<(CertifiedHeader, Vec<ProvenRange>), Error> {
+        let mut ranges = Vec::new();
+        loop {
+            let (header, (proven, proof)) = self.scan_once(&scan, at, deadline).await?;
+            show(proof);
+            match proven.add_to(&mut ranges) {
+                Some(rest) => (scan, at) = (rest, At::Exactly(header.height)),
+                None => return Ok((header, ranges)),
+            }
+        }
+    }
+
+    pub async fn scan_once(
+        &self,
+        scan: &Scan,
+        at: At,
+        deadline: Instant,
+    ) -> Result<(CertifiedHeader, (ProvenScan, Box<ScanProof>)), Error> {
+        let question = |at| Question::Scan { scan: scan.clone(), at };
+        let check = |answer, table| match answer {
+            Answer::Scan(proof) => Ok((proof.check(table, scan)?, proof)),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let shard = self.shard(&scan.ranges()[0].0.folder().hash());
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
+    }
+}

@@ -1,0 +1,218 @@
+//! Any number of reads and scans, made at once or in turn, that are all of one certified height.
+//!
+//! The first answer fixes the height. A later answer of a greater height serves too, where it shows what the earlier height
+//! held. That spares a round trip when keepers are a block apart, and lets a snapshot outlast the 64 blocks for which they
+//! hold a height.
+
+use std::sync::OnceLock;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::read::{KeyRange, ProvenRow, ReadProof, Scan, ScanProof, Sieve};
+use proofs::row::Row;
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{CertifiedHeader, Hash, Height, Key};
+use tokio::time::Instant;
+
+use crate::client::Core;
+use crate::read::scan::Scanned;
+use crate::{At, Client, Error, Tx};
+
+const PROOFS_AT_ONCE: usize = 16;
+/// Keepers are asked for an exact height only while it is this recent, so that they still hold it when they answer.
+const EXACT_BLOCKS_MAX: u64 = WINDOW_BLOCKS * 3 / 4;
+
+/// The store as of one height.
+pub struct Snapshot(Reader);
+
+enum Reader {
+    Alone { client: Client, floor: Height, header: OnceLock<CertifiedHeader> },
+    Within(Tx),
+}
+
+impl Client {
+    /// The store at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
+    pub async fn snapshot(&self, min_height: Height) -> Result<Snapshot, Error> {
+        let floor = self.core.floor(min_height, self.core.deadline()).await?;
+        Ok(Snapshot(Reader::Alone { client: self.clone(), floor, header: OnceLock::new() }))
+    }
+}
+
+impl Tx {
+    /// The store at this transaction's height. The transaction does not depend on what is read through it, so the caller
+    /// must name whatever the seats are to check.
+    pub fn snapshot(&self) -> Snapshot {
+        self.note_unnamed_reads();
+        Snapshot(Reader::Within(self.clone()))
+    }
+}
+
+/// What `range` held at `height`, if its later `rows` show that.
+fn as_of(range: &KeyRange, rows: &Scanned, height: Height) -> Option<Scanned> {
+    let is_later = |row: &Row| row.position.height > height;
+    let hides_nothing = |row: &Row| range.is_sieved() && !Sieve::may_hide_earlier_rows(&row.key);
+    let is_shown = |row: &&Row| !is_later(row) && row.value.is_some();
+    if rows.iter().all(|row| is_shown(&row)) {
+        return Some(rows.clone());
+    }
+    let is_known = rows.iter().all(|row| !is_later(row) || hides_nothing(row));
+    is_known.then(|| rows.iter().filter(is_shown).cloned().collect())
+}
+
+fn with_value(proven: &ProvenRow) -> Option<Row> {
+    proven.value().and(proven.row().cloned())
+}
+
+impl Snapshot {
+    /// The header that everything is proved against, once anything has been read.
+    pub fn header(&self) -> Option<CertifiedHeader> {
+        match &self.0 {
+            Reader::Alone { header, .. } => header.get().cloned(),
+            Reader::Within(tx) => tx.header(),
+        }
+    }
+
+    /// The row of each of `keys` that holds a value.
+    pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        Ok(self.get(keys).await?.iter().map(with_value).collect())
+    }
+
+    /// The newest write to each of `keys`.
+    pub async fn get(&self, keys: &[Key]) -> Result<Vec<ProvenRow>, Error> {
+        if let Reader::Within(tx) = &self.0 {
+            tx.fetch(keys.iter()).await?;
+            return Ok(keys.iter().map(|key| tx.peek(key)).collect());
+        }
+        // A rival may decide how many keys there are and how large their values, so no one deadline covers them all.
+        let parts =
+            Vec::from_iter(keys.chunks(ReadProof::KEYS_MAX / 2).map(|keys| Box::pin(self.read(keys))));
+        stream::iter(parts).buffered(PROOFS_AT_ONCE / 4).try_concat().await
+    }
+
+    /// The rows of each of `ranges` that hold a value, in order of key.
+    pub async fn scan(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {
+        let mut sorted = Vec::from_iter(ranges.iter().map(|range| (range.folder().hash(), range)).zip(0..));
+        sorted.sort_unstable();
+        let (core, mut scans) = (self.core(), Vec::new());
+        let fit = |((a, first), _): &((Hash, &KeyRange), usize),
+                   ((b, second), _): &((Hash, &KeyRange), usize)| {
+            core.shard(a) == core.shard(b) && first.ends_before(second)
+        };
+        for some in sorted.chunk_by(fit).flat_map(|some| some.chunks(Scan::RANGES_MAX)) {
+            scans.push(Box::pin(
+                self.scan_shard(some.iter().map(|((_, range), _)| (*range).clone()).collect()),
+            ));
+        }
+        let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await?;
+        let mut placed = Vec::from_iter(sorted.iter().map(|(_, place)| *place).zip(scanned));
+        placed.sort_unstable_by_key(|(place, _)| *place);
+        Ok(placed.into_iter().map(|(_, rows)| rows).collect())
+    }
+
+    /// Proofs of all of `scan` that stand alone, so that they can be shown to others.
+    pub async fn prove(&self, scan: &Scan) -> Result<Vec<ScanProof>, Error> {
+        let prove = |at, deadline| async move {
+            let mut proofs = Vec::new();
+            let (header, _) =
+                self.core().scan_showing(scan.clone(), at, deadline, |proof| proofs.push(*proof)).await?;
+            Ok((header, proofs))
+        };
+        for _ in 0..2 {
+            if let (proofs, None) = self.ask(scan.ranges()[0].0.folder().hash(), prove).await? {
+                return Ok(proofs);
+            }
+        }
+        Err(Error::NotHeld)
+    }
+
+    async fn read(&self, keys: &[Key]) -> Result<Vec<ProvenRow>, Error> {
+        let read = |at, deadline| async move {
+            self.core().read(keys, at, deadline).await.map(|read| (read.header, read.rows))
+        };
+        let ask = || self.ask(keys[0].folder_hash(), read);
+        let (mut read, mut earlier) = ask().await?;
+        if earlier.is_some_and(|height| read.iter().any(|row| row.unchanged_since(height).is_none())) {
+            (read, earlier) = ask().await?;
+        }
+        let mut rows = Vec::with_capacity(keys.len());
+        for later in read {
+            rows.push(match earlier.filter(|height| later.unchanged_since(*height).is_none()) {
+                Some(height) => self.rewind(later.key().clone(), height).await?,
+                None => later,
+            });
+        }
+        Ok(rows)
+    }
+
+    async fn scan_shard(&self, ranges: Vec<KeyRange>) -> Result<Vec<Scanned>, Error> {
+        let scan = |at, deadline| self.core().scan(&ranges, at, deadline);
+        let (later, _) = self.ask(ranges[0].folder().hash(), scan).await?;
+        let height = self.header().expect("an answer has come").height;
+        if let Some(all) = ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect()
+        {
+            return Ok(all);
+        }
+        let ((later, _), mut all) = (self.ask(ranges[0].folder().hash(), scan).await?, Vec::new());
+        for (range, rows) in ranges.iter().zip(&later) {
+            all.push(match as_of(range, rows, height) {
+                Some(rows) => rows,
+                None => with_value(&self.rewind(range.only_key().ok_or(Error::NotHeld)?, height).await?)
+                    .into_iter()
+                    .collect(),
+            });
+        }
+        Ok(all)
+    }
+
+    async fn rewind(&self, key: Key, height: Height) -> Result<ProvenRow, Error> {
+        Box::pin(self.core().rewind(key, height, self.core().deadline())).await
+    }
+
+    /// What `ask` gives. If that is of a greater height than the snapshot's, the snapshot's is returned with it.
+    async fn ask<T, F>(
+        &self,
+        folder: Hash,
+        ask: impl Fn(At, Instant) -> F,
+    ) -> Result<(T, Option<Height>), Error>
+    where
+        F: Future<Output = Result<(CertifiedHeader, T), Error>>,
+    {
+        loop {
+            let (answered, answer) = match &self.0 {
+                Reader::Within(tx) => {
+                    let (header, answer) = ask(tx.at(), tx.reader().1).await?;
+                    tx.fix(header.clone());
+                    (header.height, answer)
+                }
+                Reader::Alone { client, floor, header: fixed } => {
+                    let ask = &ask;
+                    let exactly_or_later = |later, deadline| async move {
+                        let is_recent =
+                            |height: &Height| client.core.height().since(*height) < EXACT_BLOCKS_MAX;
+                        match fixed.get().map(|header| header.height).filter(is_recent) {
+                            Some(height) => {
+                                let exactly = ask(At::Exactly(height), deadline);
+                                client.core.or_rewound(exactly, || ask(later, deadline)).await
+                            }
+                            None => ask(later, deadline).await,
+                        }
+                    };
+                    let (header, answer) = client.admit(folder, *floor, exactly_or_later).await?;
+                    let header = client.core.report(header).await?;
+                    fixed.get_or_init(|| header.clone());
+                    (header.height, answer)
+                }
+            };
+            let height = self.header().expect("the first answer fixes it").height;
+            if answered >= height {
+                return Ok((answer, (answered > height).then_some(height)));
+            }
+        }
+    }
+
+    fn core(&self) -> &Core {
+        match &self.0 {
+            Reader::Alone { client, .. } => &client.core,
+            Reader::Within(tx) => tx.reader().0,
+        }
+    }
+}

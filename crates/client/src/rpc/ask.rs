@@ -1,0 +1,225 @@
+//! Gets one good answer out of peers of which any but one may be down, slow, stale or lying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use proofs::PeerKey;
+use protocol::wire::Cannot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::client::Core;
+use crate::rpc::remote::Remote;
+use crate::rpc::score::{Blame, Load, Order};
+use crate::{Error, Trouble};
+
+/// The longest wait between one peer and the next, or between two turns round them all.
+const GAP_MAX: Duration = Duration::from_secs(1);
+/// How many questions may be with a second peer at once.
+pub const HEDGES_MAX: usize = 128;
+/// After this, a question is taken to be lost.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
+pub const EXCUSES_MAX: Duration = Duration::from_secs(5);
+/// How long a peer gets to answer once another has said that it does not hold what is wanted, if it may well not.
+pub const GRACE: Duration = Duration::from_secs(1);
+
+/// A key that has just been enrolled is refused until a peer has that block.
+const ENROLMENT_LAG: Duration = Duration::from_secs(2);
+
+/// How soon an honest peer answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Prompt,
+    /// The answer is large, or takes several steps.
+    Slow,
+    /// The peer may keep the question this long, waiting for something to say.
+    Parked(Duration),
+}
+
+/// The next of `running` to finish, or nothing if `wake` comes first.
+pub async fn next_by<F: Future>(running: &mut FuturesUnordered<F>, wake: Instant) -> Option<F::Output> {
+    let next = async {
+        match running.next().await {
+            Some(done) => done,
+            None => std::future::pending().await,
+        }
+    };
+    timeout_at(wake, next).await.ok()
+}
+
+impl Core {
+    /// Asks the best of `peers`, and the next as well whenever one fails or is late.
+    pub async fn ask_any<T, F: Future<Output = Result<T, Trouble>>>(
+        &self,
+        peers: &Order,
+        pace: Pace,
+        deadline: Instant,
+        ask: impl Fn(Arc<Remote>) -> F,
+    ) -> Result<T, Error> {
+        self.ask_with_grace(peers, (pace, GRACE), deadline, ask).await
+    }
+
+    /// Likewise, but one peer's "not held" ends the search only once the others have had `grace` to answer.
+    pub async fn ask_with_grace<T, F>(
+        &self,
+        peers: &Order,
+        (pace, grace): (Pace, Duration),
+        deadline: Instant,
+        ask: impl Fn(Arc<Remote>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Trouble>>,
+    {
+        let mut running = FuturesUnordered::new();
+        // The upper bound is all the delay that a peer can cause by answering ever more slowly.
+        let (mut gap, parked) = match pace {
+            Pace::Prompt => (self.answer_time.limit().clamp(GAP_MAX / 20, GAP_MAX / 3), Duration::ZERO),
+            Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
+            Pace::Parked(longest) => (GAP_MAX, longest),
+        };
+        let (began, mut survey) = (Instant::now(), Survey { parked, grace, ..Survey::default() });
+        let (mut pause, mut hedge) = (Duration::from_millis(5), None);
+        loop {
+            self.unhalted()?;
+            let now = Instant::now();
+            let wait = if let Some(remote) = peers.pick(Load::Questions, &survey.passed) {
+                survey.begin(remote.clone(), now);
+                let answer = ask(remote.clone());
+                running.push(async move { (remote, now, answer.await) });
+                // Once one peer has kept the question too long, the others do not each get as long to themselves.
+                let wait = gap + parked.saturating_sub(now - began);
+                gap = (gap * 3 / 2).min(GAP_MAX);
+                wait
+            } else if survey.is_shut_out(peers) && now - began >= ENROLMENT_LAG {
+                return Err(Error::NotEnrolled);
+            } else if survey.is_hopeless(peers, now - began) {
+                return Err(self.give_up(survey));
+            } else {
+                survey.go_round_again(now);
+                pause = (2 * pause).min(GAP_MAX / 2);
+                pause
+            };
+            let mut done = next_by(&mut running, deadline.min(now + wait)).await;
+            if done.is_none() && !running.is_empty() && hedge.is_none() {
+                // A client that is holding operations back asks twice for only one at a time. That is enough to find out
+                // a peer that is slow on purpose, and would otherwise keep the client's windows shut.
+                let is_full = self.writes.is_full() || self.reads.is_full();
+                let has_room = !is_full || self.hedges.available_permits() == HEDGES_MAX;
+                hedge = self.hedges.try_acquire().ok().filter(|_| has_room);
+                if hedge.is_none() {
+                    done = next_by(&mut running, deadline.min(now + SILENCE)).await;
+                }
+            }
+            match done {
+                Some((from, asked, Ok(answer))) => {
+                    if pace == Pace::Prompt {
+                        let took = asked.elapsed();
+                        self.answer_time.note(took);
+                        let is_far = from.standing.distance.lock().explains(took);
+                        [&self.writes, &self.reads]
+                            .into_iter()
+                            .for_each(|each| each.note_answer(took, is_far));
+                    }
+                    for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
+                        outrun.standing.blame(Blame::SLOW, *earlier);
+                    }
+                    return self.unhalted().map(|()| answer);
+                }
+                Some((remote, asked, Err(trouble))) => {
+                    tracing::debug!(peer = self.name(&remote), %trouble, "turning to another peer");
+                    remote.standing.blame(Blame::of(&trouble), asked);
+                    survey.fail(remote, trouble);
+                }
+                None => {}
+            }
+            if Instant::now() >= deadline {
+                return Err(self.give_up(survey));
+            }
+        }
+    }
+
+    /// Names the most telling trouble.
+    fn give_up(&self, survey: Survey) -> Error {
+        // Silent peers can use up a watch's patience before all have been asked, so its next try must begin with others.
+        for (remote, asked) in survey.waiting.iter().filter(|_| !survey.parked.is_zero()) {
+            if asked.elapsed() > survey.parked {
+                remote.standing.blame(Blame::STALE, *asked);
+            }
+        }
+        let silent = survey.waiting.into_iter().map(|(remote, _)| (remote, Trouble::Silent));
+        let worst = silent.chain(survey.troubles).max_by_key(|(_, trouble)| match trouble {
+            Trouble::Cannot(Cannot::NotHeld) => 3,
+            _ if trouble.is_final() => 2,
+            Trouble::Cannot(_) => 1,
+            _ => 0,
+        });
+        let error = worst.map_or(Error::NotHeld, |(remote, trouble)| Error::of(self.name(&remote), trouble));
+        self.unhalted().err().unwrap_or(error)
+    }
+}
+
+/// Who has been asked one question, and with what result.
+#[derive(Default)]
+struct Survey {
+    /// How long an honest peer may keep the question.
+    parked: Duration,
+    grace: Duration,
+    /// Those who are not to be asked again in this turn.
+    passed: Vec<PeerKey>,
+    waiting: Vec<(Arc<Remote>, Instant)>,
+    /// The latest from each peer.
+    troubles: Vec<(Arc<Remote>, Trouble)>,
+}
+
+impl Survey {
+    fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
+        self.passed.push(remote.key);
+        self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.waiting.push((remote, now));
+    }
+
+    fn fail(&mut self, remote: Arc<Remote>, trouble: Trouble) {
+        self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.troubles.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.troubles.push((remote, trouble));
+    }
+
+    /// Whether most say that the client's key is not enrolled. A few could be lying.
+    fn is_shut_out(&self, peers: &Order) -> bool {
+        let refusals =
+            self.troubles.iter().filter(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::NotEnrolled));
+        2 * refusals.count() > peers.all().len()
+    }
+
+    /// Whether all have lied, or the only ones who answer do not hold what is wanted.
+    fn is_hopeless(&self, peers: &Order, waited: Duration) -> bool {
+        let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
+        // Those who have refused are asked again, and on slow links one of them is always still to answer.
+        let has_refused = |remote| {
+            self.troubles.iter().any(|(other, trouble)| {
+                Arc::ptr_eq(other, remote) && *trouble == Trouble::Cannot(Cannot::NotHeld)
+            })
+        };
+        let mut unheard = self.waiting.iter().filter(|(remote, _)| !has_refused(remote));
+        let is_excuse =
+            |trouble: &Trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy));
+        let may_answer = waited < self.parked + EXCUSES_MAX.max(self.grace)
+            && (unheard.any(|(_, asked)| asked.elapsed() < self.parked + self.grace)
+                || troubles().any(is_excuse));
+        troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
+            || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))
+    }
+
+    fn go_round_again(&mut self, now: Instant) {
+        let waiting = self
+            .waiting
+            .iter()
+            .filter(|(_, asked)| now - *asked < self.parked + SILENCE)
+            .map(|(remote, _)| remote);
+        let useless =
+            self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);
+        self.passed = waiting.chain(useless).map(|remote| remote.key).collect();
+    }
+}

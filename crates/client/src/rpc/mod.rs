@@ -1,0 +1,8 @@
+//! Messages to and from peers, and the choice of which peer to ask.
+
+pub mod ask;
+pub mod memory;
+pub mod reader;
+pub mod remote;
+pub mod score;
+pub mod transport;

@@ -1,0 +1,203 @@
+//! One peer as a client sees it: the questions and transactions that it owes a word about.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::{Mutex, RwLock};
+use proofs::outcome::Receipt;
+use proofs::transaction::TransactionId;
+use proofs::{Address, Contact, Height, PeerKey};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
+
+use crate::Trouble;
+use crate::client::Core;
+use crate::rpc::memory::{Kept, Room};
+use crate::rpc::score::Standing;
+
+/// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
+const UNIT_BYTES: usize = 32 << 10;
+const RECEIPTS_UNITS: usize = 256;
+
+/// Where the messages of all peers wait until they can be checked. Each kind has a room of its own, or answers that wait
+/// for a header could crowd out the roster that they wait for.
+pub struct Rooms {
+    /// Answers whose callers have yet to run.
+    untaken: Room,
+    /// These two wait for a header, which a liar can hold back.
+    pub answers: Room,
+    pub receipts: Room,
+}
+
+impl Default for Rooms {
+    fn default() -> Self {
+        // Small answers are bounded by their questions. Receipts need no question.
+        let [untaken, answers, receipts] = [UNIT_BYTES, UNIT_BYTES, 1 << 10].map(Room::for_messages_from);
+        Self { untaken, answers, receipts }
+    }
+}
+
+pub struct Remote {
+    pub key: PeerKey,
+    pub address: RwLock<(Address, Source)>,
+    pub standing: Standing,
+    pub questions: Owed<AskId, Kept<Reply>>,
+    pub transactions: Owed<TransactionId, Word>,
+    /// Held while this peer backs up a claim about the log, so that it is asked only once.
+    pub catching_up: tokio::sync::Mutex<()>,
+    unchecked_receipts: Arc<Semaphore>,
+    asked: AtomicU64,
+}
+
+pub struct Reply {
+    pub advance: Option<Box<Advance>>,
+    pub answer: Answer,
+    /// The bytes of memory that it takes.
+    pub size: usize,
+}
+
+/// What a batcher said of a transaction.
+pub enum Word {
+    /// With the time that it arrived.
+    Receipt(Receipt, Instant),
+    TurnedBack(TurnedBack),
+}
+
+/// Where an address is from, with the better last.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Source {
+    Hearsay,
+    Log,
+}
+
+/// Callers who each wait for one thing. One who stops waiting leaves nothing behind.
+pub struct Owed<K, T> {
+    waiting: Mutex<BTreeMap<K, oneshot::Sender<Result<T, Trouble>>>>,
+    count: AtomicUsize,
+}
+
+struct Claim<'a, K: Ord, T> {
+    owed: &'a Owed<K, T>,
+    key: K,
+    receiver: oneshot::Receiver<Result<T, Trouble>>,
+}
+
+impl<K: Ord + Copy, T> Owed<K, T> {
+    fn new() -> Self {
+        Self { waiting: Mutex::default(), count: AtomicUsize::new(0) }
+    }
+
+    /// Calls `send`, and waits. A later wait for the same key takes this one's place.
+    pub async fn wait(&self, key: K, send: impl FnOnce()) -> Result<T, Trouble> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.lock().insert(key, sender);
+        self.count.fetch_add(1, Relaxed);
+        let mut claim = Claim { owed: self, key, receiver };
+        send();
+        (&mut claim.receiver).await.unwrap_or(Err(Trouble::Silent))
+    }
+
+    pub fn settle(&self, key: &K, result: Result<T, Trouble>) {
+        let sender = self.waiting.lock().remove(key);
+        _ = sender.map(|sender| sender.send(result));
+    }
+
+    fn fail_all(&self, trouble: &Trouble) {
+        let all = std::mem::take(&mut *self.waiting.lock());
+        all.into_values().for_each(|sender| _ = sender.send(Err(trouble.clone())));
+    }
+
+    pub fn has(&self, key: &K) -> bool {
+        self.waiting.lock().contains_key(key)
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.load(Relaxed)
+    }
+}
+
+impl<K: Ord, T> Drop for Claim<'_, K, T> {
+    fn drop(&mut self) {
+        self.owed.count.fetch_sub(1, Relaxed);
+        if !self.receiver.is_terminated() {
+            self.receiver.close();
+            let mut waiting = self.owed.waiting.lock();
+            if waiting.get(&self.key).is_some_and(oneshot::Sender::is_closed) {
+                waiting.remove(&self.key);
+            }
+        }
+    }
+}
+
+impl Remote {
+    pub fn new(contact: Contact) -> Self {
+        Self {
+            key: contact.key,
+            address: RwLock::new((contact.address, Source::Hearsay)),
+            standing: Standing::new(),
+            questions: Owed::new(),
+            transactions: Owed::new(),
+            catching_up: Default::default(),
+            unchecked_receipts: Arc::new(Semaphore::new(RECEIPTS_UNITS)),
+            asked: AtomicU64::new(0),
+        }
+    }
+
+    pub fn contact(&self) -> Contact {
+        Contact { key: self.key, address: self.address.read().0.clone() }
+    }
+
+    pub fn room_for_receipts(&self, size: usize) -> Option<OwnedSemaphorePermit> {
+        let units = (size / UNIT_BYTES + 1).try_into().ok()?;
+        self.unchecked_receipts.clone().try_acquire_many_owned(units).ok()
+    }
+
+    pub fn answered(&self, id: AskId, reply: Reply, rooms: &Rooms) {
+        let reply = match reply.answer {
+            Answer::Cannot(why) => Err(Trouble::Cannot(why)),
+            // An answer to no question must not make others give way.
+            _ if !self.questions.has(&id) => return,
+            _ => Ok(rooms.untaken.keep(self.key, reply.size, reply)),
+        };
+        self.questions.settle(&id, reply);
+    }
+
+    pub fn turned_back(&self, id: TransactionId, why: TurnedBack) {
+        self.transactions.settle(&id, Ok(Word::TurnedBack(why)));
+    }
+
+    pub fn lost(&self, trouble: Trouble) {
+        self.questions.fail_all(&trouble);
+        self.transactions.fail_all(&trouble);
+    }
+}
+
+impl Core {
+    /// Waits for as long as the link lasts.
+    pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
+        self.ask_as_of(self.height(), remote, question).await
+    }
+
+    /// Likewise, for an answer whose header is to be tied to the block at `known`.
+    pub async fn ask_as_of(
+        &self,
+        known: Height,
+        remote: &Remote,
+        question: Question,
+    ) -> Result<Reply, Trouble> {
+        let id = AskId(remote.asked.fetch_add(1, Relaxed));
+        let ask = Message::Ask { id, known, question };
+        let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
+        untaken.take().ok_or(Trouble::Cannot(Cannot::Busy))
+    }
+
+    pub fn name(&self, remote: &Remote) -> String {
+        let Contact { key, address } = &remote.contact();
+        match self.config.genesis.registry().find(key) {
+            Some((_, peer)) => format!("{} at {address}", peer.name),
+            None => format!("{key:?} at {address}"),
+        }
+    }
+}

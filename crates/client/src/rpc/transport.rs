@@ -1,0 +1,123 @@
+//! The seam between a client and the world: messages out, messages in, and the time of day.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use links::{Event, Fault, Lane, Links};
+use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
+use protocol::wire::{Answer, Cannot, Message};
+
+use crate::Trouble;
+use crate::client::Core;
+use crate::rpc::reader::Reader;
+use crate::rpc::remote::Reply;
+
+/// Questions that arrive together are answered together, which spares both ends most of their wake-ups.
+const LINK_REST: Duration = Duration::from_millis(3);
+
+pub trait Transport: Send + Sync + 'static {
+    /// Must not wait, or call the [`Inbox`]. The message may be lost.
+    fn send(&self, to: &Contact, message: Message);
+
+    /// The client has no more use for `peer`, so its address and its link should take no room.
+    fn forget(&self, _peer: &PeerKey) {}
+
+    /// The time of day, which tells a header's age.
+    fn time(&self) -> Time;
+}
+
+/// Where a transport hands in what arrives. Call it from within the client's runtime.
+#[derive(Clone)]
+pub struct Inbox(pub(crate) Weak<Core>);
+
+impl Inbox {
+    /// For a message as a link brings it. What the client keeps of these is bounded by the memory that they take.
+    pub fn heard_encoded(&self, from: PeerKey, bytes: &[u8]) {
+        match Message::decode(bytes) {
+            Ok((message, size)) => self.hear(from, message, size),
+            Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
+        }
+    }
+
+    /// For a message whose size its transport has bounded.
+    pub fn heard(&self, from: PeerKey, message: Message) {
+        self.hear(from, message, 0)
+    }
+
+    fn hear(&self, from: PeerKey, message: Message, size: usize) {
+        let Some(core) = self.0.upgrade() else { return };
+        let Some(remote) = core.remotes.get(&from) else { return };
+        if let Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } = message {
+            core.reader.forgotten_by(&from);
+        }
+        match message {
+            Message::Answer { id, advance, answer } => {
+                remote.answered(id, Reply { advance, answer, size }, &core.rooms)
+            }
+            Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
+            Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
+            _ => {}
+        }
+    }
+
+    pub fn link_down(&self, key: PeerKey, fault: Fault) {
+        let Some(core) = self.0.upgrade() else { return };
+        core.reader.forgotten_by(&key);
+        if let Some(remote) = core.remotes.get(&key) {
+            remote.lost(Trouble::Link(fault));
+        }
+    }
+
+    fn take(&self, event: Event) {
+        match event {
+            Event::Heard { from, messages } => {
+                messages.into_iter().for_each(|message| self.heard_encoded(from, &message))
+            }
+            Event::Down(key, fault) => self.link_down(key, fault),
+            Event::Up(_) => {}
+        }
+    }
+}
+
+/// Real sockets, and the real clock.
+pub struct Network {
+    links: Links,
+    federation: FederationId,
+    reader: Arc<Reader>,
+}
+
+impl Network {
+    pub fn start(federation: FederationId, inbox: Inbox, reader: Arc<Reader>) -> Arc<Self> {
+        // One key is one process, and a signing key may be in use in several.
+        let config = links::Config {
+            rest: LINK_REST,
+            ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
+        };
+        let links = Links::start(config, move |event| {
+            inbox.take(event);
+            std::future::ready(())
+        });
+        Arc::new(Self { links, federation, reader })
+    }
+}
+
+impl Transport for Network {
+    fn send(&self, to: &Contact, message: Message) {
+        if !self.links.is_up(&to.key) {
+            self.links.learn(to.clone());
+        }
+        // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
+        self.reader.show(&self.links, self.federation, to.key);
+        let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
+        self.links.send(&to.key, lane, codec::encode(&message).into());
+    }
+
+    fn forget(&self, peer: &PeerKey) {
+        self.links.forget(peer);
+        self.reader.forgotten_by(peer);
+    }
+
+    fn time(&self) -> Time {
+        Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    }
+}

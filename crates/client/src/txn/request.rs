@@ -1,0 +1,388 @@
+//! A broker's request, from admission to its answer. It makes one attempt at a time, and begins another only
+//! once the last is proved not to have committed. So it takes effect at most once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::outcome::{Denial, Receipt, Verdict};
+use proofs::transaction::{Offer, SignedTransaction};
+use proofs::{Height, Key, PeerKey, Position, SecretKey};
+use tokio::time::{Instant, sleep};
+
+use crate::client::RESPITE;
+use crate::flow::admission::OVERLOADED;
+use crate::txn::fate::Doubt;
+use crate::txn::idempotency::{Namer, Refusal};
+use crate::txn::signer::Pen;
+use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
+
+const BACKOFF_MIN: Duration = Duration::from_millis(25);
+/// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
+/// It also stops depending on the values of occupied choices that keep being rewritten.
+const BACKOFFS_MAX: u32 = 4;
+/// A request with a key goes back to store the refusal of its transaction this often. Once is enough, unless a held key
+/// keeps changing hands.
+const REFUSALS_MAX: usize = 3;
+
+/// A client, and a key that writes for one broker. Cheap to clone, and a busy one's clones share signatures.
+#[derive(Clone)]
+pub struct Broker {
+    pub(crate) client: Client,
+    pub(crate) pen: Arc<Pen>,
+    pub(crate) key: PeerKey,
+}
+
+/// Set any options, and then say what is to be done.
+#[must_use]
+pub struct Request<'a> {
+    pub(crate) broker: &'a Broker,
+    pub(crate) key: Option<&'a str>,
+    pub(crate) namer: Option<Namer<'a>>,
+    pub(crate) makes_offers: bool,
+    pub(crate) retries: bool,
+    pub(crate) is_literal: bool,
+    min_height: Height,
+    /// Whether the client has had a receipt of a transaction that was made since this request began.
+    is_fresh: bool,
+    /// Whether it must be so before anything is sent, even a refusal that is stored without running the body again.
+    must_be_fresh: bool,
+    needs_lease: bool,
+    /// Which of its body's choices has committed.
+    pub(crate) chosen: usize,
+    attempts: Option<&'a mut Vec<Attempt>>,
+    think: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Done<T> {
+    pub value: T,
+    /// There is none if this call sent no transaction.
+    pub receipt: Option<Receipt>,
+    /// Where the request was saved, by this call or by the earlier one that it repeats.
+    pub position: Option<Position>,
+    /// Whether this is the result of an earlier call: one with the same request key, or one that made the same booking.
+    pub is_repeat: bool,
+}
+
+/// What a body returned, and what there is to send.
+type Ready<T> = (T, Option<(Offer, SignedTransaction)>);
+
+/// Why an attempt's reads must be made again after a proof of freshness.
+#[derive(Clone, Copy)]
+struct Staleness {
+    /// The caller accepts no answer that rests on reads which are old and which the seats have not checked.
+    spoils_answers: bool,
+    /// No proof has been had, so a body that asks for one can send nothing.
+    is_unproved: bool,
+}
+
+impl Client {
+    pub fn broker(&self, secret: SecretKey) -> Broker {
+        self.core.reader.read_as(&secret);
+        Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)) }
+    }
+}
+
+impl Broker {
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn request(&self) -> Request<'_> {
+        Request {
+            broker: self,
+            key: None,
+            namer: None,
+            makes_offers: true,
+            retries: true,
+            is_literal: false,
+            min_height: Height(0),
+            is_fresh: false,
+            must_be_fresh: false,
+            needs_lease: false,
+            chosen: 0,
+            attempts: None,
+            think: Duration::ZERO,
+        }
+    }
+
+    /// Runs `body` and commits what it wrote, running it afresh after each conflict. If it reads and then writes
+    /// nothing, or refuses, it is run again on a state that is proved fresh, and that is the answer.
+    pub async fn transact<T, F>(&self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        self.request().run(|tx, _| body(tx)).await
+    }
+}
+
+impl<'a> Request<'a> {
+    /// Names the request. Asking again under this name, from anywhere and at any time, returns the first result
+    /// or refusal, and does nothing more. A call that can learn neither ends as [`Error::Unsettled`]. It costs a row
+    /// in the broker's own namespace, under `.requests/`.
+    pub fn key(self, key: &'a str) -> Self {
+        Self { key: Some(key), ..self }
+    }
+
+    /// Has `namer` say, in each attempt, where the request key's marker lies and which digests stand for this request.
+    /// The body then starts while the marker is being read, so it must do nothing but read and write its transaction.
+    pub fn named_by(self, namer: Namer<'a>) -> Self {
+        Self { namer: Some(namer), ..self }
+    }
+
+    /// Proves freshness before the first read, so that every read reflects every write that was confirmed before the
+    /// request began. A body that is sure to call [`Tx::send_only_if_fresh`] then runs once, and not twice.
+    pub fn fresh(self) -> Self {
+        Self { must_be_fresh: true, ..self }
+    }
+
+    /// Reads only once the client has a lease, and [keeps](Client::keep_lease) that. A body that is sure to call
+    /// [`Tx::require_recent`] then runs once, and not twice.
+    pub fn leased(self) -> Self {
+        Self { needs_lease: true, ..self }
+    }
+
+    /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its
+    /// ticket say nothing of what other calls did.
+    pub fn record(self, attempts: &'a mut Vec<Attempt>) -> Self {
+        Self { attempts: Some(attempts), ..self }
+    }
+
+    /// Pauses between the first read and the first submission, as a person would.
+    pub fn think(self, think: Duration) -> Self {
+        Self { think, ..self }
+    }
+
+    /// Has a booking send only its best free choice at each attempt, where it would send them all as an offer.
+    pub fn plain_retries(self) -> Self {
+        Self { makes_offers: false, ..self }
+    }
+
+    /// Books and releases exactly as a trace says. A choice is then free only if all of its keys are absent, even
+    /// if this very booking has them. A key is released if it holds the value, whoever wrote it. A booking is made
+    /// though what it replaces is gone, and a release that finds nothing to delete sends nothing. No read is
+    /// proved fresh.
+    pub fn literal(self) -> Self {
+        Self { is_literal: true, ..self }
+    }
+
+    /// Reads no lower than `min_height`, which the caller has seen elsewhere. An answer that sends nothing is then as
+    /// of that height or a later one, and is not proved fresh. 0 names no height.
+    pub fn min_height(self, min_height: Height) -> Self {
+        Self { min_height, ..self }
+    }
+
+    /// The one loop that retries a request. Under a request key, a transaction that is refused leaves no marker, so
+    /// `body` is run again with that refusal, to store it.
+    pub(crate) async fn run<T, F>(
+        &mut self,
+        mut body: impl FnMut(Tx, Option<Refusal>) -> F,
+    ) -> Result<Done<T>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let core = &self.broker.client.core;
+        // A request does not hold the limiter's room, or spend its own patience, while it waits for this proof.
+        if self.must_be_fresh {
+            self.prove_fresh(core.deadline()).await?;
+        }
+        if self.needs_lease && !self.broker.client.keep_lease() {
+            self.is_fresh |= Box::pin(core.obtain_lease(core.deadline())).await?;
+        }
+        let mut permit = core.writes.enter(self.broker.key).await?;
+        let deadline = core.deadline() + self.think;
+        let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
+        let (mut refused, mut refusals) = (None, 0);
+        loop {
+            let tx = Tx::new(core.clone(), self.min_height, deadline);
+            // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
+            if was_late || !self.retries || !self.think.is_zero() {
+                tx.prove_whole();
+            }
+            if self.is_fresh {
+                tx.note_fresh();
+            } else if self.must_be_fresh {
+                tx.send_only_if_fresh();
+            }
+            let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());
+            let body = |tx| body(tx, refused.clone());
+            // Reading takes far more memory than the wait that follows, so that is given back at once.
+            let prepared =
+                permit.read(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
+            self.must_be_fresh |= tx.needs_fresh_reads();
+            let Some(prepared) = prepared.transpose() else {
+                self.prove_fresh(deadline).await?;
+                continue;
+            };
+            let error = match self.attempt(&tx, prepared, deadline).await {
+                Ok(done) => return Ok(done),
+                Err(error) => error,
+            };
+            let pause = match error {
+                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => {
+                    Some(Duration::ZERO)
+                }
+                Error::Conflict { .. } | Error::TooOld { .. } => {
+                    Some(core.up_to(BACKOFF_MIN * ((1 << losses) - 1)))
+                }
+                Error::Overloaded { .. } => Some(RESPITE + core.up_to(RESPITE)),
+                // The seats judge who holds a key as of the read, and their denial has proved a fresh height.
+                Error::Held { .. } if staleness.spoils_answers && self.retries => continue,
+                _ => error.may_pass().then_some(RESPITE),
+            };
+            let may_retry = self.retries || error.may_pass();
+            match pause.filter(|pause| may_retry && Instant::now() + *pause + RESPITE < deadline) {
+                Some(Duration::ZERO) => {}
+                Some(pause) => sleep(pause).await,
+                None if self.key.is_some() && refusals < REFUSALS_MAX => {
+                    refused = Some(Refusal::of(error, !self.retries)?);
+                    (self.retries, refusals) = (true, refusals + 1);
+                    continue;
+                }
+                None => return Err(error),
+            }
+            losses += 1;
+            tx.occupied().into_iter().for_each(|(key, at)| _ = occupied.entry(key).or_insert(at));
+            was_late |= matches!(error, Error::TooOld { .. });
+        }
+    }
+
+    async fn prove_fresh(&mut self, deadline: Instant) -> Result<(), Error> {
+        self.broker.client.core.fresh_height(deadline).await?;
+        self.is_fresh = true;
+        Ok(())
+    }
+
+    /// Whether an attempt's reads may be older than its caller can accept. Under a request key every answer is one
+    /// that the log holds, however old the read that led to it.
+    pub(crate) fn may_be_stale(&self) -> bool {
+        !self.is_fresh && !self.is_literal && self.key.is_none() && self.min_height == Height(0)
+    }
+
+    fn staleness(&self) -> Staleness {
+        Staleness { spoils_answers: self.may_be_stale(), is_unproved: !self.is_fresh && !self.is_literal }
+    }
+
+    async fn attempt<T>(
+        &mut self,
+        tx: &Tx,
+        prepared: Result<Ready<T>, Error>,
+        deadline: Instant,
+    ) -> Result<Done<T>, Error> {
+        let core = &self.broker.client.core;
+        let (value, offer, signed) = match prepared {
+            Ok((value, Some((offer, signed)))) => (value, offer, signed),
+            unsent => {
+                self.attempts.iter_mut().for_each(|attempts| attempts.push(tx.attempt()));
+                let (value, _) = unsent?;
+                if let Some(header) = tx.header() {
+                    core.report(header).await?;
+                }
+                return Ok(Done { value, receipt: None, position: None, is_repeat: false });
+            }
+        };
+        let think = std::mem::take(&mut self.think);
+        if !think.is_zero() {
+            sleep(think).await;
+        }
+        let (sent, read_height) = (Instant::now(), offer.read_height);
+        // Its nonce is new, so it cannot be in any block that is certified already.
+        let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
+        let doubt = Doubt { ticket, absent_through: core.height() };
+        // A caller whose abort is final gets it certified, even if a batcher could see it coming.
+        let (fate, answered) = core
+            .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
+            .await;
+        core.renew_lease(tx.began(), &fate);
+        if let Fate::Included(receipt) = &fate {
+            self.is_fresh = true;
+            core.report_receipt(receipt).await;
+        }
+        if let Some(attempts) = &mut self.attempts {
+            let mut attempt = Attempt { sent: Some(sent), answered: Some(answered), ..tx.attempt() };
+            attempt.submitted(&offer, doubt.ticket, fate.clone());
+            attempts.push(attempt);
+        }
+        let receipt = committed(fate, &offer, doubt.ticket)?;
+        if let Verdict::Committed { choice } = receipt.verdict() {
+            self.chosen = tx.chosen(choice);
+        }
+        Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
+    }
+
+    /// Runs `body`, and signs what it wrote. There is no result if its reads must first be proved fresh, and nothing has
+    /// then been signed.
+    async fn prepare<T, F>(
+        broker: &Broker,
+        tx: &Tx,
+        body: impl FnOnce(Tx) -> F,
+        occupied: Option<&BTreeMap<Key, Position>>,
+        staleness: Staleness,
+    ) -> Result<Option<Ready<T>>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let Broker { client, pen, .. } = broker;
+        let has_read_too_soon = || staleness.spoils_answers && tx.header().is_some();
+        let prepared = async {
+            let value = body(tx.clone()).await?;
+            if let Some(earlier) = occupied {
+                tx.bear_with_rewrites(earlier);
+            }
+            // The seats check no read if nothing is sent. And they pass over a choice that has changed, though the
+            // change may be this very booking, made through another client.
+            let is_too_soon = match tx.has_offer() {
+                true if staleness.is_unproved && tx.needs_fresh_reads() => true,
+                true => staleness.spoils_answers && tx.choice_count() > 1,
+                false => has_read_too_soon(),
+            };
+            client.core.unhalted()?;
+            if is_too_soon {
+                return Ok(None);
+            }
+            let Some(offer) = tx.offer().await? else { return Ok(Some((value, None))) };
+            client.core.unhalted()?;
+            let signed = pen.sign(client.genesis().id(), &offer).await?;
+            Ok::<_, Error>(Some((value, Some((offer, signed)))))
+        };
+        match prepared.await {
+            Err(refusal)
+                if matches!(refusal.ending(), Ending::Invalid | Ending::Denied) && has_read_too_soon() =>
+            {
+                Ok(None)
+            }
+            Err(Error::Stale { .. }) if !tx.is_fresh() && tx.needs_fresh_reads() => Ok(None),
+            prepared => prepared,
+        }
+    }
+}
+
+pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Receipt, Error> {
+    let name = |place: u16| offer.names().nth(place.into()).unwrap_or_default().to_owned();
+    let too_old = Error::TooOld { read_height: offer.read_height };
+    Err(match fate {
+        Fate::Included(receipt) => match receipt.verdict() {
+            Verdict::Committed { .. } | Verdict::Claimed(_) => return Ok(receipt),
+            Verdict::Contested(cause) => {
+                let name = offer.claims.as_ref().and_then(|claims| claims.subject(cause));
+                let name = name.map(ToString::to_string).unwrap_or_default();
+                Error::Conflict { name, changed_at: receipt.position().height }
+            }
+            Verdict::Denied(Denial::Claim(why)) => Error::ClaimDenied(why),
+            Verdict::Conflict { name: place, changed_at } => {
+                Error::Conflict { name: name(place), changed_at }
+            }
+            Verdict::TooOld => too_old,
+            Verdict::Denied(Denial::Signer) => Error::SignerDenied,
+            Verdict::Denied(Denial::Closed) => Error::Closed,
+            Verdict::Denied(Denial::Key { name: place }) => Error::KeyDenied { key: name(place) },
+            Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
+            Verdict::Denied(Denial::Action(why)) => Error::Refused(why),
+            Verdict::Full => OVERLOADED,
+        },
+        Fate::Doomed { key, changed_at } => Error::Conflict { name: key.to_string(), changed_at },
+        Fate::NeverIncluded => too_old,
+        Fate::Undecided => Error::Undecided { ticket },
+    })
+}

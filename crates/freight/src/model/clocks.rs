@@ -1,0 +1,77 @@
+//! The clocks that a facility used to have. An appointment is an instant, so a change of time zone, or of that zone's
+//! rules, moves it to another local time than its holder was told. That strands it.
+
+use jiff::tz::TimeZone;
+use proofs::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::model::plan::Schedule;
+use crate::model::time::{DAY_MINUTES, Minute};
+use crate::model::zone::{self, ZoneRules};
+
+/// A plan must fit in a value. An appointment that outlasts more changes is held to the oldest clocks that are kept.
+const EARLIER_MAX: usize = 8;
+const DAYS_COMPARED: u32 = 6 * 366;
+
+/// Oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct EarlierClocks(Vec<Clocks>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Clocks {
+    /// The time of the last block in which anything can have been booked by them, in Unix milliseconds.
+    until: u64,
+    time_zone: String,
+    rules: Option<ZoneRules>,
+}
+
+/// Minutes east of UTC, by the rules of the program that saved the plan.
+fn offset(zone: &TimeZone, rules: Option<&ZoneRules>, at: Minute) -> i64 {
+    i64::from(zone::offset_minutes(zone, at)) + rules.map_or(0, |rules| rules.minutes_ahead(zone, at))
+}
+
+fn offset_by(schedule: &Schedule, at: Minute) -> i64 {
+    offset(&schedule.zone, schedule.zone_rules.as_ref(), at)
+}
+
+/// Whether the two plans' clocks differ on any day of the next years.
+pub fn differ(old: &Schedule, new: &Schedule, now: Minute) -> bool {
+    (0..DAYS_COMPARED)
+        .map(|day| now.plus(day * DAY_MINUTES))
+        .any(|at| offset_by(old, at) != offset_by(new, at))
+}
+
+impl EarlierClocks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn time_zones(&self) -> Vec<String> {
+        self.0
+            .iter()
+            .filter_map(|clocks| Some(zone::named(&clocks.time_zone).ok()?.iana_name()?.to_owned()))
+            .collect()
+    }
+
+    /// Adds the clocks of the plan `old`, under which nothing is booked after `until`.
+    pub fn push(&mut self, old: &Schedule, until: Time) {
+        self.0.push(Clocks {
+            until: until.0,
+            time_zone: old.plan.time_zone.clone(),
+            rules: old.zone_rules.clone(),
+        });
+        self.0.drain(..self.0.len().saturating_sub(EARLIER_MAX));
+    }
+
+    /// How the `present` clocks have moved an appointment at `start`, which its holder last `changed` then.
+    pub fn shift(&self, present: &Schedule, start: Minute, changed: Time) -> Option<String> {
+        let told = self.0.iter().find(|clocks| changed.0 <= clocks.until)?;
+        let later = offset_by(present, start)
+            - offset(&zone::named(&told.time_zone).ok()?, told.rules.as_ref(), start);
+        let (id, at) = (&present.id, start.in_zone(&present.zone));
+        let (minutes, way) = (later.abs(), if later > 0 { "later" } else { "earlier" });
+        (later != 0).then(|| {
+            format!("the time zone of {id} has changed, so {at} is {minutes} minutes {way} by its clocks than was booked")
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! This broker's appointments on some days. One range of its copies of its claims names them all, and loads are opened
+//! only for those that are listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::Snapshot;
+use jiff::ToSpan;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::claims::{Copies, Entry, Kind, Page, Sheet};
+
+use crate::error::require;
+use crate::model::convert::page_of;
+use crate::model::name::{Id, Name};
+use crate::model::time::{Minute, parse_day};
+use crate::ops::frozen::{self, Era, Recorded};
+use crate::ops::lookup::unsieved;
+use crate::ops::owner::Title;
+use crate::ops::site::no_facility;
+use crate::ops::story::Placed;
+use crate::ops::survey::header_of;
+use crate::{Appointments, Error, Freight};
+
+const OLD_DAYS_AHEAD: i32 = 92;
+
+/// Each of `days`, and so many before and after it.
+fn around(days: &BTreeSet<Date>, reach: i32) -> BTreeSet<Date> {
+    let near =
+        |day: &Date| Vec::from_iter((-reach..=reach).filter_map(|more| day.checked_add(more.days()).ok()));
+    days.iter().flat_map(near).collect()
+}
+
+impl Freight {
+    /// This broker's appointments that start on `day`, at every facility. Those that it has cancelled are left out, and
+    /// those that an owner has evicted are not.
+    pub async fn appointments(&self, day: &str) -> Result<Appointments, Error> {
+        self.appointments_on(&[parse_day(day)?]).await
+    }
+
+    /// The same for several days. All are read at one height, so an appointment that is being moved appears once.
+    pub async fn appointments_on(&self, days: &[Date]) -> Result<Appointments, Error> {
+        self.appointments_at(None, days).await
+    }
+
+    /// The same, at one `facility` if that is named.
+    pub async fn appointments_at(
+        &self,
+        facility: Option<&str>,
+        days: &[Date],
+    ) -> Result<Appointments, Error> {
+        let days = days.iter().map(|day| parse_day(&day.to_string())).collect::<Result<BTreeSet<_>, _>>()?;
+        require!(!days.is_empty(), "name at least one day");
+        let facility = facility.map(|id| Name::new("facility", id)).transpose()?;
+        let snapshot = &self.snapshot().await?;
+        let title = match &facility {
+            Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
+            None => None,
+        };
+        self.list(snapshot, title.as_ref(), &days, |_| true).await
+    }
+
+    /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted. Those that have not
+    /// moved since protocol version 1 are looked for only in the next 92 days, since version 1 has a folder for each day.
+    pub async fn stranded_appointments(&self) -> Result<Appointments, Error> {
+        let (snapshot, now) = (&self.snapshot().await?, self.now());
+        let date = |minute: Minute| minute.wall_clock(&TimeZone::UTC).date();
+        let rows = snapshot.scan(&[unsieved(Copies(self.broker_id()).own(now.page()..=Page::LAST))]).await?;
+        let pages = rows[0].iter().filter_map(Entry::parse_copy).map(|(_, entry)| entry.page);
+        let mut days = BTreeSet::from_iter(pages.map(|page| date(Minute::of_claim(page.span().start()))));
+        let old_days = if self.era(snapshot) == Era::OnlyClaims { 0 } else { OLD_DAYS_AHEAD };
+        days.extend((0..=old_days).map(|ahead| date(now).saturating_add(ahead.days())));
+        let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
+        // An appointment may start a day before its page, and its facility's date may be another day behind.
+        self.list(snapshot, None, &around(&days, 2), is_stranded).await
+    }
+
+    async fn list(
+        &self,
+        snapshot: &Snapshot,
+        at: Option<&Title>,
+        days: &BTreeSet<Date>,
+        is_wanted: impl Fn(&Placed) -> bool,
+    ) -> Result<Appointments, Error> {
+        let ids = Vec::from_iter(self.candidates(snapshot, at, days).await?);
+        let stories = self.stories(snapshot, &ids).await?.into_iter();
+        let mut found = Vec::from_iter(stories.map(|story| story.newest()));
+        found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()) && is_wanted(placed));
+        found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
+        let (height, day) =
+            (header_of(snapshot).height, days.first().map(Date::to_string).unwrap_or_default());
+        let changed = found
+            .iter()
+            .filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time)))
+            .collect();
+        let opened = self.open_all(found, height).await?.into_iter();
+        let now = self.now();
+        Ok(Appointments {
+            height: height.0,
+            day,
+            changed,
+            appointments: opened.map(|(it, load)| it.check(load, now)).collect(),
+        })
+    }
+
+    /// The ids of all the appointments that may start on `days`, and of few others.
+    async fn candidates(
+        &self,
+        snapshot: &Snapshot,
+        at: Option<&Title>,
+        days: &BTreeSet<Date>,
+    ) -> Result<BTreeSet<Id>, Error> {
+        let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
+        let pages = Vec::from_iter(BTreeSet::from_iter(pages));
+        let mut ranges: Vec<_> = match at {
+            Some(title) => {
+                pages.iter().map(|page| unsieved(copies.at(&title.resource, *page)[0].clone())).collect()
+            }
+            None => {
+                let runs = pages.chunk_by(|page: &Page, next| page.day() + 1 == next.day());
+                runs.map(|run| unsieved(copies.own(run[0]..=run[run.len() - 1]))).collect()
+            }
+        };
+        let of_claims = ranges.len();
+        if self.era(snapshot) != Era::OnlyClaims && at.is_none_or(|title| title.is_old) {
+            // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
+            ranges.extend(around(days, 2).into_iter().map(|day| frozen::records_on(self.broker_name(), day)));
+        }
+        let rows = snapshot.scan(&ranges).await?;
+        let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for (resource, entry) in
+            rows[..of_claims].iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy)
+        {
+            if resource.name.kind == Kind::Facility {
+                groups
+                    .entry(resource.name.label)
+                    .or_default()
+                    .entry((resource.owner, entry.page))
+                    .or_default()
+                    .push(entry);
+            }
+        }
+        let old = rows[of_claims..].iter().flat_map(|rows| rows.iter()).filter_map(Recorded::parse);
+        let old = Vec::from_iter(old.filter(|old| at.is_none_or(|title| title.id == old.facility)));
+
+        let labels =
+            BTreeSet::from_iter(groups.keys().cloned().chain(old.iter().map(|old| old.facility.label())));
+        let names = Vec::from_iter(labels.iter().filter_map(Name::of_label));
+        let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
+        let mut zones = BTreeMap::new();
+        for site in self.sites(snapshot, &titles).await? {
+            zones.extend(site.published.as_ref().map(|it| (site.id().label(), it.schedule.zone.clone())));
+        }
+
+        let (mut ids, time) = (BTreeSet::new(), header_of(snapshot).time);
+        for old in old {
+            let day = zones
+                .get(&old.facility.label())
+                .map_or(old.day, |zone| old.span.start.wall_clock(zone).date());
+            // A move that only shortens an appointment makes no claim, and may put its start on the next day.
+            let end =
+                zones.get(&old.facility.label()).map_or(day, |zone| old.span.end.wall_clock(zone).date());
+            ids.extend((days.contains(&day) || days.contains(&end)).then_some(old.id));
+        }
+        for (label, pages) in groups {
+            let zone = zones.get(&label).cloned().unwrap_or(TimeZone::UTC);
+            let date = |minute| Minute::of_claim(minute).wall_clock(&zone).date();
+            for ((owner, page), entries) in pages {
+                for claim in Sheet::new(owner, page, entries, []).at(time).live() {
+                    let [first, last] = [claim.area.span.start(), claim.area.span.end()].map(date);
+                    ids.extend(
+                        days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)),
+                    );
+                }
+            }
+        }
+        Ok(ids)
+    }
+}

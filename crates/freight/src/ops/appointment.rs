@@ -1,0 +1,304 @@
+//! An appointment as callers see it, with its history.
+
+use std::collections::BTreeMap;
+
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::claims::Moment;
+use proofs::{Height, Key};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::quoted;
+use crate::model::name::{Id, Name};
+use crate::model::time::{Minute, Span};
+use crate::ops::frozen::{self, Record, Recorded};
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::story::Placed;
+use crate::ops::survey::header_of;
+use crate::ops::version;
+use crate::{ChangeKind, Details, Error, Freight};
+
+/// One of this broker's appointments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Appointment {
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    /// With the offset of the facility's clocks.
+    pub start: String,
+    pub minutes: u32,
+    /// Null, as are the details, only if the sealed load cannot be read.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+    pub state: State,
+    /// The change that left the appointment as it is.
+    #[serde(default)]
+    pub change: ChangeKind,
+    /// 0 when it is booked, and one more with each change, whether its holder or its facility's owner made that. Its first
+    /// change after a recovery or a restore leaps further, past the numbers of any changes that were lost.
+    pub sequence: u32,
+    /// What a move or a cancellation of this revision `replaces`.
+    pub version: u64,
+    /// Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time.
+    pub stranded: Option<String>,
+}
+
+/// Whether an appointment holds its door.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    #[default]
+    Booked,
+    /// It has its door, and lapses unless its holder confirms it.
+    Held,
+    /// It has its door, and lapses unless the facility's owner approves it.
+    Requested,
+    /// An earlier claim has some of its time, so it has no door. Only a modified client makes such a claim.
+    Queued,
+    Lapsed,
+    Cancelled,
+    /// The facility's owner has taken its door back.
+    Evicted,
+}
+
+/// The appointments that start on one day, by each facility's own clocks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Appointments {
+    /// The certified height at which the list is proved complete.
+    pub height: u64,
+    /// The day that was asked for, or the first of several.
+    #[serde(default)]
+    pub day: String,
+    /// Earliest first.
+    pub appointments: Vec<Appointment>,
+    /// When each last changed, by its id. One that has not changed since protocol version 1 is left out.
+    #[serde(skip)]
+    pub changed: BTreeMap<String, proofs::Time>,
+}
+
+/// Every state that an appointment has been in.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AppointmentHistory {
+    /// The certified height up to which the history is proved complete.
+    pub height: u64,
+    /// Oldest first. Those from before the federation was founded are left out.
+    pub revisions: Vec<Revision>,
+}
+
+/// An appointment as one certified transaction left it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revision {
+    pub height: u64,
+    /// The block's time, in Unix milliseconds.
+    pub time: u64,
+    /// Names the transaction for good, as `generation-height-index`. Under protocol version 1 it is the transaction's id.
+    pub transaction: String,
+    pub appointment: Appointment,
+}
+
+impl std::fmt::Display for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl State {
+    pub fn holds_door(self) -> bool {
+        matches!(self, Self::Booked | Self::Held | Self::Requested)
+    }
+
+    /// Whether a list shows such an appointment. It shows every loss that the holder did not choose.
+    pub(crate) fn is_listed(self) -> bool {
+        !matches!(self, Self::Cancelled | Self::Lapsed)
+    }
+}
+
+/// What a move or a cancellation of such a revision `replaces`.
+pub fn version(id: Id, door: &Name, span: Span, state: State, sequence: u32) -> u64 {
+    version::digest(&(
+        id.to_string(),
+        door.folded(),
+        span.start.in_claim().0,
+        span.minutes(),
+        state,
+        sequence,
+    ))
+}
+
+impl Record {
+    pub fn show(self, load: Option<Load>) -> Appointment {
+        let version = version::digest(&self);
+        let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
+        let ((load, details), stranded) = (Load::split(load), None);
+        let change = match (state, sequence) {
+            (State::Cancelled, _) => ChangeKind::Cancelled,
+            (_, 0) => ChangeKind::Booked,
+            _ => ChangeKind::Moved,
+        };
+        Appointment {
+            id,
+            facility,
+            door,
+            start,
+            minutes,
+            load,
+            details,
+            state,
+            change,
+            sequence,
+            version,
+            stranded,
+        }
+    }
+}
+
+impl Placed {
+    /// The facility's present clocks, or else those of version 1's record, or else UTC.
+    fn zone(&self) -> TimeZone {
+        let recorded = || {
+            let start = jiff::fmt::temporal::Pieces::parse(&self.old.as_ref()?.record.start).ok()?;
+            Some(start.to_numeric_offset()?.to_time_zone())
+        };
+        let planned = self.site.published.as_ref().map(|published| published.schedule.zone.clone());
+        planned.or_else(recorded).unwrap_or(TimeZone::UTC)
+    }
+
+    pub fn day(&self) -> Date {
+        self.span.start.wall_clock(&self.zone()).date()
+    }
+
+    /// As its own transaction left it. It is stranded only if the owner had said so by then.
+    pub fn show(&self, load: Option<Load>) -> Appointment {
+        let (load, details) = Load::split(load);
+        Appointment {
+            id: self.id.to_string(),
+            facility: self.site.id().to_string(),
+            door: self.door.to_string(),
+            start: self.span.start.in_zone(&self.zone()),
+            minutes: self.span.minutes(),
+            load,
+            details,
+            state: self.state,
+            change: self.change,
+            sequence: self.sequence,
+            version: self.version,
+            stranded: match self.state {
+                State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
+                State::Queued => {
+                    Some(format!("an earlier claim has door {} for some of its time", self.door))
+                }
+                state => self.loss.clone().or_else(|| self.notice.clone()).filter(|_| state.holds_door()),
+            },
+        }
+    }
+
+    /// Held to the facility's plan, since an owner may strand an appointment and not say so.
+    pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
+        let by_plan = || match &self.site.published {
+            Some(published) => published.terms().strands(
+                &self.door,
+                self.span,
+                self.claims.first()?.holder,
+                self.changed,
+                now,
+            ),
+            None => Some(format!("{} no longer has a usable plan", self.site.id())),
+        };
+        if !self.state.holds_door() {
+            return self.show(load);
+        }
+        let is_to_come = self.span.end > now;
+        Appointment {
+            stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(),
+            ..self.show(load)
+        }
+    }
+}
+
+impl Freight {
+    pub(crate) fn no_appointment(&self, id: &str) -> Error {
+        Error::NotFound(format!("{} has no appointment {}", self.broker_name(), quoted(id)))
+    }
+
+    pub(crate) fn parse_id(&self, id: &str) -> Result<Id, Error> {
+        Id::parse(id).ok_or_else(|| self.no_appointment(id))
+    }
+
+    /// One of this broker's appointments, in any state.
+    pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
+        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
+        let found = vec![self.find(snapshot, id).await?];
+        let (placed, load) = self.open_all(found, header_of(snapshot).height).await?.remove(0);
+        Ok(placed.check(load, self.now()))
+    }
+
+    /// Every change that the appointment's holder or its facility's owner has made to it, with nothing left out.
+    pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
+        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
+        let (placed, height) = (self.story(snapshot, id).await?.revisions(), header_of(snapshot).height);
+        let load = self.loads(&[Some((self.broker_id(), id))], height).await?.remove(0);
+        let mut revisions = Vec::new();
+        if placed[0].old.is_some() {
+            let (key, heights) = self.old_heights(id, height).await?;
+            for write in self.client().writes(&key, heights).await? {
+                let Some(old) = Recorded::parse(&write.row) else { continue };
+                let (transaction, appointment) = (write.id.to_string(), old.record.show(load.clone()));
+                revisions.push(Revision {
+                    height: old.written.0,
+                    time: write.time.0,
+                    transaction,
+                    appointment,
+                });
+            }
+        }
+        for placed in placed {
+            let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else {
+                continue;
+            };
+            let (transaction, appointment) =
+                (format!("{}-{height}-{}", at.generation, at.index), placed.show(load.clone()));
+            revisions.push(Revision {
+                height: height.0,
+                time: placed.moment.time.0,
+                transaction,
+                appointment,
+            });
+        }
+        Ok(AppointmentHistory { height: height.0, revisions })
+    }
+
+    /// The block of this log that `moment` is in. There is none for a row that was imported from an earlier log.
+    pub(crate) fn height_of(&self, moment: Moment) -> Option<Height> {
+        let first = self.client().genesis().founding().v2.first_generation;
+        moment.position.filter(|position| position.generation >= first.0).map(|position| position.height)
+    }
+
+    /// The key of version 1's record of `id`, and the blocks that wrote the record, as of `since` or later.
+    pub(crate) async fn old_heights(&self, id: Id, since: Height) -> Result<(Key, Vec<Height>), Error> {
+        let key = frozen::record_key(self.broker_name(), id);
+        let proven = self.client().history(&key, since).await?;
+        Ok((key, proven.heights().iter().copied().filter(|each| *each > Height(0)).collect()))
+    }
+
+    /// Each revision with its load. Version 1 gave a load a row of its own, which is read at `since` or later.
+    pub(crate) async fn open_all(
+        &self,
+        found: Vec<Placed>,
+        since: Height,
+    ) -> Result<Vec<(Placed, Option<Load>)>, Error> {
+        let each = BTreeMap::from_iter(found.iter().map(|placed| (placed.id, placed.sealed.clone())));
+        let (mut new, mut old) = (Vec::new(), Vec::new());
+        for (id, sealed) in &each {
+            new.push(sealed.clone().map(|sealed| (keys::record(self.broker_name(), *id), sealed)));
+            old.push(sealed.is_none().then_some((self.broker_id(), *id)));
+        }
+        let (new, old) = (self.open_loads(new).await?, self.loads(&old, since).await?);
+        let loads =
+            BTreeMap::from_iter(each.into_keys().zip(new.into_iter().zip(old).map(|(new, old)| new.or(old))));
+        let loads = Vec::from_iter(found.iter().map(|placed| loads[&placed.id].clone()));
+        Ok(found.into_iter().zip(loads).collect())
+    }
+}

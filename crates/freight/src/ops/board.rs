@@ -1,0 +1,237 @@
+//! A facility's day: who holds each door, and what is free.
+
+use std::collections::BTreeSet;
+
+use client::{Changes, Place, Watched};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::BrokerId;
+use proofs::claims::{Kind, View};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::model::name::{Id, Name};
+use crate::model::time::{DAY_MINUTES, Span, parse_day};
+use crate::ops::follow::Follower;
+use crate::ops::frozen;
+use crate::ops::holding::Stretch;
+use crate::ops::load::Load;
+use crate::ops::site::Published;
+use crate::ops::survey::{Doors, Survey};
+use crate::{Error, Facility, Freight, Holding, State};
+
+/// A facility's doors against time, on one day by its own clocks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FacilityDay {
+    /// The certified height at which `holdings` is proved complete.
+    pub height: u64,
+    pub facility: Facility,
+    pub day: String,
+    /// The start of each slot within opening hours, past ones included. Clock changes make a day longer or shorter.
+    pub slots: Vec<String>,
+    /// Each slot of each door that a closure touches.
+    pub closed: Vec<DoorSlot>,
+    /// All that holds a door for some of the day, in order of start.
+    pub holdings: Vec<Holding>,
+    /// Claims that have no door, since an earlier claim has some of their time. Only a modified client makes one.
+    #[serde(default)]
+    pub queued: Vec<Holding>,
+    /// Time that was given up only once it had begun. The owner sees all of that, and any other broker its own.
+    #[serde(default)]
+    pub late_cancellations: Vec<Holding>,
+    /// The brokers that have written more rows about this day than readers count.
+    #[serde(default)]
+    pub flooders: Vec<String>,
+}
+
+/// A door, and a time at which an appointment may start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DoorSlot {
+    pub door: String,
+    pub start: String,
+}
+
+/// Every way to book some length of time on one day.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FreeDoors {
+    pub height: u64,
+    #[serde(default)]
+    pub day: String,
+    /// Earliest first, and then in the order of the facility's doors.
+    pub free: Vec<DoorSlot>,
+}
+
+/// A place in the changes to a facility's plan and doors.
+pub struct FacilityWatch {
+    freight: Freight,
+    id: Name,
+    watch: Follower,
+}
+
+impl FacilityWatch {
+    /// Every change up to here has been returned.
+    pub fn place(&self) -> Place {
+        self.watch.place()
+    }
+
+    /// Waits for at least one change.
+    pub async fn next(&mut self) -> Result<Changes, Error> {
+        loop {
+            if self.watch.has_switched() {
+                let deed = Watched::Key(self.id.of_kind(Kind::Facility).deed_key());
+                let snapshot = self.freight.at_least(self.freight.client().tip().height).snapshot().await?;
+                let title = self.freight.title(&snapshot, &self.id, None).await?;
+                let watched = title.map_or(deed, |title| Watched::Folder(title.resource.folder()));
+                return Ok(self.watch.next(Some(watched)).await?);
+            }
+            match self.watch.next(None).await? {
+                changes if changes.rows.is_empty() => {}
+                changes => return Ok(changes),
+            }
+        }
+    }
+}
+
+impl Freight {
+    /// The pages that have `day` by any clocks, and so many minutes before and after it. Also the facility's plan, and
+    /// which of its owner and its holders have been expelled.
+    async fn survey_day(
+        &self,
+        facility: &str,
+        day: Date,
+        [before, after]: [u32; 2],
+        doors: Doors,
+    ) -> Result<(Survey, Published, BTreeSet<BrokerId>), Error> {
+        let (id, utc) = (Name::new("facility", facility)?, Span::of_day(day, &TimeZone::UTC));
+        let span = Span { start: utc.start.minus(before + 14 * 60), end: utc.end.plus(after + 12 * 60) };
+        let survey = self.survey(&self.snapshot().await?, &id, span, doors).await?;
+        let holders = survey.views.iter().flat_map(View::live).map(|claim| claim.holder);
+        let brokers = BTreeSet::from_iter(holders.chain([survey.site.resource().owner]));
+        let (published, expelled) =
+            (self.published(&survey.site).await?, self.expelled(&survey.header, brokers).await?);
+        published.schedule.check_rules(Span::of_day(day, &published.schedule.zone))?;
+        Ok((survey, published, expelled))
+    }
+
+    /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
+    pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
+        let day = parse_day(day)?;
+        // An appointment that crosses midnight is shown whole.
+        let (survey, published, expelled) =
+            self.survey_day(facility, day, [DAY_MINUTES; 2], Doors::All).await?;
+        let (schedule, owner, height) =
+            (&published.schedule, survey.site.resource().owner, survey.header.height);
+        let whole = Span::of_day(day, &schedule.zone);
+
+        let mut stretches = survey.stretches();
+        let is_ours = |stretch: &Stretch| [owner, stretch.holder].contains(&self.broker_id());
+        stretches.extend(survey.late_cancellations().into_iter().filter(is_ours));
+        stretches.retain(|it| {
+            it.span.overlaps(whole)
+                && !expelled.contains(&it.holder)
+                && (it.id.is_some() || schedule.doors.contains(&it.door))
+        });
+        let place =
+            |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
+        let (places, [mut holdings, mut queued, mut late_cancellations]) =
+            (Vec::from_iter(stretches.iter().map(place)), [const { Vec::new() }; 3]);
+        for (load, stretch) in self.loads(&places, height).await?.into_iter().zip(&stretches) {
+            let (load, details) = Load::split(load);
+            let list = match stretch.state {
+                State::Queued => &mut queued,
+                State::Cancelled => &mut late_cancellations,
+                _ => &mut holdings,
+            };
+            list.push(Holding {
+                load,
+                details,
+                ..self.holding(&published.terms(), stretch, self.now()).await?
+            });
+        }
+        let sheets = whole.pages().into_iter().filter_map(|page| survey.page(page));
+        let mut flooders = Vec::new();
+        for flooder in BTreeSet::from_iter(sheets.flat_map(|(sheet, _)| sheet.flooders())) {
+            flooders.push(self.name_of(flooder).await?);
+        }
+
+        let (mut slots, mut closed) = (Vec::new(), Vec::new());
+        let slot = |start| schedule.span(start, schedule.plan.slot_minutes, whole.start.minus(1)).ok();
+        for span in whole.cells(schedule.cell_minutes()).filter_map(slot) {
+            let start = span.start.in_zone(&schedule.zone);
+            let doors = schedule.doors.iter().filter(|door| schedule.check_no_closure(door, span).is_err());
+            closed.extend(doors.map(|door| DoorSlot { door: door.to_string(), start: start.clone() }));
+            slots.push(start);
+        }
+        let (height, facility, day) = (height.0, self.show_facility(&survey.site).await?, day.to_string());
+        Ok(FacilityDay {
+            height,
+            facility,
+            day,
+            slots,
+            closed,
+            holdings,
+            queued,
+            late_cancellations,
+            flooders,
+        })
+    }
+
+    /// Follows every change to the plan or the doors of `facility` after `from`.
+    pub fn watch_facility(&self, facility: &str, from: impl Into<Place>) -> Result<FacilityWatch, Error> {
+        let id = Name::new("facility", facility)?;
+        let watch = Follower::new(self.client(), frozen::facility(&id), from.into());
+        Ok(FacilityWatch { freight: self.clone(), id, watch })
+    }
+
+    /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.
+    pub async fn free(&self, facility: &str, day: &str, minutes: Option<u32>) -> Result<FreeDoors, Error> {
+        self.free_for(facility, day, minutes, None).await
+    }
+
+    /// The same, for this broker's appointment `moving`, whose own door and time count as free.
+    pub async fn free_for(
+        &self,
+        facility: &str,
+        day: &str,
+        minutes: Option<u32>,
+        moving: Option<&str>,
+    ) -> Result<FreeDoors, Error> {
+        let (day, moving) =
+            (parse_day(day)?, moving.and_then(Id::parse).map(|id| (self.broker_id(), id.tag())));
+        let reach = minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES);
+        let (survey, Published { schedule, .. }, expelled) =
+            self.survey_day(facility, day, [0, reach], Doors::Named).await?;
+        let (whole, minutes) =
+            (Span::of_day(day, &schedule.zone), minutes.unwrap_or(schedule.plan.slot_minutes));
+        schedule.check_length(minutes)?;
+        if expelled.contains(&survey.site.resource().owner) {
+            let (id, owner) = (&schedule.id, self.name_of(survey.site.resource().owner).await?);
+            return Err(Error::Conflict(format!(
+                "{id} takes no bookings, since its owner {owner} has been expelled"
+            )));
+        }
+        let without = |view: View| {
+            view.without(|it| expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving)
+        };
+        let views = Vec::from_iter(survey.views.into_iter().map(without));
+        let lanes = Vec::from_iter(
+            schedule.doors.iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
+        );
+
+        let (mut free, now) = (Vec::new(), self.now());
+        for span in whole.cells(schedule.cell_minutes()).filter_map(|at| schedule.span(at, minutes, now).ok())
+        {
+            let (Some(claimed), start) = (span.in_claim(), span.start.in_zone(&schedule.zone)) else {
+                continue;
+            };
+            for (door, lane) in &lanes {
+                if views.iter().all(|view| view.is_free(claimed, *lane))
+                    && schedule.check_no_closure(door, span).is_ok()
+                {
+                    free.push(DoorSlot { door: door.to_string(), start: start.clone() });
+                }
+            }
+        }
+        Ok(FreeDoors { height: survey.header.height.0, day: day.to_string(), free })
+    }
+}

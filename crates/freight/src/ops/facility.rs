@@ -1,0 +1,338 @@
+//! Making a facility, and editing its plan.
+
+use std::sync::Arc;
+
+use client::{Evidence, Tx};
+use proofs::claims::{Claims, Kind, Publication};
+use proofs::codec::List;
+use proofs::row::Row;
+use proofs::{BrokerId, Position, Time};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::require;
+use crate::freight::{from_row, to_value};
+use crate::model::clocks;
+use crate::model::name::Name;
+use crate::model::plan::Schedule;
+use crate::model::zone::ZoneRules;
+use crate::ops::frozen;
+use crate::ops::repeat::Dated;
+use crate::ops::site::{Published, Site, StoredEntry, StoredPlan};
+use crate::ops::stranding::{NOTES_AT_ONCE, Suspects, Terms};
+use crate::ops::taking::list;
+use crate::ops::write::{Ask, Decision};
+use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved};
+
+const DEFAULT_SLOT_MINUTES: u32 = 30;
+/// A plan must fit in a value, so it keeps the spelling of only so many doors that it has dropped.
+const FORMER_DOORS_MAX: usize = 64;
+
+/// What an edit does about appointments that its new plan does not allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Stranding {
+    /// Fail with [`Error::Strands`].
+    Refuse,
+    /// Save the plan. The appointments keep their doors and times, and their holders are told that they are stranded.
+    Allow,
+}
+
+/// Changes to a plan. What is left out stays as it is. A new facility needs `time_zone`, `doors` and `hours`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlanChanges {
+    /// For a new facility, the default is its id.
+    pub name: Option<String>,
+    #[schema(example = "America/Chicago")]
+    pub time_zone: Option<String>,
+    /// For a new facility, the default is 30.
+    #[schema(minimum = 5, maximum = 1440)]
+    #[serde(deserialize_with = "crate::model::number::whole_or_none")]
+    pub slot_minutes: Option<u32>,
+    /// All of the doors. A door that is left out takes its own closures with it.
+    pub doors: Option<Vec<String>>,
+    /// The whole week.
+    pub hours: Option<Hours>,
+    /// Closures to add to those that the plan has.
+    pub close: Vec<Closure>,
+    /// Whether to drop all of the plan's closures first.
+    pub reopen: bool,
+}
+
+/// One request to save a plan.
+struct Edit<'a> {
+    id: &'a Name,
+    /// Gives the plan to save, from the one that is in force.
+    plan: &'a (dyn Fn(Option<&Plan>) -> Result<Plan, Error> + Sync),
+    replaces: Replaces,
+    stranding: Stranding,
+    /// Whether the caller may not know of a closure that its plan lacks.
+    is_blind: bool,
+}
+
+/// What a request key's marker keeps of an edit.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Edited {
+    Saved {
+        plan: Box<StoredPlan>,
+        dated: Dated,
+        /// Whether its own transaction had every note that was due.
+        has_told_all: bool,
+    },
+    /// Version 1 kept only the facility's id.
+    Old(String),
+}
+
+impl PlanChanges {
+    /// The plan that these changes make of `old`, with each change as it was typed.
+    fn applied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
+        let Self { name, time_zone, slot_minutes, doors, hours, close, .. } = self.clone();
+        require!(
+            old.is_some() || time_zone.is_some() && doors.is_some() && hours.is_some(),
+            "a new facility needs a time zone, doors and hours"
+        );
+        let new = Plan { name: id.into(), slot_minutes: DEFAULT_SLOT_MINUTES, ..Plan::default() };
+        let old = old.cloned().unwrap_or(new);
+        Ok(Plan {
+            name: name.unwrap_or(old.name),
+            time_zone: time_zone.unwrap_or(old.time_zone),
+            slot_minutes: slot_minutes.unwrap_or(old.slot_minutes),
+            doors: doors.unwrap_or(old.doors),
+            hours: hours.unwrap_or(old.hours),
+            closures: close,
+        })
+    }
+
+    pub(crate) fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
+        let mut new = self.applied(id, old)?.tidied(old.map_or(&[], |old| &old.doors))?;
+        let name = |door: &String| Name::new("door", door).ok();
+        let stays = |closure: &&Closure| {
+            let has_door = |door| new.doors.iter().any(|listed| name(listed) == name(door));
+            !self.reopen && closure.door.as_ref().is_none_or(has_door) && !new.closures.contains(closure)
+        };
+        new.closures =
+            old.iter().flat_map(|old| &old.closures).filter(stays).chain(&new.closures).cloned().collect();
+        Ok(new)
+    }
+
+    /// The same for every spelling of the time zone and the hours.
+    fn canonical(&self) -> Self {
+        let time_zone = self.time_zone.as_ref().map(|zone| zone.trim().replace(' ', "_").to_lowercase());
+        let hours = self.hours.as_ref().map(|hours| hours.tidied().unwrap_or_else(|_| hours.clone()));
+        Self { time_zone, hours, ..self.clone() }
+    }
+}
+
+impl Freight {
+    /// Makes a facility that this broker will own, or replaces the plan of one that it owns. Unless the edit names the
+    /// version that it replaces, it may not drop a closure that is still to come.
+    pub async fn put_facility(
+        &self,
+        id: &str,
+        plan: &Plan,
+        replaces: Replaces,
+        stranding: Stranding,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Facility>, Error> {
+        let (name, verb) = (&Name::new("facility", id)?, replaces.qualify("put facility"));
+        let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
+        let (tidied, mut parsing) = (self.tidy_plan(id, plan, request_key).await, self.parsing(request_key));
+        let tidied = parsing.or(tidied.and_then(check), || check(plan.clone()).ok())?;
+        let parsed = (&verb, name.folded(), &tidied, stranding);
+        let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?.after(parsing);
+        let edit = Edit {
+            id: name,
+            plan: &|_| Ok(tidied.clone()),
+            replaces,
+            stranding,
+            is_blind: replaces == Replaces::Any,
+        };
+        Box::pin(self.edit(ask, &edit, Some(plan))).await
+    }
+
+    /// Changes only some of a facility's plan, or makes the facility. The changes are made to the plan that is in force
+    /// when they are saved, so they undo no one else's.
+    pub async fn change_facility(
+        &self,
+        id: &str,
+        changes: &PlanChanges,
+        replaces: Replaces,
+        stranding: Stranding,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Facility>, Error> {
+        let (name, whole) = (&Name::new("facility", id)?, changes.applied(id, None).ok());
+        let parsed = (replaces.qualify("change facility"), name.folded(), changes.canonical(), stranding);
+        // Version 1's command line sent the same flags as a whole plan.
+        let as_typed = (replaces.qualify("put facility"), name.folded(), &whole, stranding);
+        let edit =
+            Edit { id: name, plan: &|old| changes.tidied(id, old), replaces, stranding, is_blind: false };
+        Box::pin(self.edit(&Ask::new(request_key, &parsed, &as_typed)?, &edit, whole.as_ref())).await
+    }
+
+    /// `as_typed` is the plan that version 1 saved, if this repeats a request that it stored.
+    async fn edit(
+        &self,
+        ask: &Ask<'_>,
+        edit: &Edit<'_>,
+        as_typed: Option<&Plan>,
+    ) -> Result<Saved<Facility>, Error> {
+        let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
+        let suspects =
+            &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), frozen::plan_key(edit.id)];
+        let saved_by = |edited| match edited {
+            Edited::Saved { plan, dated, .. } => Some((self.terms(edit.id, *plan)?, Some(dated))),
+            Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),
+        };
+        let is_saved = |stored: &Vec<u8>, writes: &[Row]| {
+            let written =
+                writes.iter().filter(|row| places.contains(&row.key)).filter_map(from_row::<StoredPlan>);
+            let saved = serde_json::from_slice(stored).ok().and_then(saved_by);
+            Some(
+                saved
+                    .is_some_and(|(terms, _)| { written }.any(|written| written.plan == terms.schedule.plan)),
+            )
+        };
+        let evidence = Evidence { places: &|_| places.to_vec(), is_borne_out: &is_saved };
+        let body = |tx: Tx| Box::pin(async move { self.decide_edit(&tx, edit, suspects).await });
+        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let (terms, dated) = saved_by(saved.value.clone()).ok_or_else(|| ask.planted())?;
+
+        let (since, Position { height, .. }) = (self.at_least(position.height), position);
+        let version = self.version_of(height, &terms.schedule.plan);
+        let mut facility = Facility::new(&terms, self.broker_name().into(), version);
+        if edit.stranding == Stranding::Refuse
+            && matches!(saved.value, Edited::Saved { has_told_all: true, .. })
+        {
+            return Ok(saved.with(facility));
+        }
+        let survey = since.survey_since(edit.id, suspects, &terms, dated).await;
+        let survey =
+            survey.map_err(|_| Error::unfinished("the appointments that it strands could not be listed"))?;
+        let told = since.tell_holders(&survey).await;
+        told.map_err(|_| {
+            Error::unfinished("the holders of some appointments that it strands have not been told")
+        })?;
+        if edit.stranding == Stranding::Allow {
+            let moment = dated.map(|dated| dated.moment(position, &survey.sheets)).unwrap_or_default();
+            let stranded = self
+                .stranded(&survey.replay(moment), &terms, None, dated.map_or(self.now(), Dated::minute))
+                .await;
+            facility.stranded =
+                stranded.map_err(|_| Error::unfinished("the holders that it strands could not be named"))?;
+        }
+        Ok(saved.with(facility))
+    }
+
+    async fn decide_edit(
+        &self,
+        tx: &Tx,
+        edit: &Edit<'_>,
+        suspects: &Suspects,
+    ) -> Result<Decision<Edited>, Error> {
+        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(edit.id, Kind::Facility));
+        let (site, what) = (self.site(snapshot, edit.id).await?, format!("facility {}", edit.id));
+        let (dated, old) = (self.date(tx), site.as_ref().and_then(|site| site.published.as_ref()));
+        if let Some(site) = &site {
+            self.check_owner(what.clone(), site.resource().owner).await?;
+        }
+        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
+        edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;
+        let (stored, new) = self.next_plan(edit, old, Time(dated.time))?;
+
+        let (mut claims, mut has_told_all) = (Claims::default(), true);
+        if site.is_some() {
+            let survey = self.survey_ahead(snapshot, edit.id, suspects, &new, dated.minute()).await?;
+            let has_new_clocks =
+                old.is_some_and(|old| clocks::differ(&old.schedule, &new.schedule, dated.minute()));
+            let may_strand = has_new_clocks || old.is_none_or(|old| new.schedule.may_narrow(&old.schedule));
+            let must_not_strand = may_strand && edit.stranding == Stranding::Refuse;
+            if must_not_strand {
+                let stranded =
+                    self.stranded(&survey, &new, old.map(Published::terms).as_ref(), self.now()).await?;
+                if !stranded.is_empty() {
+                    return Err(Error::Strands(stranded));
+                }
+            }
+            // Every booking depends on the plan. So of this edit and a booking that race, the later sees the earlier.
+            let excludes_races = must_not_strand || has_new_clocks;
+            if excludes_races {
+                tx.depend_on(&resource.folder());
+            }
+            let notes = self.notes_due(&survey, &new).await?;
+            // Otherwise the last edit's notes, or a move of a claim that is noted here, may land while this is on its way.
+            has_told_all = notes.len() <= NOTES_AT_ONCE && excludes_races;
+            claims.amendments = List::first_of(notes.into_iter().take(NOTES_AT_ONCE));
+        } else {
+            self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
+            claims.deeds = List::first_of([resource.name.clone()]);
+        }
+
+        let mut lanes = site.as_ref().map(|site| site.lanes.clone()).unwrap_or_default();
+        let lanes = lanes.extend(new.schedule.doors.iter().map(Name::label)).ok_or_else(|| {
+            let most = proofs::claims::Lane::COUNT;
+            Error::Conflict(format!(
+                "{what} has had {most} names of doors, and can have no more. Use an earlier name"
+            ))
+        })?;
+        let Plan { name, time_zone, .. } = stored.plan.clone();
+        let (plan, listing) =
+            (to_value(&stored)?, Some(to_value(&StoredEntry { id: stored.id.clone(), name, time_zone })?));
+        claims.plans = list([Publication { name: resource.name, page: None, plan, listing, lanes }])?;
+        tx.claim(claims);
+        let edited = Edited::Saved { plan: stored.into(), dated, has_told_all };
+        Ok(Decision::storing(edited.clone(), &edited))
+    }
+
+    /// The plan that `edit` makes of `old`, if it reads a block of that `time`.
+    fn next_plan(
+        &self,
+        edit: &Edit,
+        old: Option<&Published>,
+        time: Time,
+    ) -> Result<(StoredPlan, Terms), Error> {
+        let id = old.map_or(edit.id, |old| &old.schedule.id);
+        let mut new = Schedule::new(id.clone(), (edit.plan)(old.map(|old| &old.schedule.plan))?)?;
+        let now = crate::model::time::Minute::of_block(time);
+        new.zone_rules = Some(ZoneRules::of(&new.zone, now));
+        let mut earlier_clocks = old.map(|old| old.earlier_clocks.as_ref().clone()).unwrap_or_default();
+        if let Some(Published { schedule: old, .. }) = old {
+            if let Some(Closure { start, end, .. }) = new.drops_closure(old, now).filter(|_| edit.is_blind) {
+                return Err(Error::Conflict(format!(
+                    "{id} has a closure from {start} to {end}, which this plan would drop. Keep the closure, or give the \
+                     `version` that you have read as what your edit `replaces`"
+                )));
+            }
+            if clocks::differ(old, &new, now) {
+                earlier_clocks.push(old, time);
+            }
+        }
+        let dropped =
+            old.into_iter().flat_map(Published::doors_ever).filter(|door| !new.doors.contains(door));
+        let dropped = dropped.filter(|door| door.to_string() != door.folded());
+        let stored = StoredPlan {
+            former_doors: dropped.take(FORMER_DOORS_MAX).map(Name::to_string).collect(),
+            zone_rules: new.zone_rules.clone(),
+            earlier_clocks: earlier_clocks.clone(),
+            ..StoredPlan::new(id.to_string(), new.plan.clone())
+        };
+        Ok((
+            stored,
+            Terms { schedule: Arc::new(new), earlier_clocks: earlier_clocks.into(), owner: self.broker_id() },
+        ))
+    }
+
+    fn terms(&self, id: &Name, stored: StoredPlan) -> Option<Terms> {
+        let earlier_clocks = stored.earlier_clocks.clone().into();
+        Some(Terms { schedule: stored.schedule(id)?.into(), earlier_clocks, owner: self.broker_id() })
+    }
+
+    pub(crate) async fn check_owner(&self, what: String, owner: BrokerId) -> Result<(), Error> {
+        if owner == self.broker_id() {
+            Ok(())
+        } else {
+            Err(Error::NotOwner { what, owner: self.name_of(owner).await? })
+        }
+    }
+}

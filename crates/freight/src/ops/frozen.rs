@@ -1,0 +1,399 @@
+//! What protocol version 1 stored for freight, which the switch to version 2 freezes.
+//!
+//! It held a door by one key for each *cell* of five or fifteen minutes, and a trailer's space by one key for each pallet.
+//! Those count as claims that are earlier than all others. Every reader must make the same claims of them, so they follow
+//! only from one page's keys, values and writers, the frozen plan and the frozen records. A restore keeps all of those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use client::{At, KeyRange, Snapshot, leaves};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::claims::{Area, Label, Lane, LaneNames, Old, Page, Resource, Tag};
+use proofs::row::Row;
+use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Protocol};
+use serde::{Deserialize, Serialize};
+
+use crate::freight::from_row;
+use crate::model::name::{Id, Name};
+use crate::model::time::{DAY_MINUTES, Minute, Span};
+use crate::ops::keys::{folder, key};
+use crate::ops::owner::Title;
+use crate::ops::site::{Published, Site};
+use crate::{Error, Freight, State};
+
+const PALLETS_MAX: u16 = 1000;
+
+/// What a log may hold of version 1's freight.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Era {
+    /// The log still runs version 1.
+    Unfrozen,
+    Frozen,
+    /// The log began empty, on a later version.
+    OnlyClaims,
+}
+
+/// What version 1 stored of an appointment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    pub start: String,
+    pub minutes: u32,
+    pub cell_minutes: u32,
+    pub state: State,
+    pub sequence: u32,
+}
+
+/// A record whose fields have been parsed.
+#[derive(Clone)]
+pub struct Recorded {
+    pub record: Record,
+    pub id: Id,
+    pub facility: Name,
+    pub door: Name,
+    pub span: Span,
+    /// The day that it is filed under, by the clocks that the facility had when the record was written.
+    pub day: Date,
+    /// The height of its row, or 0 if it was not read from one.
+    pub written: Height,
+}
+
+/// Consecutive cells of one door in one page, with one holder and one id.
+pub struct Cells {
+    pub holder: BrokerId,
+    pub tag: Tag,
+    pub door: Label,
+    pub span: Span,
+}
+
+/// The cells of some pages of a facility, before their lengths are known.
+pub struct Unmeasured<'a> {
+    title: &'a Title,
+    plan: Option<Published>,
+    /// Each cell's start, in order.
+    starts: BTreeMap<Whose, Vec<Minute>>,
+}
+
+type Whose = (Page, BrokerId, Option<Id>, Label);
+
+fn day_of(page: Page) -> Date {
+    Span::of_claim(page.span()).start.wall_clock(&TimeZone::UTC).date()
+}
+
+/// Has each facility's line in the list of all facilities.
+pub fn facilities() -> Folder {
+    folder("facility/".into())
+}
+
+pub fn facility(facility: &Name) -> Folder {
+    folder(format!("facility/{}/", facility.folded()))
+}
+
+pub fn plan_key(facility: &Name) -> Key {
+    key(format!("facility/{}/plan", facility.folded()))
+}
+
+/// Sorts after every cell that starts before `start`, and before all the rest.
+fn before_cells(facility: &Name, start: Minute) -> Key {
+    key(format!("facility/{}/{}", facility.folded(), start.in_key()))
+}
+
+fn cell_key(facility: &Name, door: &Name, start: Minute) -> Key {
+    key(format!("{} {}", before_cells(facility, start), door.folded()))
+}
+
+/// The keys between which lie the cells of the pages from one to another.
+pub fn around_cells(facility: &Name, [first, last]: [Page; 2]) -> [Key; 2] {
+    [first.span().start(), last.span().end()].map(|edge| before_cells(facility, Minute::of_claim(edge)))
+}
+
+pub fn runs(page: Page) -> Folder {
+    folder(format!("space/{}/", day_of(page)))
+}
+
+pub fn run_key(trailer: &Name, page: Page) -> Key {
+    key(format!("{}{}", runs(page), trailer.folded()))
+}
+
+/// Every position that a run of any size may have had.
+pub fn pallet_keys(trailer: &Name, page: Page) -> Vec<Key> {
+    let run = run_key(trailer, page);
+    (1..=PALLETS_MAX).map(|position| key(format!("{run}/{position:04}"))).collect()
+}
+
+pub fn deed_key(owned: &Key) -> Key {
+    key(format!("{owned}/deed"))
+}
+
+/// Whether `key` is exactly what [`plan_key`] or [`run_key`] makes.
+pub fn has_deed(key: &Key) -> bool {
+    let is_name = |text| Label::new(text).and_then(|label| Name::of_label(&label)).is_some();
+    match Vec::from_iter(key.as_str().split('/'))[..] {
+        ["facility", facility, "plan"] => is_name(facility),
+        ["space", day, trailer] => {
+            day.parse().is_ok_and(|date: Date| date.to_string() == day) && is_name(trailer)
+        }
+        _ => false,
+    }
+}
+
+pub fn records(broker: &str) -> Folder {
+    folder(format!("@{broker}/.freight/appointments/"))
+}
+
+pub fn record_key(broker: &str, id: Id) -> Key {
+    key(format!("{}{id}", records(broker)))
+}
+
+/// The copies of the records that are filed under `day`.
+pub fn records_on(broker: &str, day: Date) -> KeyRange {
+    KeyRange::prefix(folder(format!("@{broker}/.freight/days/{day}/")), "")
+}
+
+/// Whether `key` lies where some broker kept its appointments' records, or their copies.
+pub fn is_record(key: &Key) -> bool {
+    let own = &key.as_str()[key.namespace().len()..];
+    key.namespace().starts_with('@')
+        && ["/.freight/appointments/", "/.freight/days/"].iter().any(|folder| own.starts_with(folder))
+}
+
+impl Era {
+    pub fn of(genesis: &Genesis, header: &Header) -> Self {
+        match header.protocol {
+            Protocol::V1 => Self::Unfrozen,
+            _ if genesis.may_have_old_rows(header) => Self::Frozen,
+            _ => Self::OnlyClaims,
+        }
+    }
+}
+
+impl Recorded {
+    /// Any program of the broker's own could write anything in its namespace, so even these rows are checked.
+    pub fn parse(row: &Row) -> Option<Self> {
+        let recorded = Self::new(from_row(row)?).filter(|recorded| recorded.record.id == row.key.name())?;
+        Some(Self { written: row.position.height, ..recorded })
+    }
+
+    pub fn new(record: Record) -> Option<Self> {
+        let is_sound = record.minutes <= DAY_MINUTES
+            && matches!(record.cell_minutes, 5 | 15)
+            && matches!(record.state, State::Booked | State::Cancelled);
+        Some(Self {
+            id: Id::parse(&record.id).filter(|_| is_sound)?,
+            facility: Name::new("facility", &record.facility).ok()?,
+            door: Name::new("door", &record.door).ok()?,
+            span: Span::new(Minute::stored(&record.start)?, record.minutes),
+            day: record.start.get(..10)?.parse().ok()?,
+            written: Height(0),
+            record,
+        })
+    }
+
+    /// Whether one transaction's `writes` give the appointment each of its cells, as a booking's or a move's did.
+    pub fn is_held_by(&self, writes: &[Row]) -> bool {
+        let (Span { start, end }, length) = (self.span, self.record.cell_minutes);
+        let is_in_whole_cells = start < end && [start, end].iter().all(|edge| edge.floor(length) == *edge);
+        is_in_whole_cells && self.cells().iter().all(|cell| leaves(writes, cell, Some(&self.id.to_value())))
+    }
+
+    pub fn cells(&self) -> Vec<Key> {
+        let starts = self.span.cells(self.record.cell_minutes);
+        starts.map(|start| cell_key(&self.facility, &self.door, start)).collect()
+    }
+}
+
+/// What `row` holds, if its key is exactly a cell's. Any broker could write any other key beside the cells.
+pub fn parse_cell(facility: &Name, row: &Row) -> Option<(Whose, Minute)> {
+    let (start, door) = row.key.name().split_once(' ')?;
+    let (door, start) = (Name::of_label(&Label::new(door)?)?, Minute::stored(start)?);
+    let whose = (start.page(), row.writer.broker, Id::held_in(row.value.as_ref()?), door.label());
+    (cell_key(facility, &door, start) == row.key && start.floor(5) == start).then_some((whose, start))
+}
+
+impl<'a> Unmeasured<'a> {
+    /// `cells` are in the order of their keys.
+    pub fn new(title: &'a Title, cells: impl IntoIterator<Item = (Whose, Minute)>) -> Self {
+        let mut starts = BTreeMap::<_, Vec<_>>::new();
+        cells.into_iter().for_each(|(whose, start)| starts.entry(whose).or_default().push(start));
+        Self { title, plan: title.old_plan.clone().and_then(|row| Published::parse(&title.id, row)), starts }
+    }
+
+    fn planned_minutes(&self, start: Minute) -> u32 {
+        self.plan.as_ref().map_or(15, |plan| plan.schedule.cell_minutes_at(start))
+    }
+
+    /// The appointment whose record must give these cells' length, unless their spacing bears the plan out.
+    fn doubt(&self, (_, holder, id, _): &Whose, starts: &[Minute]) -> Option<(BrokerId, Id)> {
+        let are_quarters = starts.iter().all(|start| start.floor(15) == *start);
+        let spacing = if are_quarters { (starts.len() > 1).then_some(15) } else { Some(5) };
+        Some((*holder, (*id)?)).filter(|_| spacing != Some(self.planned_minutes(starts[0])))
+    }
+
+    /// The appointments whose records [`Self::measure`] needs.
+    pub fn in_doubt(&self) -> BTreeSet<(BrokerId, Id)> {
+        self.starts.iter().filter_map(|(whose, starts)| self.doubt(whose, starts)).collect()
+    }
+
+    /// Gives each cell the length that it was booked with, and joins them. `records` are those in doubt that exist.
+    pub fn measure<'r>(&self, records: impl IntoIterator<Item = &'r Row>) -> Vec<Cells> {
+        let parse =
+            |row: &Row| Recorded::parse(row).map(|recorded| ((row.writer.broker, recorded.id), recorded));
+        let (records, mut all) = (BTreeMap::from_iter(records.into_iter().filter_map(parse)), Vec::new());
+        for (whose @ (_, holder, id, door), starts) in &self.starts {
+            let record = self.doubt(whose, starts).and_then(|appointment| records.get(&appointment));
+            let record = record.filter(|it| it.facility == self.title.id && it.door.label() == *door);
+            let minutes = record.map_or(self.planned_minutes(starts[0]), |it| it.record.cell_minutes);
+            let starts =
+                Vec::from_iter(starts.iter().copied().filter(|start| start.floor(minutes) == *start));
+            for some in starts.chunk_by(|cell, next| cell.plus(minutes) == *next) {
+                let (tag, span) =
+                    (id.map(Id::tag).unwrap_or_default(), Span::new(some[0], minutes * some.len() as u32));
+                all.push(Cells { holder: *holder, tag, door: door.clone(), span });
+            }
+        }
+        all
+    }
+}
+
+/// `cells` as claims. A door that had left the plan has no lane until its owner names it again, so it borrows one of the
+/// last lanes. Those are returned with their doors.
+pub fn claims_of<'a>(
+    cells: impl IntoIterator<Item = &'a Cells>,
+    lanes: &LaneNames,
+) -> (Vec<Old>, BTreeMap<Lane, Label>) {
+    let (mut spare, mut borrowed) =
+        (Lane::all().rev().filter(|lane| lanes.label(*lane).is_none()), BTreeMap::new());
+    let mut last = Lane::all().next_back().expect("there are lanes");
+    let mut claims = Vec::new();
+    for Cells { holder, tag, door, span } in cells {
+        let borrow = || {
+            last = spare.next().unwrap_or(last);
+            last
+        };
+        let lane = lanes.lane(door).unwrap_or_else(|| *borrowed.entry(door).or_insert_with(borrow));
+        claims.extend(span.in_claim().map(|span| Old {
+            holder: *holder,
+            tag: *tag,
+            area: Area { span, lanes: lane.into() },
+        }));
+    }
+    (claims, borrowed.into_iter().map(|(door, lane)| (lane, door.clone())).collect())
+}
+
+impl Freight {
+    pub(crate) fn era(&self, snapshot: &Snapshot) -> Era {
+        Era::of(self.client().genesis(), &snapshot.header().unwrap_or_else(|| self.client().tip()))
+    }
+
+    /// Whether version 1 may have left cells or pallets of `title` in their `folder`. They outlast a facility or a run that
+    /// was deleted with its deed.
+    async fn may_have_old(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        folder: impl FnOnce() -> Folder,
+    ) -> Result<bool, Error> {
+        if title.is_old || self.era(snapshot) != Era::Frozen {
+            return Ok(title.is_old);
+        }
+        let (folder, known) = (folder(), &self.known().old_folders);
+        if let Some(has_rows) = known.get(&folder.hash()) {
+            return Ok(has_rows);
+        }
+        let first =
+            Box::pin(self.client().page(&folder, None, At::AtLeast(self.client().tip().height), 1)).await?;
+        let has_rows = !first.rows.is_empty() || first.next.is_some();
+        known.put(folder.hash(), has_rows);
+        Ok(has_rows)
+    }
+
+    /// The cells of a facility, in the pages from one to another. With `named_by`, other brokers' cells at doors that have
+    /// no lane there are left out.
+    pub(crate) async fn cells(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        pages: [Page; 2],
+        named_by: Option<&Site>,
+    ) -> Result<Arc<[Cells]>, Error> {
+        if !self.may_have_old(snapshot, title, || facility(&title.id)).await? {
+            return Ok(Arc::default());
+        }
+        let is_frozen = self.era(snapshot) == Era::Frozen;
+        let place =
+            is_frozen.then(|| (title.resource.name.clone(), pages, named_by.map(|site| site.namings)));
+        if let Some(known) = place.as_ref().and_then(|place| self.known().cells.get(place)) {
+            return Ok(known);
+        }
+        let at = match snapshot.header().filter(|_| !is_frozen) {
+            Some(header) => At::Exactly(header.height),
+            None => At::AtLeast(self.client().tip().height),
+        };
+        let ([after, before], folder) = (around_cells(&title.id, pages), facility(&title.id));
+        let is_wanted = |((_, holder, _, door), _): &(Whose, Minute)| {
+            *holder == self.broker_id() || named_by.is_none_or(|site| site.lanes.lane(door).is_some())
+        };
+        let parse = |row| parse_cell(&title.id, &row).filter(is_wanted);
+        let cells = self.client().sift(&folder, Some((&after, &before)), at, parse);
+        let (cells, mut records) = (Unmeasured::new(title, Box::pin(cells).await?.0), Vec::new());
+        for (holder, id) in cells.in_doubt() {
+            records.push(record_key(&self.client().broker_name(holder).await?, id));
+        }
+        // A rival decides how many records there are, so they do not share a transaction's one deadline.
+        let records = match at {
+            At::AtLeast(height) if !records.is_empty() => {
+                self.client().snapshot(height).await?.rows(&records).await?
+            }
+            _ => snapshot.rows(&records).await?,
+        };
+        let cells = Arc::<[_]>::from(cells.measure(records.iter().flatten()));
+        place.into_iter().for_each(|place| self.known().cells.put(place, cells.clone()));
+        Ok(cells)
+    }
+
+    /// The tags of this broker's cells in a page of `resource`.
+    pub(crate) async fn old_tags(
+        &self,
+        snapshot: &Snapshot,
+        resource: &Resource,
+        page: Page,
+    ) -> Result<Vec<Tag>, Error> {
+        let ids = Vec::from_iter(
+            Name::of_label(&resource.name.label).filter(|_| self.era(snapshot) == Era::Frozen),
+        );
+        let title = self.titles(snapshot, &ids, None).await?.pop().flatten();
+        let Some(title) = title.filter(|title| title.resource == *resource) else {
+            return Ok(Vec::new());
+        };
+        let cells = self.cells(snapshot, &title, [page; 2], None).await?;
+        Ok(cells.iter().filter(|cells| cells.holder == self.broker_id()).map(|cells| cells.tag).collect())
+    }
+
+    /// The pallets of a run as claims, one for each booking. Position 1 is lane 0.
+    pub(crate) async fn pallets(
+        &self,
+        snapshot: &Snapshot,
+        title: &Title,
+        page: Page,
+    ) -> Result<Vec<Old>, Error> {
+        let pallets = || folder(format!("{}/", run_key(&title.id, page)));
+        let is_old = self.may_have_old(snapshot, title, pallets).await?;
+        let keys = if is_old { pallet_keys(&title.id, page) } else { Vec::new() };
+        let mut bookings = BTreeMap::<_, Vec<_>>::new();
+        for (row, lane) in snapshot.rows(&keys).await?.into_iter().zip(Lane::all()) {
+            let Some(row) = row else { continue };
+            let tag = row.value.as_ref().and_then(Id::held_in).map(Id::tag).unwrap_or_default();
+            bookings.entry((row.writer.broker, tag)).or_default().push(lane);
+        }
+        let claim = |((holder, tag), lanes): (_, Vec<_>)| Old {
+            holder,
+            tag,
+            area: Area { span: page.span(), lanes: lanes.into_iter().collect() },
+        };
+        Ok(bookings.into_iter().map(claim).collect())
+    }
+}

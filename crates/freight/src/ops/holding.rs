@@ -1,0 +1,211 @@
+//! Who holds which door and when: the claims of some pages, joined where one appointment has several.
+
+use std::collections::BTreeMap;
+
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
+use proofs::{BrokerId, Time};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::model::name::{Id, Name};
+use crate::model::notice::Notice;
+use crate::model::time::{Minute, Span};
+use crate::ops::stranding::Terms;
+use crate::ops::survey::Survey;
+use crate::{Details, Error, Freight, State};
+
+/// A stretch of one door's time that one broker has claimed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Holding {
+    pub door: String,
+    pub start: String,
+    pub minutes: u32,
+    /// The broker that holds the door.
+    pub holder: String,
+    /// The holder's id for the appointment. Null if a modified client holds the door without one.
+    pub id: Option<String>,
+    /// Null, as are the details, unless this broker is the holder or owns the facility.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+    #[serde(default)]
+    pub state: State,
+    /// Why the facility's present plan no longer allows the appointment.
+    pub stranded: Option<String>,
+    /// Present, as true, if protocol version 1 let another appointment be booked over some of this time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disputed: bool,
+}
+
+/// Consecutive time at one door, with one holder, one id and one state.
+pub struct Stretch {
+    pub door: Name,
+    pub lane: Lane,
+    pub span: Span,
+    pub holder: BrokerId,
+    pub id: Option<Id>,
+    pub state: State,
+    /// The claims that it is made of.
+    pub claims: Vec<Claim>,
+}
+
+/// A claim lies within one page.
+pub fn page_of(claim: &Claim) -> Page {
+    Page::of(claim.area.span.start())
+}
+
+/// Whether `entry` is its holder's own change to an appointment.
+pub fn is_holders(entry: &Entry) -> bool {
+    entry.party() == Party::Holder && Notice::in_entry(entry).is_none()
+}
+
+/// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
+pub fn last_changed(claims: &[Claim]) -> Time {
+    let amended = claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
+    amended
+        .map(|entry| entry.time)
+        .chain(claims.iter().filter_map(|claim| claim.time))
+        .max()
+        .unwrap_or_default()
+}
+
+/// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
+pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a Entry>) -> Vec<Area> {
+    let retargeted = |entry: &Entry| match &entry.fact {
+        Fact::Amendment { by, edit: edit @ Edit::Release(_), .. } => {
+            let fact = Fact::Amendment { by: *by, target: Target::Old(claim.tag), edit: edit.clone() };
+            Some(Entry { fact, ..*entry })
+        }
+        fact => (*fact == Fact::Eviction).then(|| entry.clone()),
+    };
+    let releases = Vec::from_iter(amendments.into_iter().filter_map(retargeted));
+    if releases.is_empty() {
+        return vec![claim.area.clone()];
+    }
+    let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone() };
+    Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
+}
+
+/// What the holder has released of `claim`, and when.
+fn released(claim: &Claim) -> impl Iterator<Item = (Time, Area)> {
+    let of = |(place, entry): (usize, &Entry)| {
+        let areas = match &entry.fact {
+            Fact::Amendment { by: Party::Holder, edit: Edit::Release(Some(area)), .. } => {
+                let span = area.span.intersection(claim.area.span);
+                span.map(|span| Area { span, lanes: claim.area.lanes.clone() }).into_iter().collect()
+            }
+            Fact::Amendment { by: Party::Holder, edit: Edit::Release(None), .. } => {
+                left_after(claim, &claim.amendments[..place])
+            }
+            _ => Vec::new(),
+        };
+        let time = entry.time;
+        areas.into_iter().map(move |area| (time, area))
+    };
+    claim.amendments.iter().enumerate().flat_map(of)
+}
+
+impl State {
+    pub(crate) fn of(claim: &Claim) -> Self {
+        match (claim.state, claim.hold.map(|hold| hold.confirmer)) {
+            (claims::State::Queued, _) => Self::Queued,
+            (claims::State::Released, _) => Self::Cancelled,
+            (claims::State::Evicted, _) => Self::Evicted,
+            (claims::State::Lapsed, _) => Self::Lapsed,
+            (_, Some(Party::Holder)) => Self::Held,
+            (_, Some(Party::Owner)) => Self::Requested,
+            (_, None) => Self::Booked,
+        }
+    }
+}
+
+impl Stretch {
+    /// What the holder was last told about it, unless the holder has changed it since.
+    pub fn notice(&self) -> Option<Notice> {
+        let entries = self.claims.iter().flat_map(|claim| &claim.amendments);
+        let telling = entries.filter(|entry| is_holders(entry) || Notice::in_entry(entry).is_some());
+        telling.max_by_key(|entry| entry.position).and_then(Notice::in_entry)
+    }
+}
+
+impl Survey {
+    /// Every live claim at a door, queued ones included, in order of start.
+    pub fn stretches(&self) -> Vec<Stretch> {
+        self.stretches_in(&self.views)
+    }
+
+    /// The same in other `views` of these pages.
+    pub fn stretches_in(&self, views: &[claims::View]) -> Vec<Stretch> {
+        let live = views.iter().flat_map(|view| view.live());
+        let areas = live
+            .flat_map(|claim| claim.live.iter().map(move |area| ((), State::of(claim), claim, area.clone())));
+        self.join(areas).into_iter().map(|((), stretch)| stretch).collect()
+    }
+
+    /// The time that holders gave up only once it had begun, in order of start.
+    pub fn late_cancellations(&self) -> Vec<Stretch> {
+        let all = self.views.iter().flat_map(|view| view.claims());
+        let areas = all
+            .flat_map(|claim| released(claim).map(move |(time, area)| (time, State::Cancelled, claim, area)));
+        let is_late = |(time, stretch): &(Time, Stretch)| stretch.span.start <= Minute::of_block(*time);
+        self.join(areas).into_iter().filter(is_late).map(|(_, stretch)| stretch).collect()
+    }
+
+    /// Joins the areas that follow each other at one door, and have one holder, one id, one state and one `K`.
+    fn join<'a, K: Copy + Ord>(
+        &self,
+        areas: impl Iterator<Item = (K, State, &'a Claim, Area)>,
+    ) -> Vec<(K, Stretch)> {
+        let mut pieces = Vec::new();
+        for (key, state, claim, area) in areas {
+            // Claims that hold nothing may overlap without bound, and a modified client's may each name every door.
+            let lanes = area.lanes.iter().take(if state.holds_door() { usize::MAX } else { 1 });
+            // Only version 1's cells can be at a door that has a borrowed lane.
+            let lanes = lanes.filter(|lane| claim.time.is_none() || self.site.lanes.label(*lane).is_some());
+            pieces.extend(
+                lanes.map(|lane| {
+                    ((claim.holder, claim.tag, lane, state, key), Span::of_claim(area.span), claim)
+                }),
+            );
+        }
+        pieces.sort_by_key(|(whose, span, _)| (*whose, span.start));
+        let (mut doors, mut stretches) = (BTreeMap::new(), Vec::new());
+        for some in pieces.chunk_by(|a, b| a.0 == b.0 && a.1.end == b.1.start) {
+            let ((holder, tag, lane, state, key), first, _) = some[0];
+            let Some(door) = doors.entry(lane).or_insert_with(|| self.door(lane)).clone() else { continue };
+            let (span, claims) =
+                (Span { end: some[some.len() - 1].1.end, ..first }, some.iter().map(|it| it.2.clone()));
+            stretches.push((
+                key,
+                Stretch { door, lane, span, holder, id: Id::in_tag(tag), state, claims: claims.collect() },
+            ));
+        }
+        stretches
+            .sort_by(|(_, a), (_, b)| (a.span.start, a.door.folded()).cmp(&(b.span.start, b.door.folded())));
+        stretches
+    }
+}
+
+impl Freight {
+    /// `stretch` with its holder named, held to `terms` as of `now`, and without its load.
+    pub(crate) async fn holding(
+        &self,
+        terms: &Terms,
+        stretch: &Stretch,
+        now: Minute,
+    ) -> Result<Holding, Error> {
+        let Stretch { door, span, holder, state, claims, .. } = stretch;
+        Ok(Holding {
+            door: door.to_string(),
+            start: span.start.in_zone(&terms.schedule.zone),
+            minutes: span.minutes(),
+            holder: self.name_of(*holder).await?,
+            id: stretch.id.map(|id| id.to_string()),
+            load: None,
+            details: None,
+            state: *state,
+            stranded: terms.strands_stretch(stretch, now),
+            disputed: claims.iter().any(|claim| claim.state == claims::State::Disputed),
+        })
+    }
+}

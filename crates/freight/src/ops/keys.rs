@@ -1,0 +1,88 @@
+//! Where a broker's own rows of freight lie. docs/reference/freight.md has the whole layout as a table.
+
+use proofs::{Folder, Key};
+
+use crate::Error;
+use crate::model::name::{Id, Name};
+use crate::ops::frozen;
+
+/// The held namespaces in which protocol version 1 kept freight.
+pub const NAMESPACES: [&str; 2] = ["facility", "space"];
+const PAGES: &str = "/.freight/pages/";
+
+pub fn key(text: String) -> Key {
+    Key::new(&text).expect("names are short and printable")
+}
+
+pub fn folder(text: String) -> Folder {
+    Folder::new(&text).expect("names are short and printable")
+}
+
+/// Where version 1 kept the plan of the facility `id`.
+pub fn plan_key(id: &str) -> Result<Key, Error> {
+    Ok(frozen::plan_key(&Name::new("facility", id)?))
+}
+
+/// Whether version 1 kept the deed of a facility or a run under `key`.
+pub fn is_deed(key: &Key) -> bool {
+    key.as_str()
+        .strip_suffix("/deed")
+        .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| frozen::has_deed(&owned)))
+}
+
+/// Whether `key` may say who owns a facility or a run under version 1. Whoever takes it next reads the loads booked there.
+pub fn confers_ownership(key: &Key) -> bool {
+    matches!(
+        Vec::from_iter(key.as_str().split('/'))[..],
+        ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
+    ) || is_deed(key)
+}
+
+/// One of the folders over which a broker's markers are spread.
+pub fn marker_folder(broker: &str, number: u8) -> Folder {
+    folder(format!("@{broker}{}{number:02x}/", Key::MARKERS))
+}
+
+pub fn marker_folder_of(marker: &Key) -> Option<u8> {
+    u8::from_str_radix(marker.as_str().rsplit('/').nth(1)?, 16).ok()
+}
+
+/// A booking's record, which is also the marker of its request key.
+pub fn record(broker: &str, id: Id) -> Key {
+    let id = id.to_string();
+    key(format!("@{broker}{}{}/{}", Key::MARKERS, &id[..2], &id[2..]))
+}
+
+/// The pages that an appointment has been moved to.
+pub fn pages(broker: &str, id: Id) -> Key {
+    key(format!("@{broker}{PAGES}{id}"))
+}
+
+/// Whether `key` lies where some broker lists the pages that its appointments have been moved to.
+pub fn lists_pages(key: &Key) -> bool {
+    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(PAGES)
+}
+
+/// Where version 1 kept a sealed load.
+pub fn load(broker: &str, id: Id) -> Key {
+    key(format!("@{broker}/.freight/loads/{id}"))
+}
+
+/// The seats let only the broker's root key write under `.keys/`.
+pub fn seal_to(broker: &str) -> Key {
+    key(format!("@{broker}/.keys/seal-to"))
+}
+
+/// While this row has a value, whoever seals to the broker first proves freshness, and relies on no lease.
+pub fn seal_fresh(broker: &str) -> Key {
+    key(format!("@{broker}/.keys/seal-fresh"))
+}
+
+/// What is read before anything is sealed to the broker. One proof covers both.
+pub fn sealing_terms(broker: &str) -> [Key; 2] {
+    [seal_to(broker), seal_fresh(broker)]
+}
+
+pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
+    key(format!("@{broker}/.keys/grants/{to}"))
+}

@@ -1,0 +1,64 @@
+//! What a handle has read, and need not read or parse again.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofs::claims::{self, Page};
+
+use crate::SealingKey;
+use crate::model::pair::PairKeys;
+use crate::ops::frozen::Cells;
+use crate::ops::maker::Maker;
+use crate::ops::owner::Title;
+use crate::ops::site::Site;
+
+type CellsRead = (claims::Name, [Page; 2], Option<usize>);
+
+#[derive(Default)]
+pub struct Known {
+    /// The broker's announced sealing key, and the lease that it was last read under.
+    pub present_key: Mutex<Option<(SealingKey, client::Lease)>>,
+    /// By name, and for a trailer by the page of its run. A deed is permanent.
+    pub titles: Cache<(claims::Name, Option<Page>), Title, 8192>,
+    /// By the key of version 1's plan or run.
+    pub makers: Cache<proofs::Key, Maker, 8192>,
+    /// Whether each of these frozen folders has any row.
+    pub old_folders: Cache<proofs::Hash, bool, 8192>,
+    /// Each is used only while its rows are the same.
+    pub sites: Cache<claims::Name, Arc<Site>, 2048>,
+    /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
+    pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
+    pub pairs: PairKeys,
+    /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
+    pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
+}
+
+/// When its newer half has `HALF` entries, it drops the older half.
+pub struct Cache<K, V, const HALF: usize>(Mutex<[HashMap<K, V>; 2]>);
+
+impl<K, V, const HALF: usize> Default for Cache<K, V, HALF> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
+    pub fn get(&self, key: &K) -> Option<V> {
+        let older = match &mut *self.0.lock() {
+            [newer, _] if newer.contains_key(key) => return newer.get(key).cloned(),
+            [_, older] => older.remove(key)?,
+        };
+        self.put(key.clone(), older.clone());
+        Some(older)
+    }
+
+    pub fn put(&self, key: K, value: V) {
+        let [newer, older] = &mut *self.0.lock();
+        if newer.len() >= HALF {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(key, value);
+    }
+}

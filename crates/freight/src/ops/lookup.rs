@@ -1,0 +1,219 @@
+//! Finding this broker's appointments by their ids. A record names the facility and the pages, and those have the rest.
+//!
+//! A stolen key can write over those rows. The broker's copies of its claims, which only seats write, then stand in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use client::{KeyRange, Snapshot};
+use proofs::claims::{
+    self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag,
+};
+use proofs::read::{ProvenRow, Sieve};
+use proofs::row::Row;
+use proofs::{BrokerId, Height, Key};
+
+use crate::model::name::{Id, Name};
+use crate::ops::booked::{Booked, MovedTo};
+use crate::ops::frozen::{self, Era, Recorded};
+use crate::ops::keys;
+use crate::ops::owner::Title;
+use crate::ops::story::{Placed, Story};
+use crate::ops::survey::{Doors, Survey};
+use crate::{Error, Freight, State};
+
+/// What a broker's own rows say of one of its appointments.
+struct Filed {
+    facility: Name,
+    pages: BTreeSet<Page>,
+    /// It has one of these two records.
+    booked: Option<Booked>,
+    old: Option<Recorded>,
+}
+
+impl Filed {
+    /// `rows` are an appointment's record, the pages that it was moved to, and perhaps its record of version 1.
+    fn new(rows: &[ProvenRow]) -> Option<Self> {
+        let (booked, moved) = (rows[0].row().and_then(Booked::parse), rows[1].row());
+        let (facility, pages, booked, old) = match old_record(rows) {
+            Some(old) => (old.facility.clone(), old.span.pages().to_vec(), None, Some(old)),
+            None => {
+                let booked = booked.filter(|booked| booked.name.kind == Kind::Facility)?;
+                (Name::of_label(&booked.name.label)?, booked.pages.to_vec(), Some(booked), None)
+            }
+        };
+        let added = moved.and_then(MovedTo::parse).unwrap_or_default().0;
+        Some(Self { facility, pages: pages.into_iter().chain(added).collect(), booked, old })
+    }
+
+    /// The claim that version 1's record stands for, whether or not its cells bear that out.
+    fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
+        let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
+        let lane =
+            survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
+        Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
+    }
+}
+
+fn old_record(rows: &[ProvenRow]) -> Option<Recorded> {
+    Recorded::parse(rows.get(2)?.row()?)
+}
+
+/// Whether each of an appointment's own `rows` was last written by a transaction in the `story` that they lead to.
+fn is_borne_out(rows: &[ProvenRow], story: Option<&Story>) -> bool {
+    rows.iter().filter_map(ProvenRow::row).all(|Row { position, .. }| {
+        let wrote_it = |at: claims::Position| (at.height, at.index) == (position.height, position.index);
+        let tells = |story: &Story| story.moments().filter_map(|moment| moment.position).any(wrote_it);
+        story.is_some_and(|story| position.height == Height(0) || tells(story))
+    })
+}
+
+/// All of a range of this broker's own copies.
+pub fn unsieved(range: claims::KeyRange) -> KeyRange {
+    KeyRange::from(range).sieved(Sieve::first(usize::MAX))
+}
+
+impl Freight {
+    /// The appointment `id` as it is.
+    pub(crate) async fn find(&self, snapshot: &Snapshot, id: Id) -> Result<Placed, Error> {
+        Ok(self.story(snapshot, id).await?.newest())
+    }
+
+    pub(crate) async fn story(&self, snapshot: &Snapshot, id: Id) -> Result<Story, Error> {
+        let story = self.stories(snapshot, &[id]).await?.pop();
+        story.ok_or_else(|| self.no_appointment(&id.to_string()))
+    }
+
+    /// Those of `ids` that are this broker's appointments.
+    pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<Story>, Error> {
+        let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
+        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
+        let keys =
+            ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
+        let rows = snapshot.get(&Vec::from_iter(keys)).await?;
+        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows.chunks(each)));
+        let filed = rows.iter().filter_map(|(id, rows)| Some((*id, Filed::new(rows)?)));
+        let mut stories = self.replay(snapshot, Vec::from_iter(filed)).await?;
+        let mut spoilt = rows;
+        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(id)));
+        if !spoilt.is_empty() {
+            let filed = Box::pin(self.refile(snapshot, &spoilt)).await?;
+            stories.extend(Box::pin(self.replay(snapshot, filed)).await?);
+        }
+        Ok(stories.into_values().collect())
+    }
+
+    /// Finds the appointments whose own rows are `spoilt` among all of this broker's copies of its claims.
+    async fn refile(
+        &self,
+        snapshot: &Snapshot,
+        spoilt: &BTreeMap<Id, &[ProvenRow]>,
+    ) -> Result<Vec<(Id, Filed)>, Error> {
+        let all = Copies(self.broker_id()).own(Page::of(claims::Minute(0))..=Page::LAST);
+        let (mut taken, mut filed) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
+        for (resource, entry) in
+            snapshot.scan(&[unsieved(all)]).await?[0].iter().filter_map(Entry::parse_copy)
+        {
+            if let Fact::Claim { tag, .. } = entry.fact
+                && resource.name.kind == Kind::Facility
+                && spoilt.contains_key(&Id::of_tag(tag))
+                && let Some(facility) = Name::of_label(&resource.name.label)
+            {
+                taken.entry(Id::of_tag(tag)).or_default().insert(entry.position, (facility, entry.page));
+            }
+        }
+        for (id, claims) in taken {
+            // An import keeps no first value, and the appointment then has no load.
+            let booked = match spoilt[&id][0].row() {
+                Some(newest) => self.client().first_row(newest).await.ok().flatten(),
+                None => None,
+            };
+            let (booked, old) = (booked.as_ref().and_then(Booked::parse), old_record(spoilt[&id]));
+            let (first, _) = claims.values().next().expect("it has a claim");
+            let facility = old.as_ref().map_or(first, |old| &old.facility).clone();
+            let pages = claims.values().filter(|(at, _)| *at == facility).map(|(_, page)| *page);
+            let pages = pages.chain(old.iter().flat_map(|old| old.span.pages())).collect();
+            filed.push((id, Filed { facility, pages, booked, old }));
+        }
+        Ok(filed)
+    }
+
+    /// The stories of the appointments that are `filed` so.
+    async fn replay(
+        &self,
+        snapshot: &Snapshot,
+        filed: Vec<(Id, Filed)>,
+    ) -> Result<BTreeMap<Id, Story>, Error> {
+        let mut facilities = BTreeMap::<_, Vec<_>>::new();
+        for (id, filed) in filed {
+            facilities.entry(filed.facility.label()).or_default().push((id, filed));
+        }
+        let names = Vec::from_iter(facilities.values().map(|all| all[0].1.facility.clone()));
+        let mut wanted = Vec::new();
+        for ((title, id), all) in
+            self.titles(snapshot, &names, None).await?.into_iter().zip(names).zip(facilities.values())
+        {
+            // Version 1 let an owner delete a facility whole, and its appointments' records outlast that.
+            let resource = Resource { name: id.of_kind(Kind::Facility), owner: self.broker_id() };
+            let is_owned = title.is_some();
+            let filed = all.iter().map(|(_, filed)| filed).filter(|filed| is_owned || filed.old.is_some());
+            let pages = BTreeSet::from_iter(filed.flat_map(|filed| &filed.pages).map(|page| [*page; 2]));
+            wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), Vec::from_iter(pages)));
+        }
+
+        let (mut stories, generation) = (BTreeMap::new(), self.client().genesis().federation().generation.0);
+        for (survey, all) in
+            self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
+        {
+            let old = Vec::from_iter(
+                all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)),
+            );
+            let (mut claims, survey) = (self.own_claims(snapshot, &survey, &old).await?, Arc::new(survey));
+            for (id, Filed { pages, booked, old, .. }) in all {
+                let mut claims = claims.remove(&id.tag()).unwrap_or_default();
+                claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
+                let story = Story::new(id, survey.clone(), (booked, old), claims, generation);
+                stories.extend(story.map(|story| (id, story)));
+            }
+        }
+        Ok(stories)
+    }
+
+    /// This broker's claims in `survey`, with those that its `old` records stand for in place of its cells.
+    async fn own_claims(
+        &self,
+        snapshot: &Snapshot,
+        survey: &Survey,
+        old: &[Old],
+    ) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
+        let (own, resource, mut claims) =
+            (self.broker_id(), survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
+        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+            let evicted = sheet.evicted(own).map(claims::Target::Claim);
+            let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
+            let mut found = Vec::new();
+            if evicted.is_some() || !old.is_empty() {
+                let mut entries =
+                    Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == own).cloned());
+                // A page is read without the rows that were evicted, but the holder's copies have them.
+                if evicted.is_some() {
+                    let [signed, by_owner] = Copies(own).at(resource, sheet.page());
+                    let by_owner =
+                        KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
+                    let rows = Box::pin(snapshot.scan(&[unsieved(signed), by_owner])).await?;
+                    entries.extend(
+                        rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1),
+                    );
+                }
+                let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
+                    .at(survey.header.time);
+                found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
+            }
+            found.extend(
+                view.claims().iter().filter(|claim| claim.holder == own && is_in_page(claim)).cloned(),
+            );
+            found.into_iter().for_each(|claim: Claim| claims.entry(claim.tag).or_default().push(claim));
+        }
+        Ok(claims)
+    }
+}

@@ -1,0 +1,35 @@
+//! Freight's reads and writes.
+
+pub mod agenda;
+pub mod appointment;
+pub mod board;
+pub mod booked;
+pub mod booking;
+pub mod changes;
+pub mod doors;
+pub mod facility;
+pub mod follow;
+pub mod frozen;
+pub mod handover;
+pub mod holding;
+pub mod keyring;
+pub mod keys;
+pub mod known;
+pub mod load;
+pub mod lookup;
+pub mod maker;
+pub mod moving;
+pub mod naming;
+pub mod old_receipt;
+pub mod outdated;
+pub mod owner;
+pub mod repeat;
+pub mod run;
+pub mod site;
+pub mod story;
+pub mod stranding;
+pub mod survey;
+pub mod taking;
+pub mod trailer;
+pub mod version;
+pub mod write;

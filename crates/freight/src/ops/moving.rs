@@ -1,0 +1,237 @@
+//! Moving and cancelling an appointment. Each amends every live claim of the appointment, and so conflicts with any other
+//! change to it.
+
+use std::sync::Arc;
+
+use client::Tx;
+use futures::future::try_join;
+use proofs::claims::{self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Lane, Note, Wish};
+use proofs::codec::List;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::model::name::Id;
+use crate::ops::booked::MovedTo;
+use crate::ops::doors::{Candidates, Placing, Wanted};
+use crate::ops::frozen;
+use crate::ops::holding::page_of;
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::repeat::{self, BY_CLAIMS, PLACED};
+use crate::ops::story::Placed;
+use crate::ops::survey::Doors;
+use crate::ops::taking::{FreeSpace, amend, list};
+use crate::ops::write::{Ask, Decision, Written};
+use crate::{Appointment, Error, Freight, Replaces, Saved, State};
+
+/// Where an appointment is to go, at the same facility.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    /// RFC 3339, with any offset.
+    #[schema(example = "2027-01-04T10:00:00-06:00")]
+    pub start: String,
+    /// Without it, the present door if that is free, and else the first that is.
+    pub door: Option<String>,
+    /// Without it, as long as before.
+    #[schema(minimum = 1, maximum = 1440)]
+    #[serde(default, deserialize_with = "crate::model::number::whole_or_none")]
+    pub minutes: Option<u32>,
+    /// The appointment's `version` when it was read. If it has been moved since, this move is refused. Its `sequence` does as
+    /// well, unless the federation began with a recovery or a restore.
+    #[schema(maximum = 9007199254740991u64)]
+    #[serde(
+        default,
+        deserialize_with = "crate::model::number::whole_or_none",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub replaces: Option<u64>,
+}
+
+/// The parts of `span` before and after `other`.
+fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
+    let before = claims::Span::between(span.start(), other.start().min(span.end()));
+    before.into_iter().chain(claims::Span::between(other.end().max(span.start()), span.end()))
+}
+
+/// What leaves `claim` only the time within `kept`. One that loses nothing gets an empty note.
+fn trim(claim: &Claim, kept: Option<claims::Span>) -> Vec<Edit> {
+    let Some(kept) =
+        kept.filter(|kept| claim.live.iter().any(|area| area.span.intersection(*kept).is_some()))
+    else {
+        return vec![Edit::Release(None)];
+    };
+    let lost =
+        claim.live.iter().flat_map(|area| outside(area.span, kept).map(|span| Area { span, ..area.clone() }));
+    let releases = Vec::from_iter(lost.map(|area| Edit::Release(Some(area))));
+    if releases.is_empty() { vec![Edit::Note(Note::default())] } else { releases }
+}
+
+impl Placed {
+    /// The amendments that give up all of the appointment's time but `kept`.
+    fn giving_up(&self, kept: Option<claims::Span>) -> impl Iterator<Item = Amendment> {
+        let edits = self
+            .claims
+            .iter()
+            .flat_map(move |claim| trim(claim, kept).into_iter().map(move |it| (claim, it)));
+        edits.map(|(claim, edit)| amend(self.site.resource(), claim, edit))
+    }
+
+    /// What the appointment must take to have `span` at its own door, if it has some of that and the rest is free. To
+    /// release the overlap and take it again would put the appointment behind any claim that has queued for it.
+    fn lacks(&self, space: &FreeSpace, lane: Lane, span: claims::Span) -> Option<Vec<Wish>> {
+        let is_whole = self.state.holds_door() && self.loss.is_none();
+        let has = self.span.in_claim().filter(|has| is_whole && has.intersection(span).is_some())?;
+        outside(span, has)
+            .map(|part| Wish::new(part, lane.into(), 1).filter(|_| space.is_free(part, lane)))
+            .collect()
+    }
+}
+
+impl Freight {
+    /// Moves an appointment whole, even to a time that overlaps its old one. If it is refused, it stands as it was.
+    pub async fn move_to(
+        &self,
+        id: &str,
+        to: &MoveRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Appointment>, Error> {
+        let mut parsing = self.parsing(request_key);
+        let (id, wanted) =
+            (self.parse_id(id)?, &Wanted::parse(&mut parsing, &to.start, to.minutes, to.door.as_deref())?);
+        let parsed = ("move", id.to_string(), wanted.canonical(), to.replaces);
+        let ask = &Ask::new(
+            request_key,
+            &parsed,
+            &("move", frozen::record_key(self.broker_name(), id).as_str(), to),
+        )?
+        .after(parsing);
+        let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to.replaces).await });
+        match self.write(ask, &PLACED, body).await? {
+            Written::Now((placing, load), receipt) => placing.saved(receipt, load),
+            Written::Earlier(stored, marker) => {
+                let first = match serde_json::from_slice(&stored) {
+                    Ok(revision) => repeat::Placement::Revision(id, revision),
+                    Err(_) => repeat::Placement::of_version_1(ask, &stored)?,
+                };
+                Box::pin(self.placed_earlier(ask, first, wanted, marker.height, None)).await
+            }
+        }
+    }
+
+    async fn decide_move(
+        &self,
+        tx: &Tx,
+        id: Id,
+        wanted: &Wanted,
+        replaces: Option<u64>,
+    ) -> Result<Decision<(Placing, Option<Load>)>, Error> {
+        let snapshot = &tx.snapshot();
+        let story = self.story(snapshot, id).await?;
+        let (old, revision) = (story.newest(), story.moments().count());
+        if old.claims.is_empty() {
+            let how = if old.state == State::Cancelled { "been cancelled" } else { "lost its door" };
+            return Err(Error::Conflict(format!("appointment {id} has {how}. Book a new one")));
+        }
+        self.check_changeable(&old, replaces)?;
+
+        // The load is read now, so that nothing can fail once the move is saved.
+        let (wanted, own) = (&wanted.lasting(old.span.minutes()), [Some((self.broker_id(), id))]);
+        let load = self.loads(&own, story.survey.header.height);
+        let (survey, mut loads) =
+            try_join(self.survey(snapshot, old.site.id(), wanted.span(), Doors::Named), load).await?;
+        let published = self.bookable(tx, &survey).await?;
+        let candidates = Candidates::new(&survey, &published, wanted, self.now())?.preferring(&old.door);
+        let (span, (best, lane)) = (candidates.span, &candidates.doors[0]);
+
+        let mut space = self.space_at(&survey, &candidates, &old.claims).await?;
+        // An answer of "taken" rests on the appointment's door and length, too.
+        let (resource, against) = (old.site.resource(), Against::RowsOf(self.broker_id()));
+        space.rest_on(old.claims.iter().map(|claim| Guard {
+            resource: resource.clone(),
+            page: page_of(claim),
+            against,
+        }));
+        let (taking, kept) = match old.lacks(&space, *lane, span).filter(|_| *best == old.door) {
+            Some(parts) => (space.take_each(id, parts)?, Some(span)),
+            None => (self.take_door(tx, &survey, space, &candidates, id).await?, None),
+        };
+        let amendments = list(taking.amendments.iter().cloned().chain(old.giving_up(kept)))?;
+        let claims = Arc::new(Claims { amendments, ..taking });
+        tx.claim(claims.clone());
+        self.file_pages(tx, &old, span).await?;
+        let placing = Placing::new(id, &candidates, claims, old.next_sequence);
+        Ok(Decision::storing((placing, loads.remove(0)), &revision))
+    }
+
+    /// Makes sure that the appointment's id leads to each page of `span`.
+    async fn file_pages(&self, tx: &Tx, old: &Placed, span: claims::Span) -> Result<(), Error> {
+        let place = keys::pages(self.broker_name(), old.id);
+        let row = tx.rows(std::slice::from_ref(&place)).await?.remove(0);
+        let MovedTo(filed) = row.as_ref().and_then(MovedTo::parse).unwrap_or_default();
+        let is_new =
+            |page: &_| !filed.contains(page) && old.claims.iter().all(|claim| page_of(claim) != *page);
+        let new = Vec::from_iter(span.pages().map(|(page, _)| page).filter(is_new));
+        if !new.is_empty() {
+            let pages = List::new([&filed[..], &new].concat()).map_err(|_| {
+                let (id, most) = (old.id, MovedTo::PAGES_MAX);
+                Error::Conflict(format!(
+                    "appointment {id} has been moved to {most} days. Book a new one, and cancel it"
+                ))
+            })?;
+            tx.put(place, MovedTo(pages).to_value());
+        }
+        Ok(())
+    }
+
+    /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
+    ///
+    /// `replaces` is as for a move. If it has been changed since, it is not cancelled.
+    pub async fn cancel(
+        &self,
+        id: &str,
+        replaces: Option<u64>,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        let (id, verb) =
+            (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
+        let old_record = frozen::record_key(self.broker_name(), id);
+        let ask = &Ask::new(request_key, &(&verb, id.to_string()), &(&verb, old_record.as_str()))?;
+        let body = |tx: Tx| async move {
+            let old = Box::pin(self.find(&tx.snapshot(), id)).await?;
+            if !old.claims.is_empty() {
+                self.check_changeable(&old, replaces)?;
+                // A release goes in the owner's folder, so the next owner's readers would not see one that is made now.
+                if self.title(&tx.snapshot(), old.site.id(), None).await?.is_none() {
+                    return Err(Error::Conflict(format!(
+                        "facility {} has been deleted. Cancel appointment {id} if it is made again",
+                        old.site.id()
+                    )));
+                }
+                tx.claim(Claims { amendments: list(old.giving_up(None))?, ..Claims::default() });
+            }
+            Ok(Decision::storing((), &()))
+        };
+        match self.write(ask, &BY_CLAIMS, body).await? {
+            Written::Now((), receipt) => Ok(Saved::now((), receipt.as_deref())),
+            // A cancellation is final, so any height since its marker's can bear it out.
+            Written::Earlier(_, marker) => {
+                let height = marker.height;
+                let placed = async { self.find(&self.at_least(height).snapshot().await?, id).await };
+                let placed = Box::pin(placed).await.map_err(|trouble| ask.unverified(trouble))?;
+                if placed.claims.is_empty() { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
+            }
+        }
+    }
+
+    /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came.
+    fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Error> {
+        if placed.span.end <= self.now() {
+            let id = placed.id;
+            return Err(Error::Conflict(format!(
+                "appointment {id} has ended, so it can no longer be moved or cancelled"
+            )));
+        }
+        self.check_revision(placed, replaces)
+    }
+}

@@ -1,0 +1,147 @@
+//! Where a request key's marker lies.
+//!
+//! Loads make natural request keys, so a marker's name and its digest of the request are keyed with the sealing key that
+//! was announced when the marker was stored. The thief of an earlier key must learn nothing of later requests, even with
+//! a keeper's help. So no keeper is asked for a name under an earlier key unless that marker is known to exist.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use client::{MarkerPlace, RequestKey, Tx};
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::{Hash, Height, Key, Position};
+use tokio::sync::OnceCell;
+
+use crate::model::name::Id;
+use crate::ops::keys;
+use crate::ops::write::Ask;
+use crate::{Error, Freight, Keyring, SealingKey};
+
+const FOLDERS_AT_ONCE: usize = 16;
+pub const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
+
+/// The markers that the broker had when one sealing key was announced. Every request with a key reads the announcement,
+/// so no marker under another key has been stored since.
+pub struct EarlierMarkers {
+    announced: Option<Position>,
+    /// Each is kept once it is listed, so a request that gives up leaves the next one less to do.
+    folders: Vec<OnceCell<HashSet<u128>>>,
+}
+
+fn fingerprint(marker: &Key) -> u128 {
+    u128::from_le_bytes(*Hash::of("marker", marker.as_str()).0.first_chunk().expect("a hash is longer"))
+}
+
+impl EarlierMarkers {
+    fn contains(&self, marker: &Key) -> bool {
+        let folder =
+            keys::marker_folder_of(marker).and_then(|folder| self.folders[usize::from(folder)].get());
+        folder.is_some_and(|folder| folder.contains(&fingerprint(marker)))
+    }
+}
+
+impl SealingKey {
+    /// The id of the booking that is made under `request_key` while this key is announced.
+    pub(crate) fn id_for(&self, request_key: &RequestKey) -> Id {
+        Id::of(Hash::of("booking id", &(self.seed(), request_key.as_str())))
+    }
+}
+
+impl Freight {
+    /// The broker's announced sealing key. The transaction depends on the announcement.
+    pub(crate) async fn present_key(&self, tx: &Tx, ask: &Ask<'_>) -> Result<SealingKey, Error> {
+        if ask.uses_sealing_key {
+            self.check_recent(tx, self.broker_name()).await?;
+        }
+        let announced = self.recipient(tx, self.broker_id()).await?;
+        let since = self.announcement(tx).await?.map(|position| position.height);
+        // To have the announced key is not enough, since another may have been announced meanwhile.
+        let mut keyring = self.keyring();
+        if keyring.find(announced).is_none() || since > Some(keyring.height) {
+            keyring = self.refresh_keyring().await?;
+        }
+        let present = keyring.find(announced);
+        if ask.uses_sealing_key {
+            let allows_leases = self.allows_leases(tx, self.broker_name()).await?;
+            *self.known().present_key.lock() = present.clone().zip(tx.lease().filter(|_| allows_leases));
+            if present.is_none() {
+                tx.require_fresh()?;
+            }
+        }
+        match present {
+            Some(present) => Ok(present),
+            None if Box::pin(self.broker().may_write()).await? => Err(Error::Conflict(LACKS_KEY.into())),
+            None => Err(client::Error::SignerDenied.into()),
+        }
+    }
+
+    /// What [`Self::present_key`] is likely to give, so that rows named under it can be fetched with the announcement.
+    /// A keeper sees those names, so the key must be as recent as one that a load is sealed to.
+    pub(crate) fn likely_key(&self) -> Option<SealingKey> {
+        let (key, lease) = self.known().present_key.lock().clone()?;
+        self.client().holds(&lease).then_some(key)
+    }
+
+    async fn announcement(&self, tx: &Tx) -> Result<Option<Position>, Error> {
+        Ok(tx.rows(&[keys::seal_to(self.broker_name())]).await?.remove(0).map(|row| row.position))
+    }
+
+    /// Where a new marker of `request_key` goes, and then wherever an earlier one may lie.
+    pub(crate) async fn marker_places(
+        &self,
+        tx: &Tx,
+        request_key: &RequestKey<'_>,
+        ask: &Ask<'_>,
+    ) -> Result<Vec<MarkerPlace>, Error> {
+        let under = |key: &SealingKey, keyring: &Keyring| {
+            let record = keys::record(self.broker_name(), key.id_for(request_key));
+            let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(&ask.parsed)] }];
+            // Some of version 1's markers are named by the first key, and digested under the one that was announced.
+            let is_first = key.seed() == keyring.keys()[0].seed();
+            let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
+            for spelling in request_key.spellings(self.client().may_have_old_rows()) {
+                places.push(MarkerPlace {
+                    key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
+                    forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),
+                });
+            }
+            Ok::<_, Error>(places)
+        };
+        if let Some(likely) = self.likely_key() {
+            let markers = under(&likely, &self.keyring())?.into_iter().map(|place| place.key);
+            tx.prefetch(&Vec::from_iter(markers.chain(keys::sealing_terms(self.broker_name())))).await?;
+        }
+        let (present, keyring) = (self.present_key(tx, ask).await?, self.keyring());
+        let mut places = under(&present, &keyring)?;
+        if keyring.keys().len() > 1 {
+            let earlier = Box::pin(self.earlier_markers(tx)).await?;
+            for key in keyring.keys().iter().filter(|key| key.seed() != present.seed()) {
+                places.extend(under(key, &keyring)?.into_iter().filter(|place| earlier.contains(&place.key)));
+            }
+        }
+        Ok(places)
+    }
+
+    async fn earlier_markers(&self, tx: &Tx) -> Result<Arc<EarlierMarkers>, Error> {
+        let announced = self.announcement(tx).await?;
+        let earlier = {
+            let kept = &mut *self.kept_markers().lock();
+            kept.take_if(|kept| kept.announced != announced);
+            let folders = || (0..=u8::MAX).map(|_| OnceCell::new()).collect();
+            kept.get_or_insert_with(|| Arc::new(EarlierMarkers { announced, folders: folders() })).clone()
+        };
+        let height = announced.map_or(Height(0), |position| position.height);
+        let lists = Vec::from_iter((0..=u8::MAX).map(|folder| self.list_markers(&earlier, folder, height)));
+        stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
+        Ok(earlier)
+    }
+
+    async fn list_markers(&self, earlier: &EarlierMarkers, folder: u8, height: Height) -> Result<(), Error> {
+        let list = || async {
+            let markers =
+                self.client().markers_in(&keys::marker_folder(self.broker_name(), folder), height).await?;
+            Ok::<_, Error>(markers.iter().map(fingerprint).collect())
+        };
+        Box::pin(earlier.folders[usize::from(folder)].get_or_try_init(list)).await.map(drop)
+    }
+}

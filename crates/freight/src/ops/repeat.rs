@@ -1,0 +1,123 @@
+//! Answering a request whose key has been used. No row of a resource ever changes, so a marker stores only enough to
+//! replay the first answer from the claims. A result that a stolen key has planted is then found to be false.
+
+use client::{Evidence, Tx};
+use proofs::claims::{self, Entry, Moment, Sheet};
+use proofs::{Height, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::model::name::Id;
+use crate::model::time::Minute;
+use crate::ops::doors::Wanted;
+use crate::ops::frozen::{Record, Recorded};
+use crate::ops::load::Load;
+use crate::ops::survey::header_of;
+use crate::ops::write::Ask;
+use crate::{Appointment, Error, Freight, Saved, Taken};
+
+/// For a result that the caller holds to the claims itself.
+pub const BY_CLAIMS: Evidence<Vec<u8>> =
+    Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
+
+/// The same for a booking or a move, unless version 1 stored it. Its transaction must then have taken its cells.
+pub const PLACED: Evidence<Vec<u8>> = Evidence {
+    places: &|stored| recorded(stored).map_or(Vec::new(), |old| old.cells()),
+    is_borne_out: &|stored, writes| Some(recorded(stored).is_none_or(|old| old.is_held_by(writes))),
+};
+
+/// What an earlier booking or move made of an appointment.
+pub enum Placement {
+    /// A place among its revisions.
+    Revision(Id, usize),
+    Recorded(Box<Recorded>),
+}
+
+/// When an edit was decided.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Dated {
+    generation: u32,
+    /// The height that it read, and that block's time in Unix milliseconds.
+    read: u64,
+    pub time: u64,
+}
+
+fn recorded(stored: &[u8]) -> Option<Recorded> {
+    Recorded::new(serde_json::from_slice::<Result<Record, Taken>>(stored).ok()?.ok()?)
+}
+
+impl Placement {
+    pub fn of_version_1(ask: &Ask, stored: &[u8]) -> Result<Self, Error> {
+        if let Ok(Err(taken)) = serde_json::from_slice::<Result<Record, Taken>>(stored) {
+            return Err(Error::Taken(taken));
+        }
+        recorded(stored).map(|old| Self::Recorded(old.into())).ok_or_else(|| ask.planted())
+    }
+}
+
+impl Dated {
+    pub fn minute(self) -> Minute {
+        Minute::of_block(proofs::Time(self.time))
+    }
+
+    /// The last change to `sheets` before the edit committed at `position`. A restore keeps no marker's position, and the
+    /// height that the edit read then stands in for it.
+    pub fn moment<'a>(self, position: Position, sheets: impl IntoIterator<Item = &'a Sheet>) -> Moment {
+        let (height, index) = match position.height {
+            Height(0) => (Height(self.read), u32::MAX),
+            height => (height, position.index),
+        };
+        let edit = claims::Position { generation: self.generation, height, index, row: 0 };
+        let earlier = sheets.into_iter().flat_map(Sheet::counted).filter(|entry| entry.position < edit);
+        earlier.map(Entry::moment).max().unwrap_or_default()
+    }
+}
+
+impl Freight {
+    /// The date of an edit that has read something.
+    pub(crate) fn date(&self, tx: &Tx) -> Dated {
+        let (header, generation) =
+            (header_of(&tx.snapshot()), self.client().genesis().federation().generation.0);
+        Dated { generation, read: header.height.0, time: header.time.0 }
+    }
+
+    /// The answer to a booking or a move that was saved at `height`, with what has become of the appointment since.
+    pub(crate) async fn placed_earlier(
+        &self,
+        ask: &Ask<'_>,
+        first: Placement,
+        wanted: &Wanted,
+        height: Height,
+        load: Option<Load>,
+    ) -> Result<Saved<Appointment>, Error> {
+        let id = match &first {
+            Placement::Revision(id, _) => *id,
+            Placement::Recorded(old) => old.id,
+        };
+        let look_up = async {
+            let snapshot = &self.snapshot().await?;
+            let story = self.stories(snapshot, &[id]).await?.pop();
+            let load = match load {
+                None => {
+                    self.loads(&[Some((self.broker_id(), id))], header_of(snapshot).height).await?.remove(0)
+                }
+                known => known,
+            };
+            Ok::<_, Error>((story, load))
+        };
+        let (story, load) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let value = match first {
+            Placement::Recorded(old) => {
+                wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load.clone()))
+            }
+            Placement::Revision(_, nth) => (story.as_ref().filter(|story| nth < story.moments().count()))
+                .map(|story| story.revision(nth))
+                .filter(|placed| wanted.is_met_by(&placed.door, placed.span))
+                .map(|placed| placed.show(load.clone())),
+        };
+        let value = value.ok_or_else(|| ask.planted())?;
+        let current = story.map(|story| story.newest().check(load, self.now()));
+        let current =
+            current.filter(|current| current.version != value.version || current.stranded.is_some());
+        Ok(Saved { current, ..Saved::earlier(value, height) })
+    }
+}

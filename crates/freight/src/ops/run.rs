@@ -1,0 +1,284 @@
+//! A trailer's run on one day, and who has space on it. A run is one page of its trailer, and each pallet is a lane.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::{KeyRange, Snapshot};
+use futures::TryFutureExt;
+use futures::future::try_join;
+use jiff::civil::Date;
+use proofs::claims::{Claim, Lane, Page, Sheet, State, Target, View};
+use proofs::read::Sieve;
+use proofs::row::Row;
+use proofs::{BrokerId, CertifiedHeader, Height, Position};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::freight::from_row;
+use crate::model::convert::page_of;
+use crate::model::name::{Id, Name};
+use crate::model::time::parse_day;
+use crate::ops::frozen;
+use crate::ops::load::Load;
+use crate::ops::owner::Title;
+use crate::ops::survey::{counted, header_of, sheets};
+use crate::{Details, Error, Freight};
+
+pub const PALLETS_MAX: u16 = 1000;
+
+/// A trailer's run on one day, and who has space on it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerRun {
+    /// The certified height that was read.
+    pub height: u64,
+    /// The trailer, as it was spelled when the run was made.
+    pub trailer: String,
+    pub day: String,
+    pub owner: String,
+    pub pallets: u16,
+    /// How many of the pallets are unsold.
+    pub free: u16,
+    pub bookings: Vec<Space>,
+    /// What a change of the run's size `replaces`. Bookings leave it as it is. The answer to a change shows the run as
+    /// that change left it.
+    pub version: u64,
+}
+
+/// A run's line in the list of a day's runs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerEntry {
+    pub trailer: String,
+    pub owner: String,
+    pub pallets: u16,
+}
+
+/// Every run on one day, in order of trailer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerRuns {
+    pub height: u64,
+    #[serde(default)]
+    pub day: String,
+    pub trailers: Vec<TrailerEntry>,
+}
+
+/// Pallets that one broker has booked on a run.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Space {
+    /// Null if a modified client holds the pallets without an id.
+    pub id: Option<String>,
+    pub holder: String,
+    pub pallets: u16,
+    /// Null, as are the details, unless this broker is the holder or owns the run.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+/// What is stored as a run's plan, and as its line in the list.
+#[derive(Serialize, Deserialize)]
+pub struct StoredRun {
+    pub trailer: String,
+    pub pallets: u16,
+}
+
+/// What version 1 stored. A run that shrank gave up whichever positions were unsold.
+#[derive(Deserialize)]
+struct OldRun {
+    trailer: String,
+    positions: BTreeSet<u16>,
+}
+
+/// A stored run that has passed every check that its owner's client should have made.
+#[derive(Clone)]
+pub struct Run {
+    pub trailer: Name,
+    pub pallets: u16,
+    pub written: Position,
+}
+
+/// Which run a request is about.
+pub struct Which {
+    pub trailer: Name,
+    pub day: Date,
+    pub page: Page,
+}
+
+/// The page of a run, whether or not the run is offered.
+pub struct RunSurvey {
+    pub title: Title,
+    /// The row of the run in force. That is version 1's until the owner saves another.
+    pub plan: Option<Row>,
+    pub run: Option<Run>,
+    pub sheet: Sheet,
+    pub view: View,
+    pub header: CertifiedHeader,
+}
+
+impl Which {
+    pub fn new(trailer: &str, day: &str) -> Result<Self, Error> {
+        let (trailer, day) = (Name::new("trailer", trailer)?, parse_day(day)?);
+        Ok(Self { trailer, day, page: page_of(day) })
+    }
+
+    pub fn title(&self) -> String {
+        format!("the run of trailer {} on {}", self.trailer, self.day)
+    }
+
+    pub fn not_offered(&self) -> Error {
+        Error::NotFound(format!("no one offers {}", self.title()))
+    }
+}
+
+impl Run {
+    /// Reads a run of either version. The caller must check that it is of the right trailer.
+    pub fn parse(row: &Row) -> Option<Self> {
+        let old = || {
+            let OldRun { trailer, positions } = from_row(row)?;
+            let is_sound = positions.last().is_none_or(|last| *last <= PALLETS_MAX);
+            is_sound.then_some(StoredRun { trailer, pallets: positions.len() as u16 })
+        };
+        let StoredRun { trailer, pallets } = old().or_else(|| from_row(row))?;
+        let trailer = Name::new("trailer", &trailer).ok().filter(|_| pallets <= PALLETS_MAX)?;
+        Some(Self { trailer, pallets, written: row.position })
+    }
+}
+
+fn lanes_of(claim: &Claim) -> impl Iterator<Item = Lane> {
+    claim.live.iter().flat_map(|area| area.lanes.iter())
+}
+
+/// How many lanes the live claims of a run's page cover.
+pub fn sold(view: &View) -> usize {
+    BTreeSet::from_iter(view.live().flat_map(lanes_of)).len()
+}
+
+impl Freight {
+    /// A run and its bookings, with the loads that this broker may open.
+    pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
+        let which = &Which::new(trailer, day)?;
+        let survey =
+            self.run_survey(&self.snapshot().await?, which).await?.ok_or_else(|| which.not_offered())?;
+        let run = self.run(which, &survey).await?;
+        let view = self.without_expelled(&survey, survey.view.clone()).await?;
+        self.show_run(which, survey.title.resource.owner, &run, &view, survey.header.height).await
+    }
+
+    /// `run` with the bookings in `view`, which is of `height`.
+    pub(crate) async fn show_run(
+        &self,
+        which: &Which,
+        owner: BrokerId,
+        run: &Run,
+        view: &View,
+        height: Height,
+    ) -> Result<TrailerRun, Error> {
+        let mut lanes = BTreeMap::<_, BTreeSet<_>>::new();
+        for claim in self.aboard(run, view) {
+            lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default().extend(lanes_of(claim));
+        }
+        let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
+        let mut bookings = Vec::new();
+        for (load, ((holder, id), lanes)) in self.loads(&places, height).await?.into_iter().zip(lanes) {
+            let (id, (load, details)) = (id.map(|id| id.to_string()), Load::split(load));
+            bookings.push(Space {
+                id,
+                holder: self.name_of(holder).await?,
+                pallets: lanes.len() as u16,
+                load,
+                details,
+            });
+        }
+        Ok(TrailerRun {
+            height: height.0,
+            trailer: run.trailer.to_string(),
+            day: which.day.to_string(),
+            owner: self.name_of(owner).await?,
+            pallets: run.pallets,
+            free: run.pallets.saturating_sub(sold(view) as u16),
+            bookings,
+            version: self.version_of(run.written.height, &run.pallets),
+        })
+    }
+
+    /// The claims that have space on `run`. Its lanes are those still held by claims from before it was saved, and then the
+    /// lowest others up to its size. Honest clients take no other lane, and no release takes a held lane from that set.
+    fn aboard<'a>(&self, run: &Run, view: &'a View) -> Vec<&'a Claim> {
+        let first = self.client().genesis().founding().v2.first_generation.0;
+        let is_earlier = |claim: &&Claim| match claim.target {
+            Target::Claim(at) => {
+                at.generation < first || (at.height, at.index) < (run.written.height, run.written.index)
+            }
+            Target::Old(_) => true,
+        };
+        let mut lanes = BTreeSet::from_iter(view.live().filter(is_earlier).flat_map(lanes_of));
+        let room = usize::from(run.pallets).saturating_sub(lanes.len());
+        lanes.extend(Vec::from_iter(Lane::all().filter(|lane| !lanes.contains(lane)).take(room)));
+        let fits = |claim: &&Claim| lanes_of(claim).all(|lane| lanes.contains(&lane));
+        view.live().filter(|claim| claim.state != State::Queued).filter(fits).collect()
+    }
+
+    /// Which load to open for a booking, if this broker is its holder or the `owner` of its resource.
+    pub(crate) fn may_open(
+        &self,
+        owner: BrokerId,
+        holder: BrokerId,
+        id: Option<Id>,
+    ) -> Option<(BrokerId, Id)> {
+        Some((holder, id?)).filter(|_| [owner, holder].contains(&self.broker_id()))
+    }
+
+    /// Every run on `day`, whoever owns it.
+    pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
+        let day = parse_day(day)?;
+        let parse = |row: &Row| Run::parse(row).map(|run| (run.trailer, run.pallets));
+        let (runs, height) = self.listed(&frozen::runs(page_of(day)), Some(page_of(day)), parse).await?;
+        let entry = |(trailer, owner, pallets)| TrailerEntry { trailer, owner, pallets };
+        Ok(TrailerRuns {
+            height: height.0,
+            day: day.to_string(),
+            trailers: runs.into_iter().map(entry).collect(),
+        })
+    }
+
+    /// There is none if no one owns the trailer or the run.
+    pub(crate) async fn run_survey(
+        &self,
+        snapshot: &Snapshot,
+        which: &Which,
+    ) -> Result<Option<RunSurvey>, Error> {
+        let Some(title) = self.title(snapshot, &which.trailer, Some(which.page)).await? else {
+            return Ok(None);
+        };
+        Ok(Some(self.run_survey_under(snapshot, which, title).await?))
+    }
+
+    pub(crate) async fn run_survey_under(
+        &self,
+        snapshot: &Snapshot,
+        which: &Which,
+        title: Title,
+    ) -> Result<RunSurvey, Error> {
+        let (resource, page) = (&title.resource, which.page);
+        let ranges =
+            [KeyRange::only(&resource.plan_key(Some(page))), counted(resource, [page; 2], 0, Sieve::counted)];
+        let (rows, old) =
+            try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
+        let plan = rows[0].first().or(title.old_plan.as_ref()).cloned();
+        let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), old.len()).await?;
+        let (sheet, header) = (sheets(resource.owner, [page], &[rows], old).remove(0), header_of(snapshot));
+        let run = plan.as_ref().and_then(Run::parse).filter(|run| run.trailer == which.trailer);
+        Ok(RunSurvey { title, plan, run, view: sheet.at(header.time), sheet, header })
+    }
+
+    /// The surveyed run, or why it cannot be booked.
+    pub(crate) async fn run(&self, which: &Which, survey: &RunSurvey) -> Result<Run, Error> {
+        self.check_uncontested(&survey.title, || which.title()).await?;
+        match (&survey.run, &survey.plan) {
+            (Some(run), _) => Ok(run.clone()),
+            (None, None) => Err(which.not_offered()),
+            (None, Some(_)) => {
+                let (owner, title) = (self.name_of(survey.title.resource.owner).await?, which.title());
+                Err(Error::Conflict(format!("{owner} holds {title}, and has not made it usable")))
+            }
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! An appointment's revisions, by a replay of its claims and their amendments.
+//!
+//! Nothing stores an appointment's door, time, state or sequence, so no row can disagree with the claims. Each transaction
+//! that touches a live claim makes one revision, whether the holder or the owner signed it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Party, Position, Target};
+use proofs::{Height, Time, Value};
+
+use crate::model::name::{Id, Name};
+use crate::model::notice::Notice;
+use crate::model::time::Span;
+use crate::ops::appointment;
+use crate::ops::booked::Booked;
+use crate::ops::frozen::Recorded;
+use crate::ops::holding::{is_holders, left_after, page_of};
+use crate::ops::site::Site;
+use crate::ops::survey::Survey;
+use crate::ops::version;
+use crate::{ChangeKind, State};
+
+/// A sequence leaps by this much for each recovery or restore, since a calendar ignores a change whose sequence is no
+/// higher than a lost one's.
+const LEAP: u32 = 100_000;
+/// An earlier revision replays at most this many releases of a claim, which is one for each five minutes of a day. A
+/// hostile owner can sign thousands that release nothing.
+const RELEASES_REPLAYED_MAX: usize = 288;
+
+/// All that has happened to one appointment.
+pub struct Story {
+    id: Id,
+    pub survey: Arc<Survey>,
+    sealed: Option<Value>,
+    /// Its record, if version 1 booked it. That is then its first revision.
+    old: Option<Recorded>,
+    /// Every claim that it has had.
+    claims: Vec<Claim>,
+    /// For each claim, its first releases.
+    releases: Vec<Vec<Entry>>,
+    /// Oldest first, and never empty.
+    steps: Vec<Step>,
+    /// The log's present generation.
+    generation: u32,
+}
+
+/// What one transaction did.
+#[derive(Clone, Default)]
+struct Step {
+    moment: Moment,
+    sequence: u32,
+    by_holder: bool,
+    /// Whether it took or released any time.
+    has_moved: bool,
+    /// The owner's last notice since the holder's last change.
+    notice: Option<Notice>,
+    /// Whether the owner has released any time since the holder's last change.
+    is_cut: bool,
+    /// The time of the holder's last change.
+    changed: Time,
+}
+
+/// An appointment as one transaction left it.
+#[derive(Clone)]
+pub struct Placed {
+    pub id: Id,
+    pub site: Arc<Site>,
+    /// Where it is, or where it last was if it has ended.
+    pub door: Name,
+    pub span: Span,
+    pub state: State,
+    pub change: ChangeKind,
+    pub sequence: u32,
+    /// The sequence that one more change would give it.
+    pub next_sequence: u32,
+    pub version: u64,
+    /// It has no position if version 1 made this revision.
+    pub moment: Moment,
+    /// The time of the holder's last change.
+    pub changed: Time,
+    /// Why it lacks some of the time that its holder booked.
+    pub loss: Option<String>,
+    /// Why the owner last said that the plan does not allow it.
+    pub notice: Option<String>,
+    /// Its live claims, in the newest revision only. Version 1's may be live and have no time left.
+    pub claims: Vec<Claim>,
+    /// Its sealed load, or else its record of version 1.
+    pub sealed: Option<Value>,
+    pub old: Option<Recorded>,
+}
+
+fn made(claim: &Claim) -> Moment {
+    let Target::Claim(position) = claim.target else { return Moment::default() };
+    Moment { time: claim.time.unwrap_or_default(), position: Some(Position { row: 0, ..position }) }
+}
+
+fn is_release(entry: &Entry) -> bool {
+    matches!(entry.fact, Fact::Eviction | Fact::Amendment { edit: Edit::Release(_), .. })
+}
+
+/// The first stretch of time that `areas` cover without a gap, at the door of the earliest.
+pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
+    areas.sort_by_key(|area| area.span.start());
+    let (lane, mut span) = (areas.first()?.lanes.iter().next()?, Span::of_claim(areas[0].span));
+    for next in areas.iter().filter(|area| area.lanes.contains(lane)).map(|area| Span::of_claim(area.span)) {
+        span.end = if next.start <= span.end { next.end.max(span.end) } else { span.end };
+    }
+    Some((lane, span))
+}
+
+impl Story {
+    /// There is none if the appointment has never had a claim, or a record of version 1.
+    pub fn new(
+        id: Id,
+        survey: Arc<Survey>,
+        (booked, old): (Option<Booked>, Option<Recorded>),
+        claims: Vec<Claim>,
+        generation: u32,
+    ) -> Option<Self> {
+        let mut steps = BTreeMap::<Moment, Step>::new();
+        for moment in claims.iter().map(made).chain(old.as_ref().map(|_| Moment::default())) {
+            steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
+        }
+        for claim in &claims {
+            let end = claim.ending().map(|entry| entry.position);
+            for entry in
+                claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.position <= end))
+            {
+                let notice = Notice::in_entry(entry);
+                let is_owners_note =
+                    matches!(entry.fact, Fact::Amendment { by: Party::Owner, edit: Edit::Note(_), .. });
+                if notice.is_some() || !is_owners_note {
+                    let step = steps.entry(entry.moment()).or_default();
+                    step.by_holder |= is_holders(entry);
+                    step.has_moved |= is_release(entry);
+                    step.notice = notice.or(step.notice.take());
+                }
+            }
+        }
+        let releases = |claim: &Claim| {
+            claim
+                .amendments
+                .iter()
+                .filter(|entry| is_release(entry))
+                .take(RELEASES_REPLAYED_MAX)
+                .cloned()
+                .collect()
+        };
+        let releases = claims.iter().map(releases).collect();
+        let mut story = Self {
+            id,
+            survey,
+            sealed: booked.map(|booked| booked.sealed),
+            old,
+            claims,
+            releases,
+            steps: Vec::new(),
+            generation,
+        };
+        for (moment, mut step) in steps {
+            (step.moment, step.sequence) =
+                (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
+            match story.steps.last().filter(|_| !step.by_holder) {
+                Some(last) => {
+                    step.notice = step.notice.or_else(|| last.notice.clone());
+                    (step.is_cut, step.changed) = (last.is_cut || step.has_moved, last.changed);
+                }
+                None => (step.notice, step.changed) = (None, moment.time),
+            }
+            story.steps.push(step);
+        }
+        (!story.steps.is_empty()).then_some(story)
+    }
+
+    /// The sequence of one more revision, if that is made in `generation`.
+    fn sequence_in(&self, generation: u32) -> u32 {
+        let Some(last) = self.steps.last() else {
+            return self.old.as_ref().map_or(0, |old| old.record.sequence);
+        };
+        let was_imported =
+            last.moment.position.is_none() && self.old.as_ref().is_some_and(|old| old.written == Height(0));
+        let leaps = generation.saturating_sub(last.moment.position.unwrap_or_default().generation);
+        last.sequence.saturating_add(leaps.max(was_imported.into()).saturating_mul(LEAP).max(1))
+    }
+
+    /// When each revision was made, oldest first.
+    pub fn moments(&self) -> impl Iterator<Item = Moment> {
+        self.steps.iter().map(|step| step.moment)
+    }
+
+    /// The first moment after revision `index` at which the appointment's time changed.
+    pub fn moved_after(&self, index: usize) -> Option<Moment> {
+        self.steps[index + 1..].iter().find(|step| step.has_moved).map(|step| step.moment)
+    }
+
+    pub fn revisions(&self) -> Vec<Placed> {
+        (0..self.steps.len()).map(|index| self.revision(index)).collect()
+    }
+
+    pub fn newest(&self) -> Placed {
+        self.revision(self.steps.len() - 1)
+    }
+
+    /// Each claim that had time left after revision `index`, with that time.
+    fn live_after(&self, index: usize) -> Vec<(&Claim, Vec<Area>)> {
+        let moment = self.steps[index].moment;
+        let left = |(claim, releases): (_, &Vec<Entry>)| {
+            let has_ended = Claim::ending(claim).is_some_and(|entry| entry.moment() <= moment);
+            let releases = if index + 1 == self.steps.len() { &claim.amendments } else { releases };
+            let so_far = releases.iter().take_while(|entry| entry.moment() <= moment);
+            (made(claim) <= moment && !has_ended).then(|| (claim, left_after(claim, so_far)))
+        };
+        self.claims.iter().zip(&self.releases).filter_map(left).collect()
+    }
+
+    /// The state of `claim`, which was live after revision `index`. Only the whole page can show that it was queued.
+    fn state_of(&self, claim: &Claim, index: usize) -> State {
+        let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
+        let Some((sheet, view)) = self.survey.page(page_of(claim)).filter(|_| index + 1 < self.steps.len())
+        else {
+            return State::of(claim);
+        };
+        let overlaps = |other: &Claim| {
+            other.area.span.intersection(claim.area.span).is_some()
+                && claim.area.lanes.iter().any(|lane| other.area.lanes.contains(lane))
+                && other.ending().is_none_or(|entry| entry.moment() > made(claim))
+        };
+        let is_confirmation =
+            |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. });
+        let was_hold = claim.hold.is_some() || claim.amendments.iter().any(is_confirmation);
+        if !was_hold && !view.claims().iter().take_while(|other| !is_it(other)).any(overlaps) {
+            return State::Booked;
+        }
+        sheet.replay(self.steps[index].moment).live().find(is_it).map_or(State::Booked, State::of)
+    }
+
+    /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
+    /// appointment then does not have all of `stretch` to itself.
+    fn old_loss(
+        &self,
+        door: &Name,
+        stretch: Option<(claims::Lane, Span)>,
+        live: &mut [Claim],
+    ) -> Option<String> {
+        let mut is_disputed = false;
+        live.iter().find(|claim| claim.time.is_none())?;
+        for claim in live.iter_mut().filter(|claim| claim.time.is_none()) {
+            let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
+            let view = self.survey.page(page_of(claim)).map(|(_, view)| view);
+            let cells = Vec::from_iter(view.into_iter().flat_map(|view| view.live()).filter(is_it));
+            is_disputed |= cells.iter().any(|cells| cells.state == claims::State::Disputed);
+            claim.live = cells.iter().flat_map(|cells| cells.live.iter().cloned()).collect();
+        }
+        if first_stretch(live.iter().flat_map(|claim| claim.live.iter().cloned()).collect()) != stretch {
+            return Some(format!("door {door} is no longer held for it"));
+        }
+        is_disputed.then(|| format!("another appointment was booked at door {door} for some of its time"))
+    }
+
+    pub fn revision(&self, index: usize) -> Placed {
+        let (step, live) = (&self.steps[index], self.live_after(index));
+        let stretch = |live: Vec<(_, Vec<Area>)>| {
+            first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect())
+        };
+        let state = match live.iter().map(|(claim, _)| self.state_of(claim, index)).max() {
+            Some(state) => state,
+            None if step.by_holder => State::Cancelled,
+            None => State::Evicted,
+        };
+        let stretch =
+            stretch(live).or_else(|| (0..index).rev().find_map(|earlier| stretch(self.live_after(earlier))));
+        let old_door = self.old.as_ref().map(|old| old.door.clone());
+        let door = stretch.and_then(|(lane, _)| self.survey.door(lane)).or(old_door.clone());
+        let door = door.unwrap_or_else(|| Name::new("door", "unnamed").expect("it is a name"));
+        let door = old_door.filter(|old| *old == door).map_or(door, |old| self.survey.site.spelled(old));
+        let span = stretch.map(|(_, span)| span).or(self.old.as_ref().map(|old| old.span));
+        let span = span.unwrap_or_else(|| Span::of_claim(self.claims[0].area.span));
+
+        let is_newest = index + 1 == self.steps.len();
+        let mut claims =
+            Vec::from_iter(self.claims.iter().filter(|claim| is_newest && claim.is_live()).cloned());
+        let cut = step.is_cut.then(|| "the facility's owner has taken back some of its time".to_owned());
+        let notice = if let Some(Notice::Stranded(why)) = &step.notice { Some(why.clone()) } else { None };
+        let change = match state {
+            State::Cancelled => ChangeKind::Cancelled,
+            State::Evicted => ChangeKind::Evicted,
+            _ if step.sequence == 0 => ChangeKind::Booked,
+            _ if step.by_holder => ChangeKind::Moved,
+            _ if cut.is_some() || notice.is_some() => ChangeKind::Stranded,
+            _ => ChangeKind::Restored,
+        };
+        let version = match self.old.as_ref().filter(|_| index == 0) {
+            Some(old) => version::digest(&old.record),
+            None => appointment::version(self.id, &door, span, state, step.sequence),
+        };
+        Placed {
+            id: self.id,
+            site: self.survey.site.clone(),
+            loss: self.old_loss(&door, stretch, &mut claims).or(cut),
+            door,
+            span,
+            state,
+            change,
+            sequence: step.sequence,
+            next_sequence: self
+                .steps
+                .get(index + 1)
+                .map_or_else(|| self.sequence_in(self.generation), |it| it.sequence),
+            version,
+            moment: step.moment,
+            changed: step.changed,
+            notice,
+            claims,
+            sealed: self.sealed.clone(),
+            old: self.old.clone(),
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Which appointments a plan strands, and telling their holders.
+//!
+//! An edit puts a note beside each claim whose appointment it strands, or allows again. Seats copy the note to the
+//! holder's folder, so it reaches the holder's feed and raises the appointment's sequence.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use client::{Snapshot, Tx};
+use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Page, Party};
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{BrokerId, Height, Time};
+
+use crate::model::clocks::EarlierClocks;
+use crate::model::name::Name;
+use crate::model::notice::Notice;
+use crate::model::plan::Schedule;
+use crate::model::time::{DAY_MINUTES, Minute, Span};
+use crate::ops::holding::{Stretch, last_changed, page_of};
+use crate::ops::repeat::{BY_CLAIMS, Dated};
+use crate::ops::site::{Site, no_facility};
+use crate::ops::survey::{Doors, Survey, header_of};
+use crate::ops::taking::{amend, list};
+use crate::ops::write::{Ask, Decision, Written};
+use crate::{Error, Freight, Holding, Plan};
+
+/// How many notes go in one transaction. The first so many commit with the plan itself.
+pub const NOTES_AT_ONCE: usize = 512;
+/// How many notes one edit writes for one holder in one page, and how many in all. Only a flood needs more, and its
+/// holder's lists are still held to the plan.
+const NOTES_PER_PAGE_MAX: usize = 1024;
+const NOTES_MAX: usize = 128 * NOTES_AT_ONCE;
+/// A transaction reads all of a facility's pages to come only if that has just taken no more blocks than this.
+const QUICK_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 8;
+
+/// All that an appointment is held to.
+pub struct Terms {
+    pub schedule: Arc<Schedule>,
+    pub earlier_clocks: Arc<EarlierClocks>,
+    pub owner: BrokerId,
+}
+
+/// Which pages an edit must read. That is all of those to come, unless a rival has filled so many that no transaction
+/// could read them within the window.
+pub struct Suspects(Option<(Plan, tokio::sync::Mutex<Followed>)>);
+
+/// The pages where a note was due at one height, and every page that has changed from then up to `height`.
+struct Followed {
+    pages: BTreeSet<Page>,
+    height: Height,
+}
+
+/// Every appointment that has not ended by `now` lies within this.
+fn ahead(now: Minute) -> Span {
+    Span { start: now.minus(DAY_MINUTES), end: Minute::NEVER }
+}
+
+impl Terms {
+    /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
+    pub fn strands(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
+    }
+
+    /// An owner that changes its clocks knows what that does to its own appointments.
+    fn shift(&self, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
+        let is_affected = holder != self.owner && span.start > now;
+        is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
+    }
+
+    pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
+        let Stretch { door, span, holder, state, claims, .. } = stretch;
+        state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
+    }
+
+    /// Whether they strand what is left of `stretch` by the rules that they were saved with, whatever this program's are.
+    fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
+        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..*span };
+        self.schedule
+            .strands(door, rest)
+            .or_else(|| self.shift(*span, *holder, last_changed(claims), now))
+            .is_some()
+    }
+
+    /// What the holder of `stretch` has yet to be told.
+    fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
+        match (self.strands_stretch(stretch, now), stretch.notice()) {
+            (Some(_), Some(Notice::Stranded(_))) => None,
+            (Some(why), _) => Some(Notice::Stranded(why)),
+            (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
+            (None, _) => None,
+        }
+    }
+}
+
+impl Freight {
+    /// Reads the pages to come of this broker's facility `id`, outside any transaction. `terms` gives those of the edit.
+    pub(crate) async fn suspects(
+        &self,
+        id: &Name,
+        terms: &(dyn Fn(&Site, Time) -> Result<Terms, Error> + Sync),
+    ) -> Result<Suspects, Error> {
+        let snapshot = &self.at_least(self.client().tip().height).snapshot().await?;
+        if self.title(snapshot, id, None).await?.is_none_or(|title| title.resource.owner != self.broker_id())
+        {
+            return Ok(Suspects(None));
+        }
+        let (now, survey) = (self.now(), self.survey(snapshot, id, ahead(self.now()), Doors::All).await?);
+        let (height, time) = (survey.header.height, survey.header.time);
+        let is_slow = self.client().latest().await?.height.since(height) > QUICK_BLOCKS_MAX;
+        let Some(terms) = is_slow.then(|| terms(&survey.site, time).ok()).flatten() else {
+            return Ok(Suspects(None));
+        };
+        let mut affected = survey.stretches();
+        affected.retain(|each| {
+            terms.strands_stretch(each, now).is_some() || terms.notice_due(each, now).is_some()
+        });
+        let pages = affected.iter().flat_map(|each| each.span.pages()).collect();
+        Ok(Suspects(Some((terms.schedule.plan.clone(), Followed { pages, height }.into()))))
+    }
+
+    /// Every page that may have an appointment, unended at `now`, that `terms` strand or allow again.
+    pub(crate) async fn survey_ahead(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        suspects: &Suspects,
+        terms: &Terms,
+        now: Minute,
+    ) -> Result<Survey, Error> {
+        let Some((_, followed)) = suspects.0.as_ref().filter(|(plan, _)| *plan == terms.schedule.plan) else {
+            return self.survey(snapshot, id, ahead(now), Doors::All).await;
+        };
+        let site = self.site(snapshot, id).await?.ok_or_else(|| no_facility(id))?;
+        let (followed, client) = (&mut *followed.lock().await, self.client());
+        while followed.height < header_of(snapshot).height {
+            let changes =
+                client.changes(&site.resource().folder(), client.vouched_place(followed.height)).await?;
+            followed
+                .pages
+                .extend(changes.rows().iter().filter_map(Entry::parse).map(|(_, entry)| entry.page));
+            followed.height = changes.to();
+        }
+        let pages = followed.pages.iter().map(|page| [*page; 2]).collect();
+        Ok(self.surveys(snapshot, &[(site.title.clone(), pages)], Doors::All).await?.remove(0))
+    }
+
+    /// The same for an edit that has been saved.
+    pub(crate) async fn survey_since(
+        &self,
+        id: &Name,
+        suspects: &Suspects,
+        terms: &Terms,
+        dated: Option<Dated>,
+    ) -> Result<Survey, Error> {
+        self.survey_ahead(
+            &self.snapshot().await?,
+            id,
+            suspects,
+            terms,
+            dated.map_or(self.now(), Dated::minute),
+        )
+        .await
+    }
+
+    /// The surveyed appointments, less those of brokers that have been expelled.
+    async fn members_stretches(&self, survey: &Survey) -> Result<Vec<Stretch>, Error> {
+        let mut stretches = survey.stretches();
+        let expelled =
+            self.expelled(&survey.header, stretches.iter().map(|each| each.holder).collect()).await?;
+        stretches.retain(|each| each.id.is_some() && !expelled.contains(&each.holder));
+        Ok(stretches)
+    }
+
+    /// The appointments that `new` strands as of `now`, but for any that `old` had stranded already.
+    pub(crate) async fn stranded(
+        &self,
+        survey: &Survey,
+        new: &Terms,
+        old: Option<&Terms>,
+        now: Minute,
+    ) -> Result<Vec<Holding>, Error> {
+        let mut stranded = Vec::new();
+        for stretch in self.members_stretches(survey).await? {
+            if new.strands_stretch(&stretch, now).is_some()
+                && !old.is_some_and(|old| old.had_stranded(&stretch, now))
+            {
+                stranded.push(self.holding(new, &stretch, now).await?);
+            }
+        }
+        Ok(stranded)
+    }
+
+    /// The notes that bring what each holder has been told into line with `terms`, earliest first. None is guarded, so no
+    /// holder can keep an edit from committing by amending its own claim.
+    pub(crate) async fn notes_due(&self, survey: &Survey, terms: &Terms) -> Result<Vec<Amendment>, Error> {
+        let (mut notes, mut noted, now) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new(), self.now());
+        for stretch in self.members_stretches(survey).await? {
+            let Some(notice) = terms.notice_due(&stretch, now) else { continue };
+            let party = if stretch.holder == self.broker_id() { Party::Holder } else { Party::Owner };
+            for claim in &stretch.claims {
+                let has_room =
+                    survey.page(page_of(claim)).is_some_and(|(sheet, _)| sheet.has_room(claim.holder, party));
+                let noted = noted.entry((page_of(claim), claim.holder)).or_default();
+                if has_room
+                    && notes.len() < NOTES_MAX
+                    && noted.len() < NOTES_PER_PAGE_MAX
+                    && noted.insert(claim.target)
+                {
+                    let note = amend(survey.site.resource(), claim, Edit::Note(notice.encode()));
+                    notes.push(Amendment { is_guarded: false, ..note });
+                }
+            }
+        }
+        Ok(notes)
+    }
+
+    /// Writes the notes that are due under the surveyed plan: those that did not fit in its transaction, and those for
+    /// appointments that were booked while it was on its way. Once that plan is replaced, the later edit does so.
+    pub(crate) async fn tell_holders(&self, survey: &Survey) -> Result<(), Error> {
+        let told = self.write_notes(survey, |_| true).await?;
+        // Notes are unguarded, so one may have landed on a claim that its holder had just moved to an allowed time.
+        if let Some(height) = told.values().max().copied() {
+            let near = |page: Page| (page.day().saturating_sub(1)..=page.day() + 1).filter_map(Page::new);
+            let pages = BTreeSet::from_iter(told.keys().copied().flat_map(near));
+            let wanted = [(survey.site.title.clone(), pages.into_iter().map(|page| [page; 2]).collect())];
+            let later = self.surveys(&self.at_least(height).snapshot().await?, &wanted, Doors::All).await?;
+            let restored = Edit::Note(Notice::Restored.encode());
+            let retracts = |note: &Amendment| {
+                told.contains_key(&note.page)
+                    && matches!(&note.change, Change::Of(_, edit) if *edit == restored)
+            };
+            self.write_notes(&later[0], retracts).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes those of the notes due that are wanted. Returns their pages, each with the height of its last note.
+    async fn write_notes(
+        &self,
+        survey: &Survey,
+        is_wanted: impl Fn(&Amendment) -> bool,
+    ) -> Result<BTreeMap<Page, Height>, Error> {
+        let (place, mut told) = (&[survey.site.resource().plan_key(None)], BTreeMap::new());
+        let Some(published) = survey.site.published.as_ref().filter(|it| it.row.key == place[0]) else {
+            return Ok(told);
+        };
+        let mut due = self.notes_due(survey, &published.terms()).await?;
+        due.retain(is_wanted);
+        for notes in due.chunks(NOTES_AT_ONCE) {
+            let body = |tx: Tx| async move {
+                if tx.rows(place).await?[0].as_ref() == Some(&published.row) {
+                    tx.claim(Claims { amendments: list(notes.iter().cloned())?, ..Claims::default() });
+                }
+                Ok(Decision::storing((), &()))
+            };
+            let written = Box::pin(self.write(&Ask::new(None, &(), &())?, &BY_CLAIMS, body)).await?;
+            if let Written::Now((), Some(receipt)) = written {
+                told.extend(notes.iter().map(|note| (note.page, receipt.position().height)));
+            }
+        }
+        Ok(told)
+    }
+}

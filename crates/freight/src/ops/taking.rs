@@ -1,0 +1,189 @@
+//! From what a broker wants of a resource to the claims that it sends, for doors and for pallets alike.
+
+use std::collections::BTreeSet;
+
+use client::Tx;
+use proofs::claims::{
+    self, Against, Amendment, Asked, Attempt, Change, Claim, Claims, Edit, Guard, Kind, Lane, Page, Resource,
+    Span, Take, View, Wish,
+};
+use proofs::codec::List;
+use proofs::transaction::BadTransaction;
+use proofs::{BrokerId, CertifiedHeader};
+
+use crate::model::name::Id;
+use crate::ops::booked::Booked;
+use crate::ops::holding::page_of;
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::owner::Title;
+use crate::ops::write::Ask;
+use crate::{Error, Freight, SealingKey, Taken};
+
+/// What is free to one transaction, once that has ended the claims that it means to.
+pub struct FreeSpace {
+    resource: Resource,
+    views: Vec<View>,
+    /// Of the expelled brokers whose claims were in the way.
+    evictions: Vec<Amendment>,
+    /// What an answer of "taken" rests on, besides that nothing has been freed.
+    grounds: Vec<Guard>,
+}
+
+pub fn list<T, const MAX: usize>(all: impl IntoIterator<Item = T>) -> Result<List<T, MAX>, Error> {
+    List::new(all.into_iter().collect()).map_err(|_| client::Error::from(BadTransaction::TooLarge).into())
+}
+
+/// An edit of `claim`, which conflicts with any other since the read.
+pub fn amend(resource: &Resource, claim: &Claim, edit: Edit) -> Amendment {
+    let (resource, change) = (resource.clone(), Change::Of(claim.target, edit));
+    Amendment { resource, page: page_of(claim), holder: claim.holder, change, is_guarded: true }
+}
+
+impl FreeSpace {
+    pub fn views(&self) -> &[View] {
+        &self.views
+    }
+
+    pub fn is_free(&self, span: Span, lane: Lane) -> bool {
+        self.views.iter().all(|view| view.is_free(span, lane))
+    }
+
+    pub fn rest_on(&mut self, grounds: impl IntoIterator<Item = Guard>) {
+        self.grounds.extend(grounds);
+    }
+
+    /// Takes the best of `wanted` that is free. If none is, the caller must refuse, and a transaction that stores that
+    /// refusal commits only if it is still true.
+    pub fn take_best(&self, tx: &Tx, id: Id, wanted: &[Wish]) -> Result<Option<Claims>, Error> {
+        let attempt = if tx.is_fresh() { Attempt::Fresh } else { Attempt::First };
+        let Asked { wishes, guards, .. } = Asked::new(&self.resource, wanted, &self.views, attempt);
+        if !wishes.is_empty() {
+            return Ok(Some(Claims { guards: list(guards)?, ..self.take(id, [wishes.to_vec()])? }));
+        }
+        if attempt == Attempt::First {
+            let guard = |view: &View| {
+                let against = Against::Freeing { until: view.next_lapse() };
+                Guard { resource: self.resource.clone(), page: view.page(), against }
+            };
+            tx.guard_refusal(list(self.views.iter().map(guard).chain(self.grounds.iter().cloned()))?);
+        }
+        Ok(None)
+    }
+
+    /// Takes all of `parts`, which are free.
+    pub fn take_each(&self, id: Id, parts: Vec<Wish>) -> Result<Claims, Error> {
+        self.take(id, parts.into_iter().map(|part| vec![part]))
+    }
+
+    fn take(&self, id: Id, takes: impl IntoIterator<Item = Vec<Wish>>) -> Result<Claims, Error> {
+        let take = |wishes| Take {
+            resource: self.resource.clone(),
+            tag: id.tag(),
+            hold: None,
+            wishes: List::first_of(wishes),
+        };
+        let (takes, amendments) = (list(takes.into_iter().map(take))?, list(self.evictions.iter().cloned())?);
+        Ok(Claims { takes, amendments, ..Claims::default() })
+    }
+}
+
+impl Freight {
+    /// What this broker may take of `span`, if it gives up its `own` claims. `sheets` and `views` are of that span's pages.
+    pub(crate) async fn free_space(
+        &self,
+        header: &CertifiedHeader,
+        resource: &Resource,
+        (sheets, views): (&[claims::Sheet], &[View]),
+        span: Span,
+        own: &[Claim],
+    ) -> Result<FreeSpace, Error> {
+        if !sheets.iter().all(|sheet| sheet.has_room(self.broker_id(), claims::Party::Holder)) {
+            return Err(Error::Conflict(format!(
+                "{} has made so many bookings and changes at {} for that day that it can now only cancel there",
+                self.broker_name(),
+                resource.name
+            )));
+        }
+        let is_in_the_way =
+            |claim: &&Claim| claim.live.iter().any(|area| area.span.intersection(span).is_some());
+        let in_the_way = views.iter().flat_map(View::live).filter(is_in_the_way);
+        let mut evicted = BTreeSet::from_iter(in_the_way.map(|claim| (page_of(claim), claim.holder)));
+        let brokers = evicted.iter().map(|(_, holder)| *holder).chain([resource.owner]).collect();
+        let expelled = self.expelled(header, brokers).await?;
+        // The seats would deny it too, but only once a load had been sealed to that owner.
+        if expelled.contains(&resource.owner) {
+            return Err(client::Error::ClaimDenied(claims::Refusal::OwnerExpelled).into());
+        }
+        evicted.retain(|(_, holder)| expelled.contains(holder));
+
+        let is_ended = |claim: &Claim| {
+            evicted.contains(&(page_of(claim), claim.holder))
+                || own.iter().any(|own| (own.holder, own.target) == (claim.holder, claim.target))
+        };
+        let views = views.iter().map(|view| view.clone().without(is_ended)).collect();
+        let evict = |(page, holder)| Amendment {
+            resource: resource.clone(),
+            page,
+            holder,
+            change: Change::Evict,
+            is_guarded: false,
+        };
+        let evictions = evicted.into_iter().map(evict).collect();
+        Ok(FreeSpace { resource: resource.clone(), views, evictions, grounds: Vec::new() })
+    }
+
+    /// Fetches all that [`Self::record`] reads, and gives the broker's sealing key. The client fetches the record of a
+    /// request that has a key. Any other names its `likely_id`, if it can.
+    pub(crate) async fn prepare_record(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        title: &Title,
+        likely_id: Option<Id>,
+    ) -> Result<SealingKey, Error> {
+        let (own, owner) = (self.broker_name(), self.name_of(title.resource.owner).await?);
+        let mut rows = [own, &owner].map(keys::sealing_terms).concat();
+        rows.extend(likely_id.filter(|_| ask.key.is_none()).map(|id| keys::record(own, id)));
+        tx.prefetch(&rows).await?;
+        self.present_key(tx, ask).await
+    }
+
+    /// Seals the load of the new booking `id`, which makes one take. Returns its record, which the client stores as the
+    /// marker of a request that has a key.
+    pub(crate) async fn record(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        id: Id,
+        load: &Load,
+        (title, claims): (&Title, &Claims),
+    ) -> Result<Vec<u8>, Error> {
+        let (Take { resource, wishes, .. }, place) = (&claims.takes[0], keys::record(self.broker_name(), id));
+        let owner = self.client().broker_name(resource.owner).await?;
+        let run = (resource.name.kind == Kind::Trailer).then(|| Page::of(wishes[0].span().start()));
+        self.check_made_by_owner(&tx.snapshot(), title, run).await?;
+        let own = self.present_key(tx, ask).await?;
+        self.check_recent(tx, &owner).await?;
+        let sealed = load.seal(&place, &self.known().pairs, &own, self.recipient(tx, resource.owner).await?);
+        let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
+        let record = Booked { tag: id.tag(), name: resource.name.clone(), pages, sealed }.to_result();
+        if ask.key.is_none() {
+            if tx.was_written(&place).await? {
+                return Err(Error::Conflict(format!(
+                    "the id {id}, which was drawn at random, is in use. Ask anew"
+                )));
+            }
+            tx.put(place, client::unnamed_result(&record)?);
+        }
+        Ok(record)
+    }
+
+    pub(crate) async fn taken(&self, why: String, holders: Vec<BrokerId>) -> Result<Taken, Error> {
+        let mut names = BTreeSet::new();
+        for holder in BTreeSet::from_iter(holders) {
+            names.insert(self.name_of(holder).await?);
+        }
+        Ok(Taken::new(why, names))
+    }
+}

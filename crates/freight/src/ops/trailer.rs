@@ -1,0 +1,390 @@
+//! Offering a trailer's run, and booking and giving back its pallets. A booking of pallets is one claim on as many lanes.
+
+use std::sync::Arc;
+
+use client::{Evidence, Snapshot, Tx};
+use futures::future::try_join;
+use jiff::tz::TimeZone;
+use proofs::claims::{Against, Claim, Claims, Edit, Guard, Kind, Lane, Page, Publication, View, Wish};
+use proofs::codec::List;
+use proofs::row::Row;
+use proofs::{Height, Position};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::{quoted, require};
+use crate::freight::to_value;
+use crate::model::name::Id;
+use crate::ops::booked::Booked;
+use crate::ops::frozen;
+use crate::ops::frozen::Era;
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::owner::Title;
+use crate::ops::repeat::{BY_CLAIMS, Dated};
+use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
+use crate::ops::taking::{amend, list};
+use crate::ops::write::{Ask, Decision, Written};
+use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
+
+/// Version 1 gave a trailer no owner, but only each run. A new deed first heeds its runs within this many days.
+const OLD_RUNS_DAYS: u32 = 31;
+/// If there are none, it heeds those from a year before today to two years after. Each day has its own folder, so no scan
+/// finds them all.
+const OLD_RUNS_DAYS_BEFORE: u32 = 366;
+const OLD_RUNS_DAYS_AFTER: u32 = 731;
+
+/// What an owner offers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Capacity {
+    /// How many the trailer takes in all.
+    #[schema(maximum = 1000, example = 26)]
+    #[serde(deserialize_with = "crate::model::number::whole")]
+    pub pallets: u16,
+}
+
+/// What a broker asks of a run.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SpaceRequest {
+    #[schema(minimum = 1, maximum = 1000, example = 4)]
+    #[serde(deserialize_with = "crate::model::number::whole")]
+    pub pallets: u16,
+    /// Sealed, as are the details, to this broker and the run's owner.
+    #[schema(example = "L123")]
+    pub load: String,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+/// What a request key's marker keeps of a change to a run's size.
+#[derive(Clone, Serialize, Deserialize)]
+struct Resized {
+    trailer: String,
+    /// Version 1 kept each booking's id, holder and pallets, unless they were too many for a row.
+    #[serde(deserialize_with = "if_listed")]
+    bookings: Option<Vec<(Option<String>, String, u16)>>,
+    #[serde(default)]
+    dated: Option<Dated>,
+}
+
+/// Some of version 1's markers have only a number where the bookings are.
+fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Result<Option<T>, D::Error> {
+    Ok(serde_json::from_value(Deserialize::deserialize(stored)?).ok())
+}
+
+impl Which {
+    /// What a request key knows the run by.
+    fn canonical(&self) -> String {
+        frozen::run_key(&self.trailer, self.page).to_string()
+    }
+}
+
+impl Freight {
+    /// Offers a run of a trailer, or changes the run's size. The broker that first offers a trailer owns its name on all
+    /// days. A run cannot shrink below what is sold.
+    pub async fn put_trailer(
+        &self,
+        trailer: &str,
+        day: &str,
+        pallets: u16,
+        replaces: Replaces,
+        request_key: Option<&str>,
+    ) -> Result<Saved<TrailerRun>, Error> {
+        let which = &Which::new(trailer, day)?;
+        require!(pallets <= PALLETS_MAX, "a trailer takes at most {PALLETS_MAX} pallets");
+        let request = (replaces.qualify("put trailer"), which.canonical(), pallets);
+        let ask = &Ask::new(request_key, &request, &request)?;
+        let places = [
+            self.own_resource(&which.trailer, Kind::Trailer).plan_key(Some(which.page)),
+            frozen::run_key(&which.trailer, which.page),
+        ];
+        let is_saved =
+            |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
+        let evidence = Evidence {
+            places: &|_| places.to_vec(),
+            is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)),
+        };
+        let body = |tx: Tx| Box::pin(async move { self.decide_size(&tx, which, pallets, replaces).await });
+        let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
+        let run =
+            Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position))
+                .await;
+        Ok(saved.with(run.map_err(|_| Error::unfinished("the run's bookings could not be listed"))?))
+    }
+
+    async fn decide_size(
+        &self,
+        tx: &Tx,
+        which: &Which,
+        pallets: u16,
+        replaces: Replaces,
+    ) -> Result<Decision<Resized>, Error> {
+        let (snapshot, resource) = (&tx.snapshot(), self.own_resource(&which.trailer, Kind::Trailer));
+        let (title, mut claims) =
+            (self.title(snapshot, &which.trailer, Some(which.page)).await?, Claims::default());
+        match &title {
+            Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
+            None => {
+                self.check_old_runs(snapshot, which).await?;
+                claims.deeds = List::first_of([resource.name.clone()]);
+            }
+        }
+        if title.as_ref().is_none_or(|title| !title.is_old) {
+            self.check_no_other_maker(snapshot, &which.trailer, Some(which.page), which.title()).await?;
+        }
+        self.check_to_come(which)?;
+        let title = title.unwrap_or_else(|| Title::unrecorded(which.trailer.clone(), resource.clone()));
+        let survey = self.run_survey_under(snapshot, which, title).await?;
+        let old = survey.run.as_ref();
+        let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| old.pallets));
+        replaces.check(survey.plan.as_ref().map(version), &which.title())?;
+
+        let (count, title) =
+            (sold(&self.without_expelled(&survey, survey.view.clone()).await?), which.title());
+        if count > pallets.into() {
+            return Err(Error::Conflict(format!(
+                "{count} pallets are sold on {title}. Have some given back first"
+            )));
+        }
+        // Views show every claim that is earlier than the run's row, so none may slip in uncounted.
+        claims.guards =
+            list([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }])?;
+        let trailer = old.map_or(&which.trailer, |old| &old.trailer).to_string();
+        let plan = to_value(&StoredRun { trailer: trailer.clone(), pallets })?;
+        let (page, listing) = (Some(which.page), Some(plan.clone()));
+        claims.plans =
+            list([Publication { name: resource.name, page, plan, listing, lanes: List::default() }])?;
+        tx.claim(claims);
+        let resized = Resized { trailer, bookings: None, dated: Some(self.date(tx)) };
+        Ok(Decision::storing(resized.clone(), &resized))
+    }
+
+    /// Refuses a trailer's name if version 1 has runs under it, and all are rivals'. Runs near this one or near today
+    /// count before the others.
+    async fn check_old_runs(&self, snapshot: &Snapshot, which: &Which) -> Result<(), Error> {
+        if self.era(snapshot) == Era::OnlyClaims {
+            return Ok(());
+        }
+        let around = |page: Page, before, after| page.day().saturating_sub(before)..=page.day() + after;
+        let (near, today) = (|page| around(page, OLD_RUNS_DAYS, OLD_RUNS_DAYS), self.now().page());
+        let far = around(today, OLD_RUNS_DAYS_BEFORE, OLD_RUNS_DAYS_AFTER);
+        for days in [Vec::from_iter(near(which.page).chain(near(today))), far.collect()] {
+            let deed = |page| frozen::deed_key(&frozen::run_key(&which.trailer, page));
+            let deeds = Vec::from_iter(days.into_iter().filter_map(Page::new).map(deed));
+            let owners = Vec::from_iter(
+                snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker),
+            );
+            if owners.contains(&self.broker_id()) {
+                break;
+            }
+            if let Some(owner) = owners.first() {
+                return self.check_owner(format!("trailer {}", which.trailer), *owner).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The run as the change at `position` left it.
+    async fn run_as_left(
+        &self,
+        which: &Which,
+        pallets: u16,
+        resized: &Resized,
+        position: Position,
+    ) -> Result<TrailerRun, Error> {
+        let snapshot = &self.snapshot().await?;
+        let survey = self.offered(snapshot, which).await?;
+        let present = self.run(which, &survey).await?;
+        let is_unchanged = present.written.height == position.height;
+        let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
+        let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
+        let run = Run { pallets, written: position, ..present };
+        let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
+        let Some(listed) = &resized.bookings else {
+            return if resized.dated.is_some() || is_unchanged {
+                Ok(shown)
+            } else {
+                Err(which.not_offered())
+            };
+        };
+        // Version 1 left no trace on the run of pallets that it gave back, but their loads are still there.
+        let places = Vec::from_iter(listed.iter().map(|(id, holder, _)| {
+            let holder = holder.parse::<proofs::registry::Name>().ok()?;
+            Some(keys::load(&holder, Id::parse(id.as_deref()?)?))
+        }));
+        let rows = snapshot.rows(&Vec::from_iter(places.iter().flatten().cloned())).await?;
+        let sealed = rows.into_iter().map(|row| row.and_then(|row| Some((row.key, row.value?)))).collect();
+        let mut loads = self.open_loads(sealed).await?.into_iter();
+        let bookings = listed.iter().cloned().zip(places).map(|((id, holder, pallets), place)| {
+            let (load, details) = Load::split(place.and_then(|_| loads.next()?));
+            Space { id, holder, pallets, load, details }
+        });
+        let free = listed.iter().fold(pallets, |left, (.., sold)| left.saturating_sub(*sold));
+        Ok(TrailerRun { free, bookings: bookings.collect(), ..shown })
+    }
+
+    /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
+    pub async fn book_space(
+        &self,
+        trailer: &str,
+        day: &str,
+        request: &SpaceRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Space>, Error> {
+        let (which, pallets) = (&Which::new(trailer, day)?, request.pallets);
+        let mut parsing = self.parsing(request_key);
+        let load = &parsing.load(&request.load, request.details.as_ref())?;
+        require!(pallets > 0, "book at least one pallet");
+        let parsed = ("book space", which.canonical(), pallets, load);
+        let ask = &Ask::new(request_key, &parsed, &("book space", which.canonical(), request))?
+            .after(parsing)
+            .sealing();
+
+        let of_version_1 = |stored: &[u8]| serde_json::from_slice::<Result<String, Taken>>(stored).ok();
+        let old_id = |stored: &[u8]| of_version_1(stored)?.ok();
+        let evidence = Evidence::<Vec<u8>> {
+            places: &|stored| {
+                old_id(stored).map_or(Vec::new(), |_| frozen::pallet_keys(&which.trailer, which.page))
+            },
+            is_borne_out: &|stored, writes| {
+                let held = writes.iter().filter(|row| row.key.as_str().starts_with(&which.canonical()));
+                let held = held.filter_map(|row| Id::held_in(row.value.as_ref()?));
+                let count = |id: String| held.filter(|held| held.to_string() == id).count();
+                Some(old_id(stored).is_none_or(|id| count(id) == usize::from(pallets)))
+            },
+        };
+        let space = |id: Id, pallets| {
+            let (load, details) = Load::split(Some(load.clone()));
+            Space { id: Some(id.to_string()), holder: self.broker_name().into(), pallets, load, details }
+        };
+        let body = |tx: Tx| Box::pin(async move { self.decide_space(&tx, ask, which, pallets, load).await });
+        match self.write(ask, &evidence, body).await? {
+            Written::Now(id, receipt) => Ok(Saved::now(space(id, pallets), receipt.as_deref())),
+            Written::Earlier(stored, marker) => {
+                let old =
+                    of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
+                let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
+                let id = id.ok_or_else(|| ask.planted())?;
+                let survey = async { self.offered(&self.snapshot().await?, which).await };
+                let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+                let view = survey.view.without(|claim| !self.is_own(claim, id));
+                if old.is_none()
+                    && view.claims().is_empty()
+                    && survey.sheet.evicted(self.broker_id()).is_none()
+                {
+                    return Err(ask.planted());
+                }
+                let current =
+                    Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
+                Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.height) })
+            }
+        }
+    }
+
+    async fn decide_space(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        which: &Which,
+        pallets: u16,
+        load: &Load,
+    ) -> Result<Decision<Id>, Error> {
+        let (snapshot, random) = (&tx.snapshot(), Id::random());
+        let title = self.title(snapshot, &which.trailer, Some(which.page)).await?;
+        let title = title.ok_or_else(|| which.not_offered())?;
+        let secret = self.prepare_record(tx, ask, &title, Some(random));
+        let (secret, survey) =
+            try_join(secret, self.run_survey_under(snapshot, which, title.clone())).await?;
+        let id = ask.key.as_ref().map_or(random, |request_key| secret.id_for(request_key));
+        let (run, resource, span) =
+            (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
+        self.check_to_come(which)?;
+        tx.depend_on_key(&resource.plan_key(Some(which.page)));
+
+        // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
+        // race cannot together take more than is left.
+        let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
+        let mut space = self.free_space(&survey.header, resource, page, span, &[]).await?;
+        // An answer of "taken" says how many are left.
+        space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
+        let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
+        let lanes = Lane::all().filter(|lane| space.is_free(span, *lane)).take(left);
+        let wanted = Wish::new(span, lanes.collect(), pallets.into());
+        let Some(claims) = space.take_best(tx, id, wanted.as_slice())? else {
+            let why = format!("{} has {left} of its {} pallets left", which.title(), run.pallets);
+            let holders = Vec::from_iter(space.views()[0].live().map(|claim| claim.holder));
+            return Err(Error::Taken(self.taken(why, holders).await?));
+        };
+        let claims = Arc::new(claims);
+        tx.claim(claims.clone());
+        Ok(Decision { value: id, stored: self.record(tx, ask, id, load, (&survey.title, &claims)).await? })
+    }
+
+    /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.
+    pub async fn release_space(
+        &self,
+        trailer: &str,
+        day: &str,
+        id: &str,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        let which = &Which::new(trailer, day)?;
+        let none = &|| {
+            let (broker, id, title) = (self.broker_name(), quoted(id), which.title());
+            Error::NotFound(format!(
+                "{broker} has no booking {id} on {title}. It may have been given back already"
+            ))
+        };
+        let id = Id::parse(id).ok_or_else(none)?;
+        let request = ("release space", which.canonical(), id.to_string());
+        let ask = &Ask::new(request_key, &request, &request)?;
+        let body = |tx: Tx| async move {
+            let survey = Box::pin(self.offered(&tx.snapshot(), which)).await?;
+            let own = survey.view.live().filter(|claim| self.is_own(claim, id));
+            let amendments =
+                list(own.map(|claim| amend(&survey.title.resource, claim, Edit::Release(None))))?;
+            if amendments.is_empty() {
+                return Err(none());
+            }
+            self.check_to_come(which)?;
+            tx.claim(Claims { amendments, ..Claims::default() });
+            Ok(Decision::storing((), &()))
+        };
+        let (saved, Position { height, .. }) = self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?;
+        if saved.is_repeat
+            && Box::pin(self.holds_space(which, id, height)).await.map_err(|it| it.under_key(ask.key()))?
+        {
+            return Err(ask.planted());
+        }
+        Ok(saved)
+    }
+
+    async fn holds_space(&self, which: &Which, id: Id, since: Height) -> Result<bool, Error> {
+        let survey = self.offered(&self.at_least(since).snapshot().await?, which).await?;
+        Ok(survey.view.live().any(|claim| self.is_own(claim, id)))
+    }
+
+    fn is_own(&self, claim: &Claim, id: Id) -> bool {
+        (claim.holder, claim.tag) == (self.broker_id(), id.tag())
+    }
+
+    async fn offered(&self, snapshot: &Snapshot, which: &Which) -> Result<RunSurvey, Error> {
+        self.run_survey(snapshot, which).await?.ok_or_else(|| which.not_offered())
+    }
+
+    /// A view of the surveyed run, less the claims of brokers that have been expelled.
+    pub(crate) async fn without_expelled(&self, survey: &RunSurvey, view: View) -> Result<View, Error> {
+        let expelled = self.expelled(&survey.header, view.live().map(|claim| claim.holder).collect()).await?;
+        Ok(view.without(|claim| expelled.contains(&claim.holder)))
+    }
+
+    /// A run has no time zone, so its day is past only once that day has ended everywhere.
+    fn check_to_come(&self, which: &Which) -> Result<(), Error> {
+        let earliest_today = self.now().minus(12 * 60).wall_clock(&TimeZone::UTC).date();
+        require!(which.day >= earliest_today, "{} is in the past", which.day);
+        Ok(())
+    }
+}

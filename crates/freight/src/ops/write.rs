@@ -1,0 +1,214 @@
+//! How every freight write is made. The client owns each retry: a body reads, and gives its claims or a refusal.
+
+use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use proofs::outcome::Receipt;
+use proofs::{Height, Position, Protocol};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::freight::json;
+use crate::ops::outdated::Parsing;
+use crate::{Error, Freight};
+
+const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
+    Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
+
+/// What a write came to.
+#[derive(Clone, Debug)]
+pub struct Saved<T> {
+    pub value: T,
+    /// The certified block that holds the write. There is none if nothing needed writing.
+    pub height: Option<Height>,
+    /// Whether an earlier call had made the write: one with the same request key, or else one that made the very same
+    /// appointment.
+    pub is_repeat: bool,
+    /// For a repeated booking or move, the booking as it is now, unless that is still `value`. It may have been moved,
+    /// cancelled or stranded. Space that has been given back has no pallets.
+    pub current: Option<T>,
+}
+
+/// A request, as its key knows it. Rivals see only digests of these, which are keyed with the broker's secret.
+pub struct Ask<'a> {
+    pub key: Option<RequestKey<'a>>,
+    /// The same for every spelling of the request.
+    pub parsed: String,
+    /// What protocol version 1 digested.
+    pub as_typed: String,
+    /// Whether the request seals a load, or names a marker, under the sealing key.
+    pub uses_sealing_key: bool,
+    /// The answer, unless the request turns out to be a repeat.
+    refusal: Option<Error>,
+}
+
+/// What a body has decided.
+pub struct Decision<T> {
+    pub value: T,
+    /// What a request key's marker keeps for a repeat. Rivals can read it.
+    pub stored: Vec<u8>,
+}
+
+pub enum Written<T> {
+    /// There is no receipt if nothing needed writing.
+    Now(T, Option<Box<Receipt>>),
+    /// What an earlier call with the same request key stored, and where.
+    Earlier(Vec<u8>, Position),
+}
+
+impl<T> Saved<T> {
+    pub(crate) fn now(value: T, receipt: Option<&Receipt>) -> Self {
+        Self { value, height: receipt.map(|it| it.position().height), is_repeat: false, current: None }
+    }
+
+    pub(crate) fn earlier(value: T, height: Height) -> Self {
+        Self { value, height: Some(height), is_repeat: true, current: None }
+    }
+
+    pub(crate) fn with<U>(self, value: U) -> Saved<U> {
+        Saved { value, height: self.height, is_repeat: self.is_repeat, current: None }
+    }
+}
+
+impl<'a> Ask<'a> {
+    pub fn new(
+        request_key: Option<&'a str>,
+        parsed: &impl Serialize,
+        as_typed: &impl Serialize,
+    ) -> Result<Self, Error> {
+        let mut parsed = serde_json::json!(parsed);
+        parsed.sort_all_objects();
+        let key = request_key.map(RequestKey::parse).transpose()?;
+        let uses_sealing_key = key.is_some();
+        Ok(Self {
+            key,
+            parsed: parsed.to_string(),
+            as_typed: json(as_typed),
+            uses_sealing_key,
+            refusal: None,
+        })
+    }
+
+    /// With whatever the `parsing` of its fields has found outdated.
+    pub fn after(self, parsing: Parsing) -> Self {
+        Self { refusal: parsing.refusal, ..self }
+    }
+
+    /// For a request that seals a load. An old announcement may name a stolen key, and even a transaction that conflicts
+    /// is seen. So the sealing keys must be read under a [`client::Lease`], or else be proved fresh.
+    pub fn sealing(self) -> Self {
+        Self { uses_sealing_key: true, ..self }
+    }
+
+    pub fn key(&self) -> Option<&str> {
+        self.key.as_ref().map(RequestKey::as_str)
+    }
+
+    /// The ending of a repeat whose stored result the claims do not bear out. A stolen key has planted it, or has hidden
+    /// the booking that it tells of.
+    pub fn planted(&self) -> Error {
+        client::Error::key_reused(self.key(), FirstUse::Unknown).into()
+    }
+
+    /// The ending of a repeat that met `trouble` while it looked up its stored result.
+    pub fn unverified(&self, trouble: Error) -> Error {
+        if matches!(trouble, Error::NotFound(_)) { self.planted() } else { trouble.under_key(self.key()) }
+    }
+}
+
+impl<T> Decision<T> {
+    pub fn storing(value: T, stored: &impl Serialize) -> Self {
+        Self { value, stored: json(stored).into() }
+    }
+}
+
+impl<T: DeserializeOwned> Written<T> {
+    /// The result and the position of a write that always sends a transaction, and stores its whole result.
+    pub fn stored(self, ask: &Ask) -> Result<(Saved<T>, Position), Error> {
+        match self {
+            Self::Now(value, receipt) => {
+                let receipt = receipt.expect("a transaction was sent");
+                Ok((Saved::now(value, Some(&receipt)), receipt.position()))
+            }
+            Self::Earlier(stored, position) => {
+                let value = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
+                Ok((Saved::earlier(value, position.height), position))
+            }
+        }
+    }
+}
+
+impl Freight {
+    /// Runs `body` as one transaction, afresh after each conflict. If `body` fails, none of its writes is made. Under a
+    /// request key its refusal is stored in the clear, so that must hold no load.
+    pub(crate) async fn write<T, F>(
+        &self,
+        ask: &Ask<'_>,
+        evidence: &Evidence<'_, Vec<u8>>,
+        body: impl Fn(Tx) -> F,
+    ) -> Result<Written<T>, Error>
+    where
+        F: Future<Output = Result<Decision<T>, Error>>,
+    {
+        let is_upgraded = self.is_upgraded().await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let refusal =
+            &ask.refusal.clone().or_else(|| (!is_upgraded).then(|| Error::Conflict(NOT_UPGRADED.into())));
+        let (body, decided) = (&body, &Mutex::new(None));
+        let attempt = |tx: Tx| async move {
+            // A request key that version 1 stored is still answered, and this refusal is never stored.
+            if let Some(refusal) = refusal {
+                return Err(client::Error::unsettled(refusal));
+            }
+            match body(tx.clone()).await {
+                Ok(Decision { value, stored }) => {
+                    *decided.lock() = Some(value);
+                    Ok(vec![stored])
+                }
+                Err(Error::Client(trouble)) => Err(trouble),
+                Err(refusal) if ask.key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
+                Err(refusal) => {
+                    if ask.uses_sealing_key {
+                        tx.require_fresh()?;
+                    }
+                    Err(client::Error::Declined(json(&refusal)))
+                }
+            }
+        };
+        let namer = |tx: Tx| -> BoxFuture<Result<Vec<MarkerPlace>, client::Error>> {
+            Box::pin(async move {
+                let key = ask.key.as_ref().expect("only a request with a key is named");
+                self.marker_places(&tx, key, ask).await.map_err(|trouble| match trouble {
+                    Error::Client(trouble) => trouble,
+                    trouble => client::Error::unsettled(trouble),
+                })
+            })
+        };
+        let request = self.broker().request().named_by(&namer).min_height(self.floor());
+        let request = ask.key.iter().map(RequestKey::as_typed).fold(request, client::Request::key);
+        let request = if ask.uses_sealing_key && is_upgraded { request.leased() } else { request };
+        match request.offer(&(), &[], evidence, attempt).await {
+            Ok(client::Done { value, position: Some(position), is_repeat: true, .. }) => {
+                Ok(Written::Earlier(value, position))
+            }
+            Ok(done) => {
+                let value = decided.lock().take().expect("the last attempt decided");
+                Ok(Written::Now(value, done.receipt.map(Box::new)))
+            }
+            Err(client::Error::Declined(stored)) => {
+                Err(serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into()))
+            }
+            Err(trouble) => {
+                let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));
+                Err(refusal.unwrap_or(trouble.into()))
+            }
+        }
+    }
+
+    async fn is_upgraded(&self) -> Result<bool, Error> {
+        let is_upgraded = || self.client().tip().protocol >= Protocol::V2;
+        if !is_upgraded() {
+            self.client().fresh_height().await?;
+        }
+        Ok(is_upgraded())
+    }
+}
