@@ -39,6 +39,11 @@ impl Mark {
         Self(self.0, self.1 & !1 | u32::from(is_deleted))
     }
 
+    /// Which of `count` equal ranges of marks this one is in.
+    pub fn place_among(self, count: usize) -> usize {
+        ((u128::from(self.0) * count as u128) >> 64) as usize
+    }
+
     fn from_bytes([high @ .., a, b, c, d]: [u8; 12]) -> Self {
         Self(u64::from_be_bytes(high), u32::from_be_bytes([a, b, c, d]))
     }
@@ -117,7 +122,7 @@ impl Marks {
     pub fn contains(&self, mark: Mark) -> bool {
         // Marks are spread evenly, so two guesses tell where one should be to within a few cache lines.
         let len = self.sorted.len();
-        let place = |mark: Mark| ((u128::from(mark.0) * len as u128) >> 64) as usize;
+        let place = |mark: Mark| mark.place_among(len);
         let Some(found) = self.sorted.get(place(mark)) else { return false };
         let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
         let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];

@@ -4,14 +4,15 @@
 //! that starts from a snapshot gives the same answers. It keeps each minute of a lane under the last block that took it,
 //! so a look-up costs no more for a page that is taken again and again.
 //!
-//! A block copies the events of each page that it touches. A footprint is so copied at most twice in each of the
-//! window's blocks, which its weight pays for.
+//! A block copies each bucket of pages that it touches. A footprint is so copied at most once in each of the window's
+//! blocks, which its weight pays for.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use imbl::OrdMap;
 use proofs::claims::{PAGE_MINUTES, Section};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, Time};
 
 use super::marks::Mark;
@@ -56,15 +57,29 @@ struct Dated {
 #[derive(Clone, Copy, Default)]
 pub struct Page<'a>(&'a [Dated]);
 
-/// Cheap to clone. A state shares with its parent every page that its block left alone.
+/// A radix tree of two levels, on the first bits of a page's mark. A state shares with its parent every bucket that its
+/// block left alone.
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
-    pages: OrdMap<Mark, Arc<[Dated]>>,
-    events: usize,
+    root: Option<Arc<Level<Level<Bucket>>>>,
+    bucket_bytes: usize,
 }
 
-/// A page's place in a node that is half full, and its allocation's overhead.
-const PAGE_BYTES: usize = 2 * size_of::<(Mark, Arc<[Dated]>)>() + 40;
+type Level<T> = [Option<Arc<T>>; FAN_OUT];
+
+/// Some pages, in order. They lie in two flat arrays, so a copy follows no pointer and counts no reference.
+#[derive(Debug, Default)]
+struct Bucket {
+    /// Each page, and where its events end.
+    ends: Vec<(Mark, u32)>,
+    events: Vec<Dated>,
+}
+
+/// At 40,000 appointments a second, a bucket then has about 30 pages.
+const FAN_OUT: usize = 128;
+const LEVELS_BYTES_MAX: usize = (1 + FAN_OUT) * size_of::<Level<Bucket>>();
+/// The reference counts, and the overhead of three allocations.
+const BUCKET_OVERHEAD_BYTES: usize = 64;
 
 const UNCROWDED_EVENTS_MAX: usize = 2048;
 
@@ -148,62 +163,114 @@ fn keep(old: Dated, new: &mut &[Footprint], kept: &mut Vec<Dated>) {
     kept.extend(piece(start, end));
 }
 
-fn by_page(all: &[Footprint]) -> impl Iterator<Item = (Mark, &[Footprint])> {
-    all.chunk_by(|a, b| a.page == b.page).map(|some| (some[0].page, some))
+fn link_to_later(events: &mut [Dated]) {
+    for at in (0..events.len()).rev() {
+        let mut next = at + 1;
+        while let Some(older) = events.get(next).filter(|it| !it.is_after(events[at].height)) {
+            next += older.later as usize;
+        }
+        events[at].later = (next - at) as u32;
+    }
+}
+
+fn bucket_of(page: Mark) -> usize {
+    page.place_among(FAN_OUT * FAN_OUT)
+}
+
+/// The footprints of the block that leaves the window, and of the block that enters it.
+type Turnover<'a> = [&'a [Footprint]; 2];
+
+/// Splits both lists by `key`, which must keep the pages' order.
+fn group_by<K: Copy + Ord>(
+    mut lists: Turnover<'_>,
+    key: fn(Mark) -> K,
+) -> impl Iterator<Item = (K, Turnover<'_>)> {
+    std::iter::from_fn(move || {
+        let least = lists.iter().filter_map(|list| Some(key(list.first()?.page))).min()?;
+        let fronts = lists.each_mut().map(|list| {
+            let front;
+            (front, *list) = list.split_at(list.iter().take_while(|each| key(each.page) == least).count());
+            front
+        });
+        Some((least, fronts))
+    })
+}
+
+impl Bucket {
+    fn start(&self, nth: usize) -> usize {
+        nth.checked_sub(1).map_or(0, |before| self.ends[before].1 as usize)
+    }
+
+    /// The page's place in `ends`, which is empty if the page has no events.
+    fn find(&self, page: Mark) -> Range<usize> {
+        self.ends.binary_search_by_key(&page, |each| each.0).map_or_else(|nth| nth..nth, |nth| nth..nth + 1)
+    }
+
+    fn events_of(&self, pages: Range<usize>) -> &[Dated] {
+        &self.events[self.start(pages.start)..self.start(pages.end)]
+    }
+
+    fn copy_from(&mut self, old: &Self, pages: Range<usize>) {
+        let (from, to) = (old.start(pages.start) as u32, self.events.len() as u32);
+        self.ends.extend(old.ends[pages.clone()].iter().map(|(page, end)| (*page, end - from + to)));
+        self.events.extend_from_slice(old.events_of(pages));
+    }
+
+    fn advanced(&self, height: u32, turnover: Turnover) -> Self {
+        let mut next = Self {
+            ends: Vec::with_capacity(self.ends.len() + turnover[1].chunk_by(|a, b| a.page == b.page).count()),
+            events: Vec::with_capacity(self.events.len() + 2 * turnover[1].len()),
+        };
+        let (before_window, mut copied) = (height.wrapping_sub(WINDOW_BLOCKS as u32), 0);
+        for (page, [_, new]) in group_by(turnover, |page| page) {
+            let old = self.find(page);
+            next.copy_from(self, std::mem::replace(&mut copied, old.end)..old.start);
+            let (start, mut ahead) = (next.events.len(), new);
+            let staying = self.events_of(old).iter().filter(|each| each.is_after(before_window));
+            staying.for_each(|old| keep(*old, &mut ahead, &mut next.events));
+            next.events.extend(new.iter().map(|each| Dated { event: each.event, height, later: 0 }));
+            // This merges two runs.
+            next.events[start..].sort_by_key(|each| each.event);
+            link_to_later(&mut next.events[start..]);
+            next.ends.extend((next.events.len() > start).then_some((page, next.events.len() as u32)));
+        }
+        next.copy_from(self, copied..self.ends.len());
+        next
+    }
+
+    fn bytes(&self) -> usize {
+        let arrays =
+            self.ends.capacity() * size_of::<(Mark, u32)>() + self.events.capacity() * size_of::<Dated>();
+        size_of::<Self>() + BUCKET_OVERHEAD_BYTES + arrays
+    }
 }
 
 impl Pages {
     pub fn get(&self, page: Mark) -> Page<'_> {
-        Page(self.pages.get(&page).map_or(&[], |events| events))
+        let number = bucket_of(page);
+        let bucket =
+            self.root.as_ref().and_then(|root| root[number / FAN_OUT].as_ref()?[number % FAN_OUT].as_ref());
+        Page(bucket.map_or(&[], |bucket| bucket.events_of(bucket.find(page))))
     }
 
-    /// Takes in the newest block.
-    pub fn add(&mut self, height: Height, footprints: &[Footprint]) {
-        let mut events = Vec::new();
-        for (page, new) in by_page(footprints) {
-            let mut ahead = new;
-            self.get(page).0.iter().for_each(|old| keep(*old, &mut ahead, &mut events));
-            events.extend(new.iter().map(|each| Dated {
-                event: each.event,
-                height: height.0 as u32,
-                later: 0,
-            }));
-            // This merges two runs.
-            events.sort_by_key(|each| each.event);
-            self.replace(page, &mut events);
+    /// Takes in the block at `height`, and lets go of the one that it pushes out of a full window.
+    pub fn advance(&mut self, height: Height, leaving: &[Footprint], entering: &[Footprint]) {
+        fn child<T>(level: &mut Option<Arc<Level<T>>>, nth: usize) -> &mut Option<Arc<T>> {
+            &mut Arc::make_mut(level.get_or_insert_with(|| Arc::new([const { None }; FAN_OUT])))[nth]
         }
-    }
-
-    /// Lets go of the oldest block.
-    pub fn forget(&mut self, height: Height, footprints: &[Footprint]) {
-        let mut events = Vec::new();
-        for (page, _) in by_page(footprints) {
-            events.extend(self.get(page).0.iter().filter(|each| each.is_after(height.0 as u32)));
-            self.replace(page, &mut events);
+        for (number, turnover) in group_by([leaving, entering], bucket_of) {
+            let slot = child(child(&mut self.root, number / FAN_OUT), number % FAN_OUT);
+            let next = slot.as_deref().unwrap_or(&Bucket::default()).advanced(height.0 as u32, turnover);
+            self.bucket_bytes -= slot.as_deref().map_or(0, Bucket::bytes);
+            *slot = (!next.ends.is_empty()).then(|| Arc::new(next));
+            self.bucket_bytes += slot.as_deref().map_or(0, Bucket::bytes);
         }
-    }
-
-    /// Leaves `events` empty.
-    fn replace(&mut self, page: Mark, events: &mut Vec<Dated>) {
-        for at in (0..events.len()).rev() {
-            let mut next = at + 1;
-            while let Some(older) = events.get(next).filter(|it| !it.is_after(events[at].height)) {
-                next += older.later as usize;
-            }
-            events[at].later = (next - at) as u32;
-        }
-        let old = if events.is_empty() {
-            self.pages.remove(&page)
-        } else {
-            self.pages.insert(page, events[..].into())
-        };
-        self.events = self.events + events.len() - old.map_or(0, |old| old.len());
-        events.clear();
+        self.root.take_if(|_| self.bucket_bytes == 0);
     }
 
     /// The most memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.pages.len() * PAGE_BYTES + self.events * size_of::<Dated>()
+        self.bucket_bytes + self.root.as_ref().map_or(0, |_| LEVELS_BYTES_MAX)
     }
 }
 
@@ -214,6 +281,17 @@ mod tests {
     use proofs::Hash;
 
     use super::*;
+
+    fn advance(
+        pages: &mut Pages,
+        blocks: &mut VecDeque<(Height, Vec<Footprint>)>,
+        height: Height,
+        taken: Vec<Footprint>,
+    ) {
+        let leaving = (blocks.len() == 64).then(|| blocks.pop_front().unwrap().1);
+        pages.advance(height, &leaving.unwrap_or_default(), &taken);
+        blocks.push_back((height, taken));
+    }
 
     #[test]
     fn the_index_answers_as_a_scan_of_the_window_does_and_grows_no_larger_than_its_page() {
@@ -233,16 +311,11 @@ mod tests {
             }
             taken.extend((below(40) == 0).then_some(Footprint { page, event: Event::Freed }));
             assert!(Footprint::are_well_formed(&taken));
-            pages.add(height, &taken);
-            blocks.push_back((height, taken));
-            if blocks.len() > 64 {
-                let (height, taken) = blocks.pop_front().unwrap();
-                pages.forget(height, &taken);
-            }
-            assert!(pages.events <= 3 * 60);
+            advance(&mut pages, &mut blocks, height, taken);
+            assert!(pages.get(page).0.len() <= 3 * 60);
             // A page's size can decide a verdict, so a member that starts from a snapshot must have the same events.
             let mut restarted = Pages::default();
-            blocks.iter().for_each(|(height, taken)| restarted.add(*height, taken));
+            blocks.iter().for_each(|(height, taken)| restarted.advance(*height, &[], taken));
             let dated =
                 |pages: &Pages| Vec::from_iter(pages.get(page).0.iter().map(|it| (it.event, it.height)));
             assert_eq!(dated(&restarted), dated(&pages));
@@ -256,7 +329,34 @@ mod tests {
                 assert_eq!(found.is_some(), scanned.any(|each| overlaps(&each.event)));
             }
         }
-        blocks.iter().for_each(|(height, taken)| pages.forget(*height, taken));
+        blocks.iter().for_each(|(height, taken)| pages.advance(height.plus(64), taken, &[]));
         assert_eq!(pages.bytes(), 0);
+    }
+
+    #[test]
+    fn pages_that_share_a_bucket_keep_their_own_events_and_a_parent_keeps_all_of_its_own() {
+        let marks = (0u32..).map(|nth| Mark::of(&nth.to_le_bytes()));
+        let mut all =
+            Vec::from_iter(marks.filter(|page| [0, 1, FAN_OUT].contains(&bucket_of(*page))).take(24));
+        all.sort();
+        let (mut pages, mut blocks) = (Pages::default(), VecDeque::new());
+        for height in (1..400).map(Height) {
+            let event = Event::Taken { lane: height.0 as u16, end: 1, start: 0 };
+            let touched =
+                all.iter().filter(|page| Hash::of("draw", &(page, height)).number().is_multiple_of(50));
+            let parent = (pages.clone(), blocks.clone());
+            advance(
+                &mut pages,
+                &mut blocks,
+                height,
+                touched.map(|&page| Footprint { page, event }).collect(),
+            );
+            for (pages, blocks) in [(&parent.0, &parent.1), (&pages, &blocks)] {
+                for page in &all {
+                    let own = blocks.iter().flat_map(|(_, taken)| taken).filter(|each| each.page == *page);
+                    assert!(own.map(|each| each.event).eq(pages.get(*page).0.iter().map(|each| each.event)));
+                }
+            }
+        }
     }
 }

@@ -77,8 +77,8 @@ impl Window {
         let dropped = (self.blocks.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
         let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
         let mut pages = self.pages.clone();
-        self.blocks.iter().take(dropped).for_each(|old| pages.forget(old.height, old.marks.footprints()));
-        pages.add(block.height, block.marks.footprints());
+        let leaving = self.blocks.front().filter(|_| dropped > 0).map(|old| old.marks.footprints());
+        pages.advance(block.height, leaving.unwrap_or_default(), block.marks.footprints());
         match &self.index {
             Some(index) if index.suits(block.height, count_marks(&blocks), expected_marks(&blocks)) => {
                 index.insert(block.height, block.marks.all());
@@ -195,7 +195,7 @@ impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
         let blocks = VecDeque::from_iter(blocks);
         let mut pages = Pages::default();
-        blocks.iter().for_each(|block| pages.add(block.height, block.marks.footprints()));
+        blocks.iter().for_each(|block| pages.advance(block.height, &[], block.marks.footprints()));
         Self::indexed(blocks, pages)
     }
 }
