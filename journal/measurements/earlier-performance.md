@@ -18,7 +18,7 @@ A rate is committed transactions a second from the `bookings` workload, with its
 store does not slow its own load. A booking's wait runs from when it was due until its receipt has been verified. One that fails,
 or whose fate is unknown, is infinitely slow, so a p99 of ∞ means that over one in a hundred did.
 
-`bench` books [literally](../../crates/client/src/request.rs), as a trace says, so none of its bookings waits for a proof of freshness, though a fifth have a fallback.
+`bench` books [literally](../../crates/client/src/txn/request.rs), as a trace says, so none of its bookings waits for a proof of freshness, though a fifth have a fallback.
 A program's bookings with a fallback and no request key do, and [miss the aims for the p99](../bugs/client/bookings-behind-proofs.md) in the simulation. No rate here is of those, or of freight.
 
 ## With the coded payload
