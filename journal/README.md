@@ -59,6 +59,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
+| [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs
