@@ -197,6 +197,7 @@ impl Client {
         chores.spawn(core.clone().keep_keepers());
         chores.spawn(core.clone().keep_proving());
         chores.spawn(core.clone().keep_renewing());
+        chores.spawn(core.clone().keep_enrolment());
         Ok(Self { core, _chores: Arc::new(chores) })
     }
 

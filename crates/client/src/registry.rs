@@ -130,6 +130,7 @@ impl Broker {
         let is_enrolled = |registry: Registry| {
             registry.find(&key).is_some_and(|(_, peer)| peer.broker == broker && peer.voter == voter)
         };
+        self.client.core.reader.show_invitation(invitation, &self.pen.secret);
         match self.act(Action::Join(invitation, card)).await {
             // If an earlier try was saved, this one is refused, or amid a flood of strangers is not even let in.
             Err(_) if self.client.known_registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),

@@ -187,6 +187,16 @@ impl Core {
         remote: &Remote,
         question: Question,
     ) -> Result<Reply, Trouble> {
+        if !question.needs_enrolment() {
+            return self.ask_once(known, remote, question).await;
+        }
+        let tip = self.tip();
+        let is_member =
+            self.trust.read().pool(tip.epoch).is_some_and(|pool| pool.find(&remote.key).is_some());
+        self.reader.ask(tip.height, is_member, || self.ask_once(known, remote, question.clone())).await
+    }
+
+    async fn ask_once(&self, known: Height, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, question };
         let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
 use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
-use protocol::message::{Answer, Cannot, Message};
+use protocol::message::Message;
 
 use crate::Trouble;
 use crate::client::Core;
@@ -46,10 +46,13 @@ impl Inbox {
 
     fn hear(&self, from: PeerKey, message: Message, size: usize) {
         let Some(core) = self.0.upgrade() else { return };
-        let Some(remote) = core.remotes.get(&from) else { return };
-        if let Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } = message {
-            core.reader.forgotten_by(&from);
+        if let Message::Enrolment(proof) = message {
+            if core.reader.provider(&core.config.own_peer).is_some_and(|own| own.key == from) {
+                core.reader.take_proof(*proof);
+            }
+            return;
         }
+        let Some(remote) = core.remotes.get(&from) else { return };
         match message {
             Message::Answer { id, advance, answer } => {
                 remote.answered(id, Reply { advance, answer, size }, &core.rooms)
@@ -62,7 +65,6 @@ impl Inbox {
 
     pub fn link_down(&self, key: PeerKey, fault: Fault) {
         let Some(core) = self.0.upgrade() else { return };
-        core.reader.forgotten_by(&key);
         if let Some(remote) = core.remotes.get(&key) {
             remote.lost(Trouble::Link(fault));
         }
@@ -70,7 +72,7 @@ impl Inbox {
 
     fn take(&self, event: Event) {
         match event {
-            Event::Heard { from, messages } => {
+            Event::Heard { from, messages, .. } => {
                 messages.into_iter().for_each(|message| self.heard_encoded(from, &message))
             }
             Event::Down(key, fault) => self.link_down(key, fault),
@@ -82,8 +84,6 @@ impl Inbox {
 /// Real sockets, and the real clock.
 pub struct Network {
     links: Links,
-    federation: FederationId,
-    reader: Arc<Reader>,
 }
 
 impl Network {
@@ -97,7 +97,8 @@ impl Network {
             inbox.take(event);
             std::future::ready(())
         });
-        Arc::new(Self { links, federation, reader })
+        reader.attach(links.clone(), federation);
+        Arc::new(Self { links })
     }
 }
 
@@ -107,14 +108,12 @@ impl Transport for Network {
             self.links.learn(to.clone());
         }
         // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
-        self.reader.show(&self.links, self.federation, to.key);
         let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
-        self.links.send(&to.key, lane, codec::encode(&message).into());
+        self.links.send_with_credentials(&to.key, lane, codec::encode(&message).into());
     }
 
     fn forget(&self, peer: &PeerKey) {
         self.links.forget(peer);
-        self.reader.forgotten_by(peer);
     }
 
     fn time(&self) -> Time {

@@ -75,8 +75,19 @@ pub fn shred_seeds() -> Vec<Vec<u8>> {
     [(0, 0), (0, 3), (4, 5), (140, 59)].map(seed).into()
 }
 
-/// Only one pass was ever signed.
+/// Only one pass was ever signed, and a proof of enrolment shows only what the registry says.
 pub fn passes(bytes: &[u8]) {
+    let state = &HISTORY.log.tip;
+    if let Some(claim) =
+        decode::<proofs::registry::EnrolmentProof>(bytes).ok().and_then(|proof| proof.claim())
+    {
+        for key in HISTORY.peers.iter().filter(|key| claim.check(key, state.header()).is_some()) {
+            assert_eq!(
+                claim.check(key, state.header()),
+                state.registry.find(key).map(|(_, peer)| peer.broker)
+            );
+        }
+    }
     let Ok((pass, link)) = decode::<(Pass, _)>(bytes) else { return };
     let reader = pass.verify(HISTORY.log.genesis.id(), link);
     // Anyone can sign for a key of small order, and gains nothing by it: only an enrolled key may read.
@@ -87,7 +98,11 @@ pub fn passes(bytes: &[u8]) {
 
 pub fn pass_seeds() -> Vec<Vec<u8>> {
     let link = HISTORY.peers[4];
-    vec![encode(&(Pass::sign(HISTORY.log.genesis.id(), &fixtures::secret("b1.0"), link), link))]
+    let proof = HISTORY.log.tip.registry.prove_enrolment(&HISTORY.peers[1], HISTORY.log.tip.id.height);
+    vec![
+        encode(&proof.expect("a founder is enrolled")),
+        encode(&(Pass::sign(HISTORY.log.genesis.id(), &fixtures::secret("b1.0"), link), link)),
+    ]
 }
 
 /// Whatever decodes can be sorted into its lane, and passed on.

@@ -6,10 +6,12 @@ use futures::FutureExt;
 use proofs::FederationId;
 
 use crate::greeting::Greeting;
-use crate::nat::{relays_of, url_of, via};
 use crate::packets::{Backlog, receiver_of};
+use crate::relay_address::{relays_of, url_of, via};
 
 pub fn greeting(mut bytes: &[u8], federation: &FederationId) -> bool {
+    // Any call's first bytes may be searched for a knock.
+    _ = crate::tls::knock_in(bytes);
     Greeting::new(federation).expect(&mut bytes).now_or_never().expect("a slice never waits").is_ok()
 }
 

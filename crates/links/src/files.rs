@@ -35,7 +35,8 @@ pub fn spare(socket: TcpStream) -> io::Result<TcpStream> {
 /// A new file gets the lowest free number, so the highest stay free unless a socket keeps one.
 #[cfg(unix)]
 pub fn is_spare(socket: &impl std::os::fd::AsRawFd) -> bool {
-    (socket.as_raw_fd() as usize) < limit() - share(RESERVE, 8)
+    let limit = limit();
+    (socket.as_raw_fd() as usize) < limit - RESERVE.min(limit.div_ceil(8))
 }
 
 /// What to say of `error`, if it is for want of files.

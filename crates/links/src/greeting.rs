@@ -20,9 +20,13 @@ impl Greeting {
         Self { versions: version::LINKS, federation: codec::encode(federation) }
     }
 
-    pub async fn say(&self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<(), Fault> {
+    pub fn bytes(&self) -> Vec<u8> {
         let [oldest, newest] = [self.versions.start(), self.versions.end()].map(|each| each.to_le_bytes());
-        stream.write_all(&[&newest[..], &self.federation, &oldest].concat()).await?;
+        [&newest[..], &self.federation, &oldest].concat()
+    }
+
+    pub async fn say(&self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<(), Fault> {
+        stream.write_all(&self.bytes()).await?;
         Ok(stream.flush().await?)
     }
 

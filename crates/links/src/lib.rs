@@ -7,38 +7,45 @@
 //! One key is one process. A second process with the same key displaces the first, so a client that may run
 //! beside others makes a key of its own for its links.
 
-mod connection;
+mod config;
 #[doc(hidden)]
 pub mod decoders;
 mod fault;
 pub mod files;
 mod frame;
 mod greeting;
+mod handshakes;
+mod knock;
 mod limit;
 mod links;
 mod nat;
 mod owner;
 mod packets;
+mod party;
 mod queue;
 mod relay;
+mod relay_address;
+mod stream;
 mod table;
 mod tcp;
 mod tls;
 mod turns;
+
+use std::time::Instant;
 
 use bytes::Bytes;
 use proofs::PeerKey;
 use rand::TryRng;
 use rand::rngs::SysRng;
 
+pub use config::Config;
 pub use fault::Fault;
 pub use frame::Incoming;
-pub use links::{Config, Links, federation_of};
-pub use nat::{RELAYS_MAX, relays_of, via};
+pub use links::{Links, federation_of};
 pub use relay::check_relay;
+pub use relay_address::{RELAYS_MAX, relays_of, via};
 pub use table::Counters;
 pub use tcp::{CannotListen, Listener};
-pub use turns::Caller;
 
 /// The most that a message from a key in the address book may hold.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -70,7 +77,8 @@ impl Lane {
 #[derive(Clone, Debug)]
 pub enum Event {
     /// All the messages that one read completed. That link reads no more until the handler is done.
-    Heard { from: PeerKey, messages: Vec<Bytes> },
+    /// `arrived` is when the socket was seen to have them, which is before the link waited for its turn.
+    Heard { from: PeerKey, messages: Vec<Bytes>, arrived: Instant },
     /// There is a new connection. What was sent over an earlier one may have been lost.
     Up(PeerKey),
     /// The connection ended, or an attempt to make one failed. The next message sent tries again.

@@ -11,7 +11,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -19,25 +18,21 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, select_ok};
-use iroh::dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData};
 use iroh::endpoint::{
     Connection, Incoming, NetReportConfig, QuicTransportConfig, RecvStream, SendStream, presets,
 };
 use iroh::{Endpoint, EndpointAddr, EndpointId, RelayConfig, RelayMode, RelayUrl, TransportAddr, Watcher};
 use iroh_relay::RelayQuicConfig;
-use proofs::{Address, FederationId, PeerKey, SecretKey};
+use proofs::{FederationId, PeerKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::Stream;
-use crate::links::HANDSHAKE_TIME_MAX;
-use crate::owner::{Owner, Place, Places};
-use crate::{Fault, files, relay, tcp, tls};
-
-const PREFIX: &str = proofs::registry::VIA;
-pub const RELAYS_MAX: usize = 4;
+use crate::owner::{Owner, Permits, Place, Places};
+use crate::relay_address::{Resolved, port_of, relays_of, url_of};
+use crate::stream::{HANDSHAKE_TIME_MAX, Stream};
+use crate::{Fault, files, relay, tls};
 
 const PROTOCOL: &[u8] = b"harborline";
 /// No one refuses a call to a peer that is down, so only this ends it.
@@ -57,84 +52,6 @@ const CHECKS_MAX: usize = 64;
 /// With this many relays remembered, those that nothing is using are forgotten.
 const RELAYS_KEPT: usize = 1 << 16;
 
-/// The relays that `address` names, each as `host:port`, or none if it can be dialled.
-pub fn relays_of(address: &str) -> Vec<&str> {
-    address.strip_prefix(PREFIX).map_or(Vec::new(), |relays| relays.split(',').take(RELAYS_MAX).collect())
-}
-
-/// The address of a peer that is reached through `relays`, if they are well formed and few enough.
-pub fn via(relays: &[impl AsRef<str>]) -> Option<Address> {
-    let relays: Vec<_> = relays.iter().map(AsRef::as_ref).collect();
-    let address = format!("{PREFIX}{}", relays.join(","));
-    let is_sound = relays_of(&address) == relays && relays.iter().all(|relay| port_of(relay).is_some());
-    address.parse().ok().filter(|_| is_sound)
-}
-
-/// Addresses are a rival's words, so nothing but a host and a port may get into a URL.
-fn port_of(relay: &str) -> Option<u16> {
-    let (host, port) = relay.rsplit_once(':')?;
-    let is_plain =
-        !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_[:]".contains(c));
-    port.parse().ok().filter(|_| is_plain)
-}
-
-pub(crate) fn url_of(relay: &str, federation: &FederationId) -> Result<RelayUrl, Fault> {
-    let url = port_of(relay).and_then(|_| format!("http://{relay}/?federation={federation}").parse().ok());
-    url.ok_or(Fault::Misbehaved("its relay is not a host and a port"))
-}
-
-pub(crate) fn own_name_servers(owner: &Arc<Owner>) -> DnsResolver {
-    DnsResolver::custom(System(owner.clone()))
-}
-
-/// Looks names up as every other link does. The library's own way falls back on public name servers, and can
-/// wait for an IPv6 address for longer than it waits for a relay.
-#[derive(Clone)]
-struct System(Arc<Owner>);
-
-impl std::fmt::Debug for System {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("System")
-    }
-}
-
-type Found<T> = BoxFuture<'static, Result<BoxIter<T>, DnsError>>;
-
-fn look_up<T: 'static>(System(owner): System, host: String, wanted: fn(IpAddr) -> Option<T>) -> Found<T> {
-    Box::pin(async move {
-        let found = tcp::look_up(format!("{host}:0"), &owner).await.unwrap_or_default();
-        Ok(Box::new(found.into_iter().filter_map(move |address| wanted(address.ip()))) as BoxIter<T>)
-    })
-}
-
-impl Resolver for System {
-    fn lookup_ipv4(&self, host: String) -> Found<Ipv4Addr> {
-        look_up(
-            self.clone(),
-            host,
-            |address| if let IpAddr::V4(address) = address { Some(address) } else { None },
-        )
-    }
-
-    fn lookup_ipv6(&self, host: String) -> Found<Ipv6Addr> {
-        look_up(
-            self.clone(),
-            host,
-            |address| if let IpAddr::V6(address) = address { Some(address) } else { None },
-        )
-    }
-
-    fn lookup_txt(&self, host: String) -> Found<TxtRecordData> {
-        look_up(self.clone(), host, |_| None)
-    }
-
-    fn clear_cache(&self) {}
-
-    fn reset(&self) -> Box<dyn Resolver> {
-        Box::new(self.clone())
-    }
-}
-
 /// Holds no socket or task until it is first used.
 pub(crate) struct Nat {
     secret: SecretKey,
@@ -144,7 +61,7 @@ pub(crate) struct Nat {
     /// By relay. Whoever holds one's lock is checking that relay, or binding its endpoint.
     relays: parking_lot::Mutex<HashMap<String, Arc<Mutex<Known>>>>,
     /// Relays that never answer wait for each other, and not in front of the rest.
-    checks: [Semaphore; 2],
+    checks: [Permits; 2],
     abroad: Places,
     closed: CancellationToken,
 }
@@ -175,7 +92,7 @@ impl Nat {
             federation: config.federation,
             homes: homes.into_iter().map(str::to_owned).collect(),
             relays: Default::default(),
-            checks: [(); 2].map(|()| Semaphore::new(CHECKS_MAX)),
+            checks: [(); 2].map(|()| Permits::shared(CHECKS_MAX)),
             abroad: Places::default(),
             closed,
         }
@@ -191,21 +108,25 @@ impl Nat {
             }
             relays.entry(relay.into()).or_default().clone()
         };
-        if let Some(opened) = entry.try_lock().ok().and_then(|known| known.opened()) {
+        // A relay that is being checked may turn out to be silent.
+        let (opened, is_silent) =
+            entry.try_lock().map_or((None, true), |known| (known.opened(), known.is_silent));
+        if let Some(opened) = opened {
             return Ok(opened);
         }
-        // Its owner's turn comes first, so that no one can keep another's relay locked by waiting for their own.
-        let turn = owner.checks.acquire().await;
+        // All that its owner must wait for comes first, so that no one can keep another's relay locked by waiting.
+        let resolved = Resolved::look_up(relay, owner).await?;
+        let turn = owner.checks.acquire(&self.checks[usize::from(is_silent)]).await;
         let mut known = entry.lock().await;
         if let Some(opened) = known.opened() {
             return Ok(opened);
         }
         let place = if self.homes.iter().any(|home| home == relay) {
-            tcp::connect(relay, None, owner).await.map(|_| None)?
+            resolved.probe(relay).await.map(|()| None)?
         } else {
-            self.check(relay, &mut known, owner).await.map(Some)?
+            self.check(relay, &resolved, &mut known, owner).await.map(Some)?
         };
-        let endpoint = Arc::new(self.bind(relay, url, owner).await?);
+        let endpoint = Arc::new(self.bind(relay, url, &resolved).await?);
         known.endpoint = Arc::downgrade(&endpoint);
         known.place = place.as_ref().map_or(Weak::new(), Arc::downgrade);
         drop((known, turn));
@@ -226,21 +147,26 @@ impl Nat {
     }
 
     /// A place for an endpoint at `relay`, if there is one and that really is a relay.
-    async fn check(&self, relay: &str, known: &mut Known, owner: &Arc<Owner>) -> Result<Arc<Place>, Fault> {
+    async fn check(
+        &self,
+        relay: &str,
+        resolved: &Resolved,
+        known: &mut Known,
+        owner: &Arc<Owner>,
+    ) -> Result<Arc<Place>, Fault> {
         let (max, full) =
             (files::share(ENDPOINTS_MAX, 32), Fault::Broken("too many relays are in use".into()));
         if !self.abroad.has_one_for(owner, max) {
             return Err(full);
         }
-        let _turn = self.checks[usize::from(known.is_silent)].acquire().await;
         known.is_silent = true;
         let began = Instant::now();
-        let checked = relay::check(relay, &self.federation, owner).await;
+        let checked = relay::check(relay, &self.federation, resolved).await;
         known.is_silent = checked.is_err() && began.elapsed() > CALL_TIME_MAX / 5;
         checked.and_then(|()| self.abroad.take(owner, max).ok_or(full))
     }
 
-    async fn bind(&self, relay: &str, url: RelayUrl, owner: &Arc<Owner>) -> Result<Endpoint, Fault> {
+    async fn bind(&self, relay: &str, url: RelayUrl, resolved: &Resolved) -> Result<Endpoint, Fault> {
         let limits = QuicTransportConfig::builder()
             .max_concurrent_bidi_streams(1u8.into())
             .max_concurrent_uni_streams(0u8.into())
@@ -262,7 +188,7 @@ impl Nat {
             .alpns(if is_home { vec![PROTOCOL.into()] } else { Vec::new() })
             .relay_mode(RelayMode::Custom([only].into_iter().collect()))
             .ca_tls_config(tls::any_relay())
-            .dns_resolver(own_name_servers(owner))
+            .dns_resolver(resolved.resolver())
             .net_report_config(probes)
             .transport_config(limits.build());
         endpoint.bind().await.map_err(|why| Fault::Broken(format!("{why:#}")))
@@ -374,19 +300,7 @@ impl Drop for Quic {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_address_names_a_few_relays_and_nothing_else() {
-        let address = via(&["acme.example:7400", "[::1]:80"]).unwrap();
-        assert_eq!(&*address, "via/acme.example:7400,[::1]:80");
-        assert_eq!(relays_of(&address), ["acme.example:7400", "[::1]:80"]);
-        assert!(relays_of("via:7400").is_empty());
-        for bad in [&[][..], &["a:1"; 5], &["a"], &[":1"], &["a:1,b:2"], &["a/admin?:1"], &["user@a:1"]] {
-            assert_eq!(via(bad), None, "{bad:?}");
-        }
-    }
-
     #[tokio::test]
-    #[should_panic(expected = "its relay is never checked")]
     async fn four_owners_silent_relays_hold_up_no_one_elses() {
         let config = crate::Config::new(SecretKey::from_seed([1; 32]), FederationId(proofs::Hash::ZERO));
         let nat = Nat::new(&config, CancellationToken::new());
@@ -406,7 +320,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the relay stays locked")]
     async fn an_owner_with_slow_names_does_not_keep_another_from_a_relay_that_both_name() {
         let config = crate::Config::new(SecretKey::from_seed([1; 32]), FederationId(proofs::Hash::ZERO));
         let nat = Nat::new(&config, CancellationToken::new());

@@ -1,12 +1,12 @@
 //! What calls and answers draw on, shared by broker, since one broker can have thousands of keys and addresses.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::MESSAGE_BYTES_MAX;
@@ -23,9 +23,39 @@ const QUIET: Duration = Duration::from_secs(5);
 
 /// A broker, or a key whose broker is not known.
 pub struct Owner {
-    lookups: Arc<Semaphore>,
-    pub checks: Semaphore,
+    lookups: Permits,
+    pub checks: Permits,
     unsent: Budget,
+}
+
+/// Permits for work that cannot be displaced once it has begun. Half of those that all owners share are kept for each
+/// owner's first, so it takes as many slow owners as that to hold up another.
+pub struct Permits {
+    first: Arc<Semaphore>,
+    further: Arc<Semaphore>,
+}
+
+impl Permits {
+    pub fn shared(count: usize) -> Self {
+        Self { first: Semaphore::new(count / 2).into(), further: Semaphore::new(count / 2).into() }
+    }
+
+    fn of_one_owner() -> Self {
+        Self { first: Semaphore::new(1).into(), further: Semaphore::new(TURNS_MAX - 1).into() }
+    }
+
+    /// Waits for one of this owner's permits, and one of the same kind of those that are `shared`.
+    pub async fn acquire(&self, shared: &Self) -> [Option<OwnedSemaphorePermit>; 2] {
+        let both = |own: &Arc<Semaphore>, shared: &Arc<Semaphore>| {
+            let (own, shared) = (own.clone(), shared.clone());
+            async { [own.acquire_owned().await.ok(), shared.acquire_owned().await.ok()] }
+        };
+        tokio::select! {
+            biased;
+            first = both(&self.first, &shared.first) => first,
+            further = both(&self.further, &shared.further) => further,
+        }
+    }
 }
 
 struct Paid {
@@ -41,7 +71,7 @@ impl AsRef<[u8]> for Paid {
 
 impl Default for Owner {
     fn default() -> Self {
-        let (lookups, checks) = (Semaphore::new(TURNS_MAX).into(), Semaphore::new(TURNS_MAX));
+        let (lookups, checks) = (Permits::of_one_owner(), Permits::of_one_owner());
         Self { lookups, checks, unsent: Budget::new(UNSENT_BYTES) }
     }
 }
@@ -52,8 +82,8 @@ impl Owner {
         &self,
         ask: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<T> {
-        static TURNS: Semaphore = Semaphore::const_new(LOOKUPS_MAX);
-        let turns = (self.lookups.clone().acquire_owned().await, TURNS.acquire().await);
+        static THREADS: LazyLock<Permits> = LazyLock::new(|| Permits::shared(LOOKUPS_MAX));
+        let turns = self.lookups.acquire(&THREADS).await;
         Ok(tokio::task::spawn_blocking(move || (ask(), turns).0).await?)
     }
 
@@ -138,7 +168,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "its name is never looked up")]
     async fn eight_owners_slow_names_hold_up_no_one_elses() {
         let (slow, mut stuck) = ([(); 8].map(|()| Owner::default()), Vec::new());
         for owner in slow.iter().cycle().take(LOOKUPS_MAX) {

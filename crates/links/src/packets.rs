@@ -1,11 +1,14 @@
 //! A caller's connection to a relay, which pays for each packet that it brings until that has been passed on.
 //!
 //! The library counts only packets, for each receiver by itself, so receivers that read slowly could fill the memory.
+//! A packet cannot be taken back from the library. So receivers that have lately fallen behind may use only half of a
+//! budget, and the other half is left for the bursts of those that keep up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Sink, SinkExt, Stream, StreamExt};
@@ -18,32 +21,63 @@ use parking_lot::Mutex;
 use proofs::PeerKey;
 use tokio_websockets::{Limits, Message, ServerBuilder, WebSocketStream};
 
-use crate::links::Shared;
 use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+use crate::table::Table;
 
 /// Four links' windows.
 const RECEIVER_BYTES_MAX: usize = 2 << 20;
 /// Half of it is for keys in the address book, and half for all others.
 const RELAYED_BYTES_MAX: usize = 128 << 20;
+/// A receiver has fallen behind if a packet waits this long for it, or finds no room.
+const WAIT_MAX: Duration = Duration::from_millis(500);
+/// That is remembered for one or two generations, each of which ends at this age or this size.
+const GENERATION: Duration = Duration::from_secs(10);
+const GENERATION_KEYS_MAX: usize = 16 << 10;
 
 /// What a relay holds for those who have yet to read it.
 pub struct Backlog {
     by_receiver: Mutex<HashMap<PeerKey, usize>>,
+    laggards: Mutex<Laggards>,
     /// For strangers, and for peers.
     budgets: [Budget; 2],
+}
+
+/// The receivers that have lately fallen behind, in two generations of which the first is the newer.
+struct Laggards {
+    keys: [HashSet<PeerKey>; 2],
+    since: Instant,
+}
+
+impl Laggards {
+    fn has(&mut self, receiver: &PeerKey) -> bool {
+        if self.since.elapsed() >= GENERATION || self.keys[0].len() >= GENERATION_KEYS_MAX {
+            (self.keys[1], self.since) = (std::mem::take(&mut self.keys[0]), Instant::now());
+        }
+        self.keys.iter().any(|keys| keys.contains(receiver))
+    }
+
+    fn note(&mut self, receiver: PeerKey) {
+        self.keys[0].insert(receiver);
+    }
 }
 
 struct Packet {
     frame: Vec<u8>,
     receiver: PeerKey,
+    arrived: Instant,
     backlog: Arc<Backlog>,
     _charge: Charge,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
+        let laggards = Mutex::new(Laggards { keys: Default::default(), since: Instant::now() });
         // A budget lends twice its size.
-        Self { by_receiver: Mutex::default(), budgets: [(); 2].map(|()| Budget::new(RELAYED_BYTES_MAX / 4)) }
+        Self {
+            by_receiver: Mutex::default(),
+            laggards,
+            budgets: [(); 2].map(|()| Budget::new(RELAYED_BYTES_MAX / 4)),
+        }
     }
 }
 
@@ -54,14 +88,23 @@ impl Backlog {
         let held = by_receiver.get(&receiver).copied().unwrap_or_default();
         let budget = &self.budgets[usize::from(is_known)];
         // Each may hold as much as is still free, so slow readers leave the next receiver as much as each of them has.
-        let has_room = held < budget.left().clamp(Budget::FREE_BYTES, RECEIVER_BYTES_MAX);
-        let charge = budget.charge(held, bytes).filter(|_| has_room)?;
+        let is_laggard = self.laggards.lock().has(&receiver);
+        let free = budget.left().saturating_sub(if is_laggard { RELAYED_BYTES_MAX / 4 } else { 0 });
+        let has_room = held + bytes <= Budget::FREE_BYTES || held < free.min(RECEIVER_BYTES_MAX);
+        let Some(charge) = budget.charge(held, bytes).filter(|_| has_room) else {
+            // A laggard finds no room whenever others lag too, so only its own slowness keeps it one.
+            if !is_laggard {
+                self.laggards.lock().note(receiver);
+            }
+            return None;
+        };
         by_receiver.insert(receiver, held + bytes);
         drop(by_receiver);
         // The frame itself would keep all of the buffer that it was read into.
         Some(Bytes::from_owner(Packet {
             frame: frame.into(),
             receiver,
+            arrived: Instant::now(),
             backlog: self.clone(),
             _charge: charge,
         }))
@@ -76,6 +119,9 @@ impl AsRef<[u8]> for Packet {
 
 impl Drop for Packet {
     fn drop(&mut self) {
+        if self.arrived.elapsed() >= WAIT_MAX {
+            self.backlog.laggards.lock().note(self.receiver);
+        }
         let mut by_receiver = self.backlog.by_receiver.lock();
         let held = by_receiver.remove(&self.receiver).unwrap_or_default();
         let left = held.saturating_sub(self.frame.len() + OVERHEAD_BYTES);
@@ -97,14 +143,14 @@ pub fn receiver_of(frame: &[u8]) -> Result<Option<PeerKey>, ()> {
 /// The frames of one WebSocket. Packets that there is no room for are dropped, as a router would drop them.
 pub struct Frames {
     socket: WebSocketStream<TokioIo<Upgraded>>,
-    shared: Arc<Shared>,
+    table: Arc<Mutex<Table>>,
     backlog: Arc<Backlog>,
 }
 
 impl Frames {
-    pub fn new(socket: Upgraded, shared: Arc<Shared>, backlog: Arc<Backlog>) -> Self {
+    pub fn new(socket: Upgraded, table: Arc<Mutex<Table>>, backlog: Arc<Backlog>) -> Self {
         let limits = Limits::default().max_payload_len(Some(1 + MAX_PACKET_SIZE));
-        Self { socket: ServerBuilder::new().limits(limits).serve(TokioIo::new(socket)), shared, backlog }
+        Self { socket: ServerBuilder::new().limits(limits).serve(TokioIo::new(socket)), table, backlog }
     }
 }
 
@@ -122,7 +168,7 @@ impl Stream for Frames {
                 Err(()) => return Poll::Ready(None),
                 Ok(None) => Some(frame.into()),
                 Ok(Some(receiver)) => {
-                    let is_known = self.shared.table.lock().knows(&receiver);
+                    let is_known = self.table.lock().knows(&receiver);
                     self.backlog.hold(&frame, receiver, is_known)
                 }
             };
@@ -191,7 +237,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it has room for")]
     fn a_thousand_slow_readers_leave_another_receiver_half_of_a_links_window() {
         let room = room_beside(1000);
         assert!(room >= 256 << 10, "it has room for {room} bytes");

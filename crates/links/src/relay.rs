@@ -33,10 +33,12 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::links::{Shared, in_time};
 use crate::owner::Owner;
 use crate::packets::{Backlog, Frames};
-use crate::{Config, Fault, files, nat, tcp, tls};
+use crate::relay_address::{Resolved, url_of};
+use crate::stream::in_time;
+use crate::table::Table;
+use crate::{Config, Fault, files, tls};
 
 /// The first byte of a TLS handshake, which no HTTP request starts with.
 const TLS_HANDSHAKE: u8 = 22;
@@ -45,16 +47,16 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Whether a peer of this federation could wait for calls at `relay`.
 pub async fn check_relay(relay: &str, federation: &FederationId) -> Result<(), Fault> {
-    check(relay, federation, &Arc::default()).await
+    url_of(relay, federation)?;
+    check(relay, federation, &Resolved::look_up(relay, &Owner::default()).await?).await
 }
 
-pub(crate) async fn check(relay: &str, federation: &FederationId, owner: &Arc<Owner>) -> Result<(), Fault> {
-    let (url, seed) = (nat::url_of(relay, federation)?, crate::entropy());
-    let client =
-        ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), nat::own_name_servers(owner))
-            .auth_token(claim(&SecretKey::from_seed(seed), &url))
-            .tls_client_config(tls::any_relay().client_config(tls::provider())?);
-    tcp::connect(relay, None, owner).await?;
+pub(crate) async fn check(relay: &str, federation: &FederationId, resolved: &Resolved) -> Result<(), Fault> {
+    let (url, seed) = (url_of(relay, federation)?, crate::entropy());
+    let client = ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), resolved.resolver())
+        .auth_token(claim(&SecretKey::from_seed(seed), &url))
+        .tls_client_config(tls::any_relay().client_config(tls::provider())?);
+    resolved.probe(relay).await?;
     in_time(async { client.connect().await.map(drop).map_err(|_| Fault::NoRelay) }).await
 }
 
@@ -77,18 +79,27 @@ pub(crate) struct Relay {
     metrics: Arc<Metrics>,
     backlog: Arc<Backlog>,
     secret: SecretKey,
+    table: Arc<Mutex<Table>>,
 }
 
 impl Relay {
     /// `None` unless `config` asks for one, and has an address that can be dialled.
-    pub fn new(config: &Config, shared: Weak<Shared>) -> Option<Self> {
-        let url = nat::url_of(config.address.as_ref().filter(|_| config.relay)?, &config.federation).ok()?;
-        let door = Door { shared, url, callers: Mutex::default(), strangers_max: config.strangers_max };
-        let (handlers, headers, backlog) = Default::default();
-        let (door, keys, metrics) =
-            (Arc::new(door), KeyCache::new(config.strangers_max), Arc::<Metrics>::default());
-        let service = RelayService::new(handlers, headers, None, keys.clone(), door.clone(), metrics.clone());
-        Some(Self { service, door, keys, metrics, backlog, secret: config.secret.clone() })
+    pub fn new(config: &Config, table: Arc<Mutex<Table>>) -> Option<Arc<Self>> {
+        let url = url_of(config.address.as_ref().filter(|_| config.relay)?, &config.federation).ok()?;
+        Some(Arc::new_cyclic(|relay| {
+            let door = Door {
+                relay: relay.clone(),
+                url,
+                callers: Mutex::default(),
+                strangers_max: config.strangers_max,
+            };
+            let (handlers, headers, backlog) = Default::default();
+            let (door, keys, metrics) =
+                (Arc::new(door), KeyCache::new(config.strangers_max), Arc::<Metrics>::default());
+            let service =
+                RelayService::new(handlers, headers, None, keys.clone(), door.clone(), metrics.clone());
+            Self { service, door, keys, metrics, backlog, secret: config.secret.clone(), table }
+        }))
     }
 
     /// Answers over UDP until `closed`, and then lets every caller go. It ends once the port is free.
@@ -114,14 +125,13 @@ impl Relay {
         }
     }
 
-    pub async fn is_wanted_by(socket: &TcpStream) -> bool {
-        let mut first = [TLS_HANDSHAKE];
-        socket.peek(&mut first).await.is_ok() && first != [TLS_HANDSHAKE]
+    pub fn is_wanted_by(first_bytes: &[u8]) -> bool {
+        first_bytes.first().is_some_and(|first| *first != TLS_HANDSHAKE)
     }
 
     /// Ends once the caller has proved its key and has its place, or has had its answer. Until then, the socket is this
     /// future's alone. The library would hand it to a task that waits for the proof for ever.
-    pub async fn serve(&self, socket: TcpStream, shared: Arc<Shared>) -> Result<(), Fault> {
+    pub async fn serve(&self, socket: TcpStream) -> Result<(), Fault> {
         let (library, upgraded) =
             (RelayServiceWithNotify::new(self.service.clone(), Arc::default()), Mutex::new(None));
         let route = service_fn(|mut request: Request<Incoming>| {
@@ -144,7 +154,8 @@ impl Relay {
         served.with_upgrades().boxed().await.map_err(broken)?;
         let Some((upgrade, head, version)) = upgraded.into_inner() else { return Ok(()) };
 
-        let mut frames = Frames::new(upgrade.await.map_err(broken)?, shared, self.backlog.clone());
+        let mut frames =
+            Frames::new(upgrade.await.map_err(broken)?, self.table.clone(), self.backlog.clone());
         let proof = handshake::serverside(&mut frames, None).await.map_err(broken)?;
         let request = ClientRequest::new(proof.client_key, version, head);
         let place = proof.authorize_with(&request, &self.door, &mut frames).await.map_err(broken)?;
@@ -159,7 +170,7 @@ fn broken(why: impl ToString) -> Fault {
 }
 
 struct Door {
-    shared: Weak<Shared>,
+    relay: Weak<Relay>,
     url: RelayUrl,
     /// Oldest first, and one for each key.
     callers: Mutex<Vec<Caller>>,
@@ -175,7 +186,7 @@ struct Caller {
 
 impl Door {
     fn admit(&self, request: &ClientRequest) -> Option<()> {
-        let (shared, id) = (self.shared.upgrade()?, request.endpoint_id());
+        let (relay, id) = (self.relay.upgrade()?, request.endpoint_id());
         let (key, claim) = (PeerKey(*id.as_bytes()), request.auth_token());
         let is_signed = |claim: &String| {
             let signature = hex::decode(claim).ok().and_then(|bytes| codec::decode(&bytes).ok());
@@ -184,7 +195,7 @@ impl Door {
         if request.uri().query() != self.url.query() || !claim.iter().all(is_signed) {
             return None;
         }
-        let (has_claim, is_stranger) = (claim.is_some(), !shared.table.lock().knows(&key));
+        let (has_claim, is_stranger) = (claim.is_some(), !relay.table.lock().knows(&key));
 
         let mut callers = self.callers.lock();
         let earlier = callers.iter().position(|caller| caller.id == id);
@@ -197,7 +208,7 @@ impl Door {
         let displaced = earlier.or(strangers.next().filter(|_| is_crowded)).map(|at| callers.remove(at));
         drop(callers);
         if let Some(Caller { id, connection, .. }) = displaced {
-            shared.relay.as_ref()?.service.clients().disconnect(id, Some(connection));
+            relay.service.clients().disconnect(id, Some(connection));
         }
         Some(())
     }

@@ -4,22 +4,24 @@
 //! peers dial each other at once, both keep the connection that needed no relay, or else the one that the lower key
 //! dialled. The other is retired: it finishes what it has begun and reads to its end, so nothing is lost.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use proofs::caller::{Class, Payer};
 use proofs::{Address, BrokerId, Contact, PeerKey};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
-use crate::links::HANDSHAKE_TIME_MAX;
+use crate::knock::{Knock, Knocks};
 use crate::owner::Owner;
+use crate::party::{ANY_KEY, Group, Party, Tier, class_share, party_of};
 use crate::queue::{Budget, Queue};
-use crate::turns::{Caller, Party};
-use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
+use crate::stream::HANDSHAKE_TIME_MAX;
+use crate::{Config, Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
 /// An address at which another key answers is left alone for twice as long each time. It may be an honest peer's.
@@ -39,6 +41,8 @@ pub struct Counters {
     /// Never written, because a queue was full or their peer could not be reached.
     pub dropped_messages: u64,
     pub handshakes: u64,
+    /// Calls that were hung up on before their handshakes ended, to make room for others.
+    pub displaced_calls: u64,
     pub connections: u64,
 }
 
@@ -47,7 +51,13 @@ pub struct Line {
     pub dialled: bool,
     /// Whether it was made through a relay.
     pub relayed: bool,
+    /// Whom it is charged to until it has shown who it is.
+    pub from: Group,
     pub opened: Instant,
+    /// Whether the other end's greeting has come.
+    greeted: AtomicBool,
+    /// The edition of the credentials that it last carried.
+    shown: AtomicU64,
     /// Wakes its writer.
     pub wake: Notify,
     /// Asks its writer to send something, which will show whether the other end still knows the connection.
@@ -59,9 +69,27 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn new(dialled: bool, relayed: bool) -> Arc<Self> {
-        let (wake, doubted, cut, unread, unwritten) = Default::default();
-        Arc::new(Self { dialled, relayed, opened: Instant::now(), wake, doubted, cut, unread, unwritten })
+    pub fn dialled(relayed: bool, is_greeted: bool) -> Arc<Self> {
+        Arc::new(Self {
+            dialled: true,
+            relayed,
+            greeted: is_greeted.into(),
+            ..Self::new(Group::Broker(None))
+        })
+    }
+
+    pub fn answered(from: Group) -> Arc<Self> {
+        Arc::new(Self::new(from))
+    }
+
+    fn new(from: Group) -> Self {
+        let (dialled, shown, wake, doubted, cut, unread, unwritten) = Default::default();
+        let (relayed, opened, greeted) = (from == Group::Network(None), Instant::now(), true.into());
+        Self { dialled, relayed, from, opened, greeted, shown, wake, doubted, cut, unread, unwritten }
+    }
+
+    pub fn is_greeted(&self) -> bool {
+        self.greeted.load(Ordering::Relaxed)
     }
 }
 
@@ -71,10 +99,12 @@ struct Link {
     current: Option<Arc<Line>>,
     retired: Option<Arc<Line>>,
     dialling: bool,
-    /// When it last carried a message, if its key was a stranger's when it connected.
-    stranger_used: Option<Instant>,
-    /// The broker in whose turns it is served, unless its key is in the address book.
-    vouched_for: Option<Caller>,
+    /// Whether it connected while its key was not in the address book, and the key still is not.
+    is_stranger: bool,
+    /// Whom it is charged to, if it is among the links that may be displaced.
+    payer: Option<Payer>,
+    /// Whether its queues may hold a message that the credentials must precede.
+    needs_credentials: bool,
 }
 
 impl Link {
@@ -90,7 +120,7 @@ impl Link {
     fn debt(&self) -> Option<(Instant, usize, &Line)> {
         let line = self.current.as_deref()?;
         let in_hand = [*line.unread.lock(), *line.unwritten.lock()];
-        let charged = self.queues.iter().filter(|_| self.stranger_used.is_some());
+        let charged = self.queues.iter().filter(|_| self.is_stranger);
         let held = charged.map(Queue::backlog).chain(in_hand).flatten();
         let (since, bytes) = held.reduce(|(one, some), (other, more)| (one.min(other), some + more))?;
         (bytes > Budget::FREE_BYTES).then_some((since, bytes, line))
@@ -115,8 +145,16 @@ pub struct Table {
     /// Strangers that can be dialled, newest first.
     introduced: VecDeque<Contact>,
     links: HashMap<PeerKey, Link>,
-    strangers: usize,
-    strangers_max: usize,
+    /// The links that may be displaced, each payer's quietest first: all of a client's, and a peer's to strangers.
+    displaceable: fair::Queue<Class, Option<BrokerId>, PeerKey, PeerKey>,
+    displaceable_max: usize,
+    is_client: bool,
+    /// The keys in the book whose last connection ended before they had greeted.
+    refusers: HashSet<PeerKey>,
+    pub knocks: Knocks,
+    roots: HashMap<PeerKey, BrokerId>,
+    credentials: Vec<Bytes>,
+    credentials_edition: u64,
     /// For all that strangers send and are sent.
     pub budget: Budget,
     /// For all that keys in the address book send, of which one broker may have thousands.
@@ -127,8 +165,9 @@ pub struct Table {
 }
 
 impl Table {
-    /// `local` stands for the connection that carries messages to `own`.
-    pub fn new(own: PeerKey, local: Arc<Line>, strangers_max: usize, news: mpsc::Sender<Event>) -> Self {
+    /// `local` stands for the connection that carries messages to this key itself.
+    pub fn new(config: &Config, local: Arc<Line>, news: mpsc::Sender<Event>) -> Self {
+        let own = config.secret.peer_key();
         Self {
             own,
             book: HashMap::new(),
@@ -137,8 +176,14 @@ impl Table {
             owners: HashMap::new(),
             introduced: VecDeque::new(),
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
-            strangers: 0,
-            strangers_max,
+            displaceable: fair::Queue::new(usize::MAX).with_shares(class_share, |_| 1),
+            displaceable_max: config.strangers_max,
+            is_client: config.is_client(),
+            refusers: HashSet::new(),
+            knocks: Knocks::default(),
+            roots: HashMap::new(),
+            credentials: Vec::new(),
+            credentials_edition: 0,
             budget: Budget::new(STRANGERS_BUDGET_BYTES),
             peers_budget: Budget::new(PEERS_BUDGET_BYTES),
             news,
@@ -152,8 +197,12 @@ impl Table {
     }
 
     pub fn learn(&mut self, contact: Contact) {
-        if self.links.get_mut(&contact.key).and_then(|link| link.stranger_used.take()).is_some() {
-            self.strangers -= 1;
+        if let Some(link) = self.links.get_mut(&contact.key) {
+            link.is_stranger = false;
+        }
+        if !self.is_client {
+            self.charge(&contact.key, None);
+            self.knocks.expect(contact.key);
         }
         if self.book.insert(contact.key, contact.address.clone()).is_some_and(|old| old != contact.address) {
             self.misaddressed.remove(&contact.key);
@@ -164,19 +213,61 @@ impl Table {
         self.brokers.insert(key, broker);
     }
 
-    pub fn vouch(&mut self, key: &PeerKey, caller: Option<Caller>) {
-        if let Some(link) = self.links.get_mut(key) {
-            link.vouched_for = caller;
+    pub fn expect_roots(&mut self, roots: HashMap<PeerKey, BrokerId>) {
+        roots.keys().for_each(|key| self.knocks.expect(*key));
+        self.roots = roots;
+    }
+
+    /// Whom a call with this knock is charged to.
+    pub fn knocker(&self, knock: &Knock) -> Option<Payer> {
+        let key = self.knocks.key_of(knock)?;
+        let root = self.roots.get(&key).map(|broker| (Class::Root, Some(*broker), key));
+        root.or(self.knows(&key).then(|| (Class::Member, self.brokers.get(&key).copied(), key)))
+    }
+
+    fn payer_of(&self, key: &PeerKey) -> Option<Payer> {
+        self.links.get(key)?.payer
+    }
+
+    /// Makes the link to `key` the most recently used of `payer`'s, or takes it off the displaceable links.
+    fn charge(&mut self, key: &PeerKey, payer: Option<Payer>) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        if let Some(old) = std::mem::replace(&mut link.payer, payer) {
+            self.displaceable.remove_first(&old, |link| link == key);
+        }
+        if let Some(payer) = payer {
+            _ = self.displaceable.push(payer, *key, 1);
         }
     }
 
-    /// In whose turns the link to `key` is served, unless it needs none.
-    pub fn party_of(&self, key: &PeerKey, is_new: bool) -> Option<Party> {
-        (!self.knows(key)).then(|| match self.links.get(key).and_then(|link| link.vouched_for) {
-            Some(caller) => Party::Proved(caller),
-            None if is_new => Party::Newcomers,
-            None => Party::Strangers,
+    pub fn vouch(&mut self, key: &PeerKey, payer: Payer) {
+        if self.payer_of(key).is_some_and(|old| old != payer) {
+            self.charge(key, Some(payer));
+        }
+    }
+
+    /// In whose turns the link to `key` is served, unless it needs none. A new link says where it is from.
+    pub fn party_of(&self, key: &PeerKey, new_from: Option<Group>) -> Option<Party> {
+        (!self.knows(key)).then(|| {
+            match (self.payer_of(key).unwrap_or((Class::Stranger, None, *key)), new_from) {
+                ((Class::Stranger, ..), Some(from)) => (Tier::Newcomer, from, ANY_KEY),
+                (payer, _) => party_of(payer),
+            }
         })
+    }
+
+    pub fn set_credentials(&mut self, messages: Vec<Bytes>) {
+        self.credentials_edition += u64::from(self.credentials != messages);
+        self.credentials = messages;
+    }
+
+    /// The credentials, if `line` must carry them before it takes more from its queues.
+    pub fn credentials_due(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<Vec<Bytes>> {
+        let link = self.links.get_mut(key).filter(|link| link.needs_credentials && link.is_current(line))?;
+        link.needs_credentials = link.has_mail();
+        let edition = self.credentials_edition;
+        (link.needs_credentials && line.shown.swap(edition, Ordering::Relaxed) != edition)
+            .then(|| self.credentials.clone())
     }
 
     pub fn owner_of(&mut self, key: &PeerKey) -> Arc<Owner> {
@@ -211,6 +302,7 @@ impl Table {
 
     pub fn forget(&mut self, key: &PeerKey) {
         self.book.remove(key);
+        self.refusers.remove(key);
         self.misaddressed.remove(key);
         if let Some(line) = self.links.get(key).and_then(|link| link.current.as_ref()) {
             line.cut.cancel();
@@ -229,7 +321,19 @@ impl Table {
     }
 
     pub fn is_up(&self, key: &PeerKey) -> bool {
-        self.links.get(key).is_some_and(|link| link.current.is_some())
+        self.links.get(key).is_some_and(|link| link.current.as_ref().is_some_and(|line| line.is_greeted()))
+    }
+
+    pub fn has_refused(&self, key: &PeerKey) -> bool {
+        self.refusers.contains(key)
+    }
+
+    /// The greeting has come on a connection that was attached without waiting for it.
+    pub fn greeted(&mut self, key: PeerKey, line: &Arc<Line>) {
+        line.greeted.store(true, Ordering::Relaxed);
+        if self.links.get(&key).is_some_and(|link| link.is_current(line)) {
+            self.tell(Event::Up(key));
+        }
     }
 
     pub fn knows(&self, key: &PeerKey) -> bool {
@@ -251,9 +355,16 @@ impl Table {
                 if let Some(line) = link.current.as_ref().filter(|_| queue.is_empty()) {
                     line.wake.notify_one();
                 }
-                queue.push(message, Instant::now(), link.stranger_used.map(|_| &self.budget))
+                queue.push(message, Instant::now(), link.is_stranger.then_some(&self.budget))
             });
         self.counters.dropped_messages += u64::from(!queued);
+        dial
+    }
+
+    #[must_use]
+    pub fn push_with_credentials(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> bool {
+        let dial = self.push(to, lane, message);
+        self.links.entry(*to).and_modify(|link| link.needs_credentials = true);
         dial
     }
 
@@ -301,13 +412,15 @@ impl Table {
         self.misaddressed.remove(&key);
         self.counters.handshakes += 1;
         self.counters.connections += 1;
-        let stranger = !self.book.contains_key(&key);
-        if stranger && self.links.get(&key).is_none_or(|link| link.stranger_used.is_none()) {
-            self.make_room_for_a_stranger();
-            self.strangers += 1;
+        self.refusers.remove(&key);
+        let is_stranger = !self.knows(&key);
+        if (is_stranger || self.is_client) && self.payer_of(&key).is_none() {
+            self.make_room();
+            self.links.entry(key).or_default();
+            self.charge(&key, Some((Class::Stranger, None, key)));
         }
         let link = self.links.entry(key).or_default();
-        link.stranger_used = stranger.then_some(line.opened);
+        link.is_stranger = is_stranger;
         link.dialling &= !line.dialled;
         match link.current.replace(line.clone()) {
             Some(old) if old.dialled != line.dialled && line.opened - old.opened < HANDSHAKE_TIME_MAX => {
@@ -325,33 +438,45 @@ impl Table {
             old => {
                 // No one dials while it has a connection, so the other end has lost the old one.
                 old.inspect(|old| old.cut.cancel());
-                self.tell(Event::Up(key));
+                if line.is_greeted() {
+                    self.tell(Event::Up(key));
+                }
             }
         }
     }
 
     /// Refusing newcomers instead would let idle sockets lock every client out.
-    fn make_room_for_a_stranger(&mut self) {
-        if self.strangers < files::share(self.strangers_max, 4) {
-            return;
-        }
-        let strangers = self.links.iter().filter_map(|(key, link)| Some((link.stranger_used?, *key)));
-        if let Some((_, key)) = strangers.min()
+    fn make_room(&mut self) {
+        if self.displaceable.len() >= files::share(self.displaceable_max, 4)
+            && let Some(&key) =
+                self.displaceable.heaviest().and_then(|payer| self.displaceable.oldest_of(&payer))
             && let Some(line) = self.links[&key].current.clone()
         {
             line.cut.cancel();
-            let _ = self.release(&key, &line, Fault::Idle);
+            if self.release(&key, &line, Fault::Idle) {
+                // Dialling again for its mail would only displace another.
+                self.links.entry(key).and_modify(|link| link.dialling = false);
+                self.forget_if_unused(&key);
+            }
         }
     }
 
     /// Hangs up on the strangers, or the peers, who have held memory longest, until the rest are within their budget.
+    /// A broker's key that holds no more than its share is spared.
     pub fn call_in_debts(&mut self, of_strangers: bool) {
-        let debtors = self.links.values().filter(|link| link.stranger_used.is_some() == of_strangers);
-        let mut debts: Vec<_> = debtors.filter_map(Link::debt).collect();
-        debts.sort_by_key(|(since, ..)| *since);
+        let debtors = self.links.values().filter(|link| link.is_stranger == of_strangers);
+        let mut debts = Vec::from_iter(debtors.filter_map(|link| Some((link.debt()?, link.payer))));
+        debts.sort_by_key(|((since, ..), _)| *since);
+        let mut held = fair::Queue::new(usize::MAX).with_shares(class_share, |_| 1);
+        for ((_, bytes, _), payer) in &debts {
+            _ = payer.map(|payer| held.push(payer, (), *bytes));
+        }
+        let is_spared = |payer: Payer| {
+            payer.1.is_some() && held.weight_of(&payer) <= held.share_of(&payer, STRANGERS_BUDGET_BYTES)
+        };
         let mut overdraft = if of_strangers { &self.budget } else { &self.peers_budget }.overdraft();
-        for (_, bytes, line) in debts {
-            if overdraft > 0 {
+        for ((_, bytes, line), payer) in debts {
+            if overdraft > 0 && !payer.is_some_and(is_spared) {
                 line.cut.cancel();
                 overdraft = overdraft.saturating_sub(bytes);
             }
@@ -366,7 +491,11 @@ impl Table {
         link.retire(line.clone());
         // The other end retires a crossed connection as soon as it has both, which may be before this end does.
         let crossed = link.dialling && fault == Fault::Idle;
-        let dial = link.has_mail() && link.stranger_used.is_none() && self.want(key);
+        let dial = link.has_mail() && !link.is_stranger && self.want(key);
+        self.charge(key, None);
+        if !line.is_greeted() && self.knows(key) {
+            self.refusers.insert(*key);
+        }
         if !crossed {
             self.tell(Event::Down(*key, fault));
         }
@@ -378,7 +507,6 @@ impl Table {
         if self.links.get(key).is_some_and(|link| link.current.is_none() && !link.dialling)
             && let Some(link) = self.links.remove(key)
         {
-            self.strangers -= usize::from(link.stranger_used.is_some());
             self.counters.dropped_messages += link.queues.iter().map(Queue::len).sum::<usize>() as u64;
         }
     }
@@ -391,8 +519,6 @@ impl Table {
     pub fn heard(&mut self, key: &PeerKey, bytes: usize, messages: usize) {
         self.counters.received_bytes += bytes as u64;
         self.counters.received_messages += messages as u64;
-        if let Some(used) = self.links.get_mut(key).and_then(|link| link.stranger_used.as_mut()) {
-            *used = Instant::now();
-        }
+        self.charge(key, self.payer_of(key));
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
-use socket2::{Domain, Type};
+use socket2::{Domain, SockRef, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::owner::Owner;
@@ -38,6 +38,7 @@ impl Listener {
             socket.set_reuse_address(cfg!(unix))?;
             socket.set_nonblocking(true)?;
             socket.bind(&address.into())?;
+            tune(&socket)?;
             socket.listen(4096)?;
             let socket = std::net::TcpListener::from(socket);
             io::Result::Ok(Self { address: socket.local_addr()?, socket })
@@ -61,25 +62,39 @@ impl Listener {
 /// itself. That lets a firewall, or a fault test, tell callers apart.
 pub async fn connect(address: &str, own: Option<IpAddr>, owner: &Owner) -> Result<TcpStream, Fault> {
     let call = async {
-        match (own, address.parse()) {
-            (Some(IpAddr::V4(own)), Ok(SocketAddr::V4(far))) if is_alias(own) && far.ip().is_loopback() => {
+        match (own, &resolve(address, owner).await?[..]) {
+            (Some(IpAddr::V4(own)), &[SocketAddr::V4(far)]) if is_alias(own) && far.ip().is_loopback() => {
                 let socket = TcpSocket::new_v4()?;
                 socket.bind((own, 0).into())?;
                 socket.connect(far.into()).await
             }
-            (_, Ok(far)) => TcpStream::connect(far).await,
-            (_, Err(_)) => TcpStream::connect(&look_up(address.into(), owner).await?[..]).await,
+            (_, far) => TcpStream::connect(far).await,
         }
     };
-    let connected = tokio::time::timeout(SILENCE_MAX, call).await;
-    let socket = connected.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-    socket.and_then(tuned).map_err(|error| match files::shortage(&error) {
-        Some(why) => Fault::Broken(why.into()),
-        None => Fault::Unreachable(format!("{address}: {}", error.kind())),
+    let tuned = async {
+        let socket = files::spare(call.await?)?;
+        tune(&SockRef::from(&socket)).map(|()| socket)
+    };
+    reach(address, tuned).await
+}
+
+/// Gives one step of a call to `address` its time, and puts its failure into words.
+pub async fn reach<T>(address: &str, step: impl Future<Output = io::Result<T>>) -> Result<T, Fault> {
+    let ended = tokio::time::timeout(SILENCE_MAX, step).await;
+    ended.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).map_err(|error| {
+        match files::shortage(&error) {
+            Some(why) => Fault::Broken(why.into()),
+            None => Fault::Unreachable(format!("{address}: {}", error.kind())),
+        }
     })
 }
 
-pub async fn look_up(address: String, owner: &Owner) -> io::Result<Vec<SocketAddr>> {
+/// A name is looked up at `owner`'s expense.
+pub async fn resolve(address: &str, owner: &Owner) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    let address = address.to_owned();
     owner.look_up(move || address.to_socket_addrs().map(Vec::from_iter)).await?
 }
 
@@ -88,15 +103,37 @@ fn is_alias(address: Ipv4Addr) -> bool {
     address.is_loopback() && address != Ipv4Addr::LOCALHOST
 }
 
-pub fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
-    let socket = files::spare(socket)?;
-    socket.set_nodelay(true)?;
+pub fn accepted(socket: TcpStream) -> io::Result<TcpStream> {
+    // On Linux it has its listener's options.
+    if !cfg!(target_os = "linux") {
+        tune(&SockRef::from(&socket))?;
+    }
+    files::spare(socket)
+}
+
+fn tune(socket: &socket2::Socket) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     {
-        let options = socket2::SockRef::from(&socket);
-        options.set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
         // Bulk that the kernel has taken can no longer be overtaken.
-        options.set_tcp_notsent_lowat(crate::frame::TURN_BYTES as u32)?;
+        socket.set_tcp_notsent_lowat(crate::frame::TURN_BYTES as u32)?;
     }
-    Ok(socket)
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn an_accepted_socket_has_its_listeners_options() {
+        use super::*;
+        let listener = Listener::bind("127.0.0.1:0").unwrap();
+        let _caller = TcpStream::connect(listener.address()).await.unwrap();
+        let socket = accepted(listener.into_async().accept().await.unwrap().0).unwrap();
+        let options = SockRef::from(&socket);
+        assert!(options.tcp_nodelay().unwrap());
+        assert_eq!(options.tcp_user_timeout().unwrap(), Some(SILENCE_MAX));
+        assert_eq!(options.tcp_notsent_lowat().unwrap() as usize, crate::frame::TURN_BYTES);
+    }
 }

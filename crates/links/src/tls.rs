@@ -5,21 +5,22 @@
 use std::sync::Arc;
 
 use iroh::tls::CaTlsConfig;
-use proofs::{PeerKey, SecretKey};
+use proofs::{Hash, PeerKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
     ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::connection::Stream;
+use crate::knock::Knock;
+use crate::stream::Stream;
 use crate::{Fault, frame};
 
 /// What precedes an Ed25519 public key, and a secret one, in DER (RFC 8410).
@@ -31,7 +32,7 @@ const BUFFER_BYTES: usize = 3 * frame::TURN_BYTES;
 
 pub struct Tls {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
 }
 
 pub fn provider() -> Arc<CryptoProvider> {
@@ -93,29 +94,41 @@ impl Tls {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+        Self { connector: Arc::new(client).into(), server: Arc::new(server) }
     }
 
-    pub async fn connect<S>(&self, socket: S) -> Result<(PeerKey, Stream), Fault>
+    /// A knock goes as the name of an application protocol, which a callee that has none ignores.
+    pub async fn connect<S>(&self, socket: S, knock: Option<Knock>) -> Result<(PeerKey, Stream), Fault>
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
         let unused = ServerName::try_from("peer").expect("a valid name");
-        let mut stream = self.connector.connect(unused, socket).await?;
+        let protocols = Vec::from_iter(knock.map(|knock| knock.0.to_vec()));
+        let mut stream = self.connector.with_alpn(protocols).connect(unused, socket).await?;
         let state = stream.get_mut().1;
         state.set_buffer_limit(Some(BUFFER_BYTES));
         Ok((proven_key(state)?, Box::new(stream)))
     }
 
-    pub async fn accept<S>(&self, socket: S) -> Result<(PeerKey, Stream), Fault>
+    /// Calls `begin` once the whole ClientHello has come, before any cryptography.
+    pub async fn accept<S>(&self, socket: S, begin: impl FnOnce()) -> Result<(PeerKey, Stream), Fault>
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let mut stream = self.acceptor.accept(socket).await?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        begin();
+        let mut stream = hello.into_stream(self.server.clone()).await?;
         let state = stream.get_mut().1;
         state.set_buffer_limit(Some(BUFFER_BYTES));
         Ok((proven_key(state)?, Box::new(stream)))
     }
+}
+
+/// The knock in the first bytes of a call, if they are a whole ClientHello that has one.
+pub fn knock_in(mut first_bytes: &[u8]) -> Option<Knock> {
+    let mut acceptor = Acceptor::default();
+    acceptor.read_tls(&mut first_bytes).ok()?;
+    acceptor.accept().ok()??.client_hello().alpn()?.next()?.try_into().ok().map(Hash)
 }
 
 fn proven_key(state: &CommonState) -> Result<PeerKey, Fault> {

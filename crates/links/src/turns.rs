@@ -1,51 +1,57 @@
 //! Keeps thousands of busy links from filling the runtime's queue, in which a member's link would wait behind them all.
 //!
 //! A link to a peer in the address book needs no turn, but after a long step it leaves as much time to the brokers' links
-//! that are waiting. Any other link waits first among its own party, and then among the few that each party puts
-//! forward. A turn is one poll, so a link that waits for anything holds none.
+//! that are waiting. Every other link, and every handshake, waits in one fair queue, and is charged for the time that
+//! its last step took. A turn is one poll, so a link that waits for anything holds none.
 
-use std::collections::HashMap;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use proofs::BrokerId;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use proofs::PeerKey;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
-/// How many links may have a turn at once: of all parties, and of one.
+use crate::party::{Group, Party, Tier};
+
+/// The turns that are out at once are expected to take no longer than this together, so a vote waits no longer.
+const TURNS_TIME_MAX: Duration = Duration::from_millis(1);
+/// Whatever they are expected to take, between these many are out at once.
+const TURNS_MIN: u32 = 4;
 const TURNS_MAX: usize = 16;
-const PARTY_TURNS_MAX: usize = 4;
 /// Only a few turns fit between two steps of a link that takes none, so such a link's steps must be short.
 const FREE_STEP_MAX: Duration = Duration::from_millis(1);
-/// A step also seems long if the host has paused it, so no more than this is made up for.
+/// A step also seems long if the host has paused it, so no more than this is charged, or made up for.
 const GIVEN_WAY_MAX: Duration = Duration::from_millis(10);
 /// What the shortest turn is taken to cost, with its way through the runtime's queue.
 const TURN_TIME_MIN: Duration = Duration::from_micros(10);
-
-/// Links that together get as many turns as any other party does, however many they are.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Party {
-    /// Callers that have had no time to show who they are.
-    Newcomers,
-    Strangers,
-    Proved(Caller),
-}
-
-/// Whose key a link has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Caller {
-    /// One that this broker has enrolled.
-    Broker(BrokerId),
-    /// This broker's root key, which must not wait among the stolen keys that it is to revoke.
-    Root(BrokerId),
-}
+/// What a first step is taken to cost. One step of a handshake takes about this.
+const FIRST_STEP_TIME: Duration = Duration::from_micros(150);
+/// Under a ration, anonymous callers get one in this many parts of the time, and a quiet spell saves up this much.
+const RATION_PARTS: u32 = 2;
+const RATION_BURST: Duration = Duration::from_secs(1);
 
 pub struct Turns {
-    all: Semaphore,
-    parties: Mutex<HashMap<Party, Arc<Semaphore>>>,
+    state: Mutex<State>,
+    /// Told when turns wait only for the ration.
+    starved: Notify,
     line: watch::Sender<Line>,
+}
+
+struct State {
+    /// Weighed in microseconds.
+    waiting: fair::Queue<Tier, Group, PeerKey, Waiter>,
+    /// What the turns that are out count for.
+    out: Duration,
+    tickets: u64,
+    /// Under a ration, when the anonymous callers will have paid for the time that they have had.
+    paid_at: Option<Instant>,
+}
+
+struct Waiter {
+    ticket: u64,
+    counts_for: Duration,
+    grant: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -57,35 +63,48 @@ struct Line {
 }
 
 /// One link's wait for a turn, and that turn. Either may be cut short.
-struct InLine<'a> {
-    line: &'a watch::Sender<Line>,
-    is_proved: bool,
-    took: Duration,
+struct Turn<'a> {
+    turns: &'a Turns,
+    party: Party,
+    ticket: u64,
+    counts_for: Duration,
+    /// `None` until the turn has been had.
+    took: Option<Duration>,
 }
 
-impl<'a> InLine<'a> {
-    fn join(line: &'a watch::Sender<Line>, party: Party) -> Self {
-        let is_proved = matches!(party, Party::Proved(_));
-        line.send_if_modified(|line| {
-            line.proved += usize::from(is_proved);
-            false
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let (mut state, is_anonymous) = (self.turns.state.lock(), self.party.0.is_anonymous());
+        let is_own = |waiter: &Waiter| waiter.ticket == self.ticket;
+        if self.took.is_some() || state.waiting.remove_first(&self.party, is_own).is_none() {
+            state.out -= self.counts_for;
+        }
+        if let (Some(paid_at), Some(took), true) = (&mut state.paid_at, self.took, is_anonymous) {
+            *paid_at = Instant::now().max(*paid_at) + RATION_PARTS * took.clamp(TURN_TIME_MIN, GIVEN_WAY_MAX);
+        }
+        self.turns.grant(&mut state);
+        drop(state);
+        self.turns.line.send_modify(|line| {
+            line.proved -= usize::from(!is_anonymous);
+            line.served += self.took.unwrap_or_default().max(TURN_TIME_MIN);
         });
-        Self { line, is_proved, took: Duration::ZERO }
     }
 }
 
-impl Drop for InLine<'_> {
-    fn drop(&mut self) {
-        self.line.send_modify(|line| {
-            line.proved -= usize::from(self.is_proved);
-            line.served += self.took.max(TURN_TIME_MIN);
-        });
+impl State {
+    /// How long the anonymous callers must wait for more of their ration.
+    fn overdraft(&self) -> Duration {
+        self.paid_at.map_or(Duration::ZERO, |paid_at| {
+            paid_at.saturating_duration_since(Instant::now() + RATION_BURST)
+        })
     }
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { all: Semaphore::new(TURNS_MAX), parties: Mutex::default(), line: Default::default() }
+        let waiting = fair::Queue::new(usize::MAX).with_shares(Tier::share, |_| 1);
+        let state = Mutex::new(State { waiting, out: Duration::ZERO, tickets: 0, paid_at: None });
+        Self { state, starved: Notify::new(), line: Default::default() }
     }
 }
 
@@ -96,16 +115,11 @@ impl Turns {
     where
         F: Future + Unpin,
     {
-        let mut took = Duration::ZERO;
+        let mut took = FIRST_STEP_TIME;
         loop {
-            let own = party().map(|party| (party, self.of(party)));
             let mut turn = None;
-            if let Some((party, places)) = &own {
-                turn = Some((
-                    InLine::join(&self.line, *party),
-                    places.acquire().await,
-                    self.all.acquire().await,
-                ));
+            if let Some(party) = party() {
+                turn = Some(self.wait(party, took.clamp(TURN_TIME_MIN, GIVEN_WAY_MAX)).await);
                 // The runtime looks at its sockets meanwhile, and runs what needs no turn.
                 tokio::task::yield_now().await;
             } else if took > FREE_STEP_MAX {
@@ -114,15 +128,73 @@ impl Turns {
             let began = Instant::now();
             let step = futures::poll!(&mut work);
             took = began.elapsed();
-            if let Some((in_line, ..)) = &mut turn {
-                in_line.took = took;
+            if let Some(mut turn) = turn {
+                turn.took = Some(took);
             }
-            drop(turn);
             match step {
                 Poll::Ready(output) => return output,
                 // `work` has this task's waker.
                 Poll::Pending => futures::pending!(),
             }
+        }
+    }
+
+    async fn wait(&self, party: Party, cost: Duration) -> Turn<'_> {
+        self.line.send_if_modified(|line| {
+            line.proved += usize::from(!party.0.is_anonymous());
+            false
+        });
+        let counts_for = cost.clamp(TURNS_TIME_MAX / TURNS_MAX as u32, TURNS_TIME_MAX / TURNS_MIN);
+        let (ticket, granted) = self.join(party, cost, counts_for);
+        let turn = Turn { turns: self, party, ticket, counts_for, took: None };
+        futures::future::OptionFuture::from(granted).await;
+        turn
+    }
+
+    /// Returns a ticket, and what to wait for unless the turn is granted at once.
+    fn join(
+        &self,
+        party: Party,
+        cost: Duration,
+        counts_for: Duration,
+    ) -> (u64, Option<oneshot::Receiver<()>>) {
+        let mut state = self.state.lock();
+        state.tickets += 1;
+        let ticket = state.tickets;
+        if state.waiting.is_empty() && state.out < TURNS_TIME_MAX && state.overdraft().is_zero() {
+            state.out += counts_for;
+            return (ticket, None);
+        }
+        let (grant, granted) = oneshot::channel();
+        // Each link or handshake waits once at most, and their numbers are bounded.
+        _ = state.waiting.push(party, Waiter { ticket, counts_for, grant }, cost.as_micros() as usize);
+        self.grant(&mut state);
+        (ticket, Some(granted))
+    }
+
+    fn grant(&self, state: &mut State) {
+        while state.out < TURNS_TIME_MAX && !state.waiting.is_empty() {
+            let has_ration = state.overdraft().is_zero();
+            let Some(next) = state.waiting.pop_among(|tier| has_ration || !tier.is_anonymous()) else {
+                return self.starved.notify_one();
+            };
+            state.out += next.item.counts_for;
+            _ = next.item.grant.send(());
+        }
+    }
+
+    pub fn ration(&self, is_rationed: bool) {
+        let mut state = self.state.lock();
+        state.paid_at = is_rationed.then(|| state.paid_at.unwrap_or_else(Instant::now));
+    }
+
+    /// Grants the turns that waited for the ration. This must run for as long as there may be one.
+    pub async fn keep_to_ration(&self) {
+        loop {
+            self.starved.notified().await;
+            let overdraft = self.state.lock().overdraft();
+            sleep(overdraft).await;
+            self.grant(&mut self.state.lock());
         }
     }
 
@@ -135,24 +207,66 @@ impl Turns {
         let mut line = self.line.subscribe();
         _ = timeout(2 * time, line.wait_for(|line| line.proved == 0 || line.served >= due)).await;
     }
-
-    fn of(&self, party: Party) -> Arc<Semaphore> {
-        self.parties.lock().entry(party).or_insert_with(|| Semaphore::new(PARTY_TURNS_MAX).into()).clone()
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::future::{pending, poll_fn, ready};
+    use std::sync::Arc;
+
+    use proofs::BrokerId;
+    use proofs::caller::Class;
 
     use super::*;
+    use crate::party::ANY_KEY;
+
+    const CALLERS: Party = (Tier::Calling, Group::Network(None), ANY_KEY);
+    const KNOCKING_MEMBER: Party = (Tier::Known(Class::Member), Group::Broker(None), ANY_KEY);
+    const STRANGERS: Party = (Tier::Known(Class::Stranger), Group::Broker(None), ANY_KEY);
+
+    fn enrolled(broker: BrokerId) -> Party {
+        (Tier::Known(Class::Enrolled), Group::Broker(Some(broker)), ANY_KEY)
+    }
+
+    #[tokio::test]
+    async fn strangers_that_have_used_their_ration_wait_for_more_and_a_brokers_link_does_not() {
+        let turns = Turns::default();
+        turns.ration(true);
+        while turns.state.lock().overdraft() < RATION_BURST {
+            turns.state.lock().out += TURN_TIME_MIN;
+            let took = Some(GIVEN_WAY_MAX);
+            drop(Turn { turns: &turns, party: CALLERS, ticket: 0, counts_for: TURN_TIME_MIN, took });
+        }
+        let order = Mutex::new(Vec::new());
+        let serve = async |party| {
+            let step = futures::future::lazy(|_| order.lock().push((party, turns.state.lock().overdraft())));
+            turns.take(|| Some(party), step).await
+        };
+        tokio::select! {
+            _ = futures::future::join(serve(STRANGERS), serve(enrolled(BrokerId(0)))) => {}
+            () = turns.keep_to_ration() => {}
+        }
+        assert_eq!(order.lock()[1], (STRANGERS, Duration::ZERO));
+    }
+
+    #[tokio::test]
+    async fn waits_that_are_given_up_leave_nothing_behind() {
+        let turns = Turns::default();
+        let mut waits = Vec::from_iter((0..100).map(|_| Box::pin(turns.take(|| Some(CALLERS), ready(())))));
+        for wait in &mut waits {
+            assert!(futures::poll!(wait).is_pending());
+        }
+        waits.drain(50..);
+        drop(waits);
+        let state = turns.state.lock();
+        assert_eq!((state.waiting.len(), state.out), (0, Duration::ZERO));
+    }
 
     #[tokio::test]
     async fn a_stranger_is_served_beside_links_that_always_wait_and_links_that_never_do() {
         let turns = Arc::<Turns>::default();
-        let parties =
-            (0..TURNS_MAX as u32).map(|broker| Some(Party::Proved(Caller::Broker(BrokerId(broker)))));
-        for party in parties.chain([None, Some(Party::Strangers)]).flat_map(|party| [party; TURNS_MAX]) {
+        let parties = (0..TURNS_MAX as u32).map(|broker| Some(enrolled(BrokerId(broker))));
+        for party in parties.chain([None, Some(STRANGERS)]).flat_map(|party| [party; TURNS_MAX]) {
             let busy = poll_fn(|cx| {
                 cx.waker().wake_by_ref();
                 Poll::<()>::Pending
@@ -161,7 +275,7 @@ mod tests {
             tokio::spawn(async move { one.take(|| party, pending::<()>()).await });
             tokio::spawn(async move { other.take(|| party, busy).await });
         }
-        let stranger = tokio::spawn(async move { turns.take(|| Some(Party::Strangers), ready(())).await });
+        let stranger = tokio::spawn(async move { turns.take(|| Some(STRANGERS), ready(())).await });
         timeout(Duration::from_secs(60), stranger).await.unwrap().unwrap();
     }
 
@@ -202,11 +316,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_known_peers_long_step_does_not_make_it_wait_for_every_broker_or_link_or_stranger() {
-        let parties: [fn(u32) -> Party; 3] = [
-            |nth| Party::Proved(Caller::Broker(BrokerId(nth))),
-            |_| Party::Proved(Caller::Broker(BrokerId(0))),
-            |_| Party::Strangers,
-        ];
+        let parties: [fn(u32) -> Party; 3] =
+            [|nth| enrolled(BrokerId(nth)), |_| enrolled(BrokerId(0)), |_| STRANGERS];
         for party_of in parties {
             let served = served_before(None, party_of).await;
             assert!(served < 200, "it waited for {served} links");
@@ -217,8 +328,8 @@ mod tests {
     #[tokio::test]
     async fn a_known_peers_long_step_does_not_make_it_wait_for_hundreds_of_anothers_short_steps() {
         let (turns, short_steps) = (Arc::<Turns>::default(), Arc::new(Mutex::new(0)));
-        for _ in 0..4 * PARTY_TURNS_MAX {
-            let (turns, party) = (turns.clone(), Party::Proved(Caller::Broker(BrokerId(0))));
+        for _ in 0..TURNS_MAX {
+            let (turns, party) = (turns.clone(), enrolled(BrokerId(0)));
             let busy = poll_fn(|cx| {
                 cx.waker().wake_by_ref();
                 Poll::<()>::Pending
@@ -246,11 +357,10 @@ mod tests {
         assert!(short_steps < 100, "it waited for {short_steps} short steps");
     }
 
-    /// Nothing tells a member's call from the others before its handshake has ended.
+    /// `tests/sockets.rs` shows that a member's call is given this party.
     #[tokio::test]
-    #[should_panic(expected = "the handshake waited for")]
     async fn a_members_handshake_does_not_wait_for_a_flood_of_calls() {
-        let served = served_before(Some(Party::Newcomers), |_| Party::Newcomers).await;
+        let served = served_before(Some(KNOCKING_MEMBER), |_| CALLERS).await;
         assert!(served < 200, "the handshake waited for {served} calls");
     }
 
@@ -267,9 +377,7 @@ mod tests {
         tokio::spawn(async move { flooders_turns.take(|| None, flood).await });
         let brokers = (0..20 * TURNS_MAX as u32).map(broker_of).map(|broker| {
             let turns = turns.clone();
-            tokio::spawn(async move {
-                turns.take(|| Some(Party::Proved(Caller::Broker(broker))), ready(())).await
-            })
+            tokio::spawn(async move { turns.take(|| Some(enrolled(broker)), ready(())).await })
         });
         futures::future::try_join_all(brokers).await.unwrap();
         let long_steps = *long_steps.lock();

@@ -10,6 +10,7 @@ use futures::{SinkExt, StreamExt};
 use harborline_links::*;
 use iroh_relay::client::{Client, ClientBuilder};
 use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
+use proofs::caller::Class;
 use proofs::{BrokerId, Contact, FederationId, Hash, PeerKey, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
@@ -76,7 +77,7 @@ impl End {
     async fn hear(&mut self, sender: PeerKey) -> Bytes {
         while self.unread.is_empty() {
             match self.event().await {
-                Event::Heard { from, messages } => {
+                Event::Heard { from, messages, .. } => {
                     assert_eq!(from, sender);
                     self.unread.extend(messages);
                 }
@@ -654,9 +655,11 @@ async fn a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a
         assert!(matches!(peer.event().await, Event::Up(_)));
     }
     let (client, others) = ends.split_last().unwrap();
-    peer.links.vouch(&client.key, Some(Caller::Broker(BrokerId(0))));
-    for others_broker in [None; 12].into_iter().chain([Some(Caller::Broker(BrokerId(1)))]) {
-        others.iter().for_each(|other| peer.links.vouch(&other.key, others_broker));
+    peer.links.vouch(&client.key, (Class::Enrolled, Some(BrokerId(0)), client.key));
+    for (class, broker) in
+        [(Class::Stranger, None); 12].into_iter().chain([(Class::Enrolled, Some(BrokerId(1)))])
+    {
+        others.iter().for_each(|other| peer.links.vouch(&other.key, (class, broker, other.key)));
         ends.iter().for_each(|end| end.send(&peer, "hello"));
         let mut order = Vec::new();
         while order.len() < ends.len() {
@@ -696,4 +699,110 @@ async fn callers_that_stall_hold_no_turn_from_a_newcomer() {
         }
         stalled.push((half_a_handshake, stranger));
     }
+}
+
+#[tokio::test]
+async fn credentials_go_first_on_each_connection_and_again_only_when_they_change() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2));
+    for _ in 0..2 {
+        client = client.knowing(&peer);
+        for proof in ["old", "new"] {
+            client.links.set_credentials(vec!["pass".into(), proof.into()]);
+            for expected in [&["pass", proof, "ask"][..], &["ask"]] {
+                client.links.send_with_credentials(&peer.key, Lane::Bulk, "ask".into());
+                for message in expected {
+                    assert_eq!(peer.hear(client.key).await, message);
+                }
+            }
+        }
+        client.links.forget(&peer.key);
+        client.down().await;
+    }
+    client = client.knowing(&peer);
+    client.links.send_with_credentials(&peer.key, Lane::Urgent, "ask".into());
+    assert_eq!(peer.hear(client.key).await, "pass");
+}
+
+/// The proxy passes on the peer's half of the TLS handshake, which is one write, and nothing after that.
+#[tokio::test]
+async fn a_clients_first_message_waits_for_nothing_but_tcp_and_tls() {
+    let (mut peer, client) = (End::start(listening(1)), End::start(config(2)));
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    client
+        .links
+        .learn(Contact { key: peer.key, address: proxy.local_addr().unwrap().to_string().parse().unwrap() });
+    client.links.set_credentials(vec!["pass".into()]);
+    client.links.send_with_credentials(&peer.key, Lane::Urgent, "ask".into());
+    let (mut from_client, mut to_client) = proxy.accept().await.unwrap().0.into_split();
+    let (mut from_peer, mut to_peer) =
+        TcpStream::connect(peer.address.as_ref().unwrap()).await.unwrap().into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_peer).await });
+    let mut flight = [0; 4096];
+    let len = from_peer.read(&mut flight).await.unwrap();
+    to_client.write_all(&flight[..len]).await.unwrap();
+    assert_eq!([peer.hear(client.key).await, peer.hear(client.key).await], ["pass", "ask"]);
+    assert!(!client.links.is_up(&peer.key), "the peer's greeting has not come");
+}
+
+#[tokio::test]
+async fn strangers_and_a_key_with_many_links_displace_only_their_own() {
+    let stolen = (Class::Enrolled, Some(BrokerId(0)), PeerKey([9; 32]));
+    for flood in [None, Some(stolen)] {
+        let mut peer = End::start(Config { strangers_max: 4, ..listening(1) });
+        let ends = Vec::from_iter((2..20).map(|seed| End::start(config(seed)).knowing(&peer)));
+        for (nth, end) in ends.iter().enumerate() {
+            end.send(&peer, "hello");
+            peer.hear(end.key).await;
+            let payer = if nth == 0 { Some((Class::Enrolled, Some(BrokerId(0)), end.key)) } else { flood };
+            payer.inspect(|payer| peer.links.vouch(&end.key, *payer));
+        }
+        assert!(peer.links.is_up(&ends[0].key), "the quiet link was displaced");
+        until(|| peer.links.counters().connections == 4).await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_too_many_links_closes_the_quietest_and_can_make_it_again() {
+    let (mut client, mut peers) = (
+        End::start(Config { strangers_max: 2, ..config(1) }),
+        [2, 3, 4].map(|seed| End::start(listening(seed))),
+    );
+    for number in [0, 1, 0, 2, 0, 1] {
+        let peer = &mut peers[number];
+        client.links.learn(peer.contact());
+        client.send(peer, "ask");
+        peer.hear(client.key).await;
+        peer.send(&client, "answer");
+        client.hear(peer.key).await;
+    }
+    assert_eq!(peers.each_ref().map(|peer| client.links.is_up(&peer.key)), [true, true, false]);
+    assert_eq!(client.links.counters().handshakes, 4);
+}
+
+/// One thread runs every end. Each call of the flood is a real ClientHello, from the member's own IP address.
+#[tokio::test]
+async fn a_members_call_overtakes_a_flood_of_calls() {
+    use std::io::{Read, Write};
+    let (tap, stranger) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), End::start(config(3)));
+    let member = End::start(listening(2));
+    let peer = End::start(listening(1)).knowing(&member);
+    stranger
+        .links
+        .learn(Contact { key: peer.key, address: tap.local_addr().unwrap().to_string().parse().unwrap() });
+    stranger.links.dial(&peer.key);
+    let mut hello = [0; 1024];
+    let len = tap.accept().await.unwrap().0.read(&mut hello).await.unwrap();
+
+    let call = |_| {
+        let mut socket = std::net::TcpStream::connect(peer.address.as_ref().unwrap()).unwrap();
+        socket.write_all(&hello[..len]).and_then(|()| socket.set_nonblocking(true)).unwrap();
+        socket
+    };
+    let (flood, mut member) = (Vec::from_iter((0..400).map(call)), member.knowing(&peer));
+    member.links.dial(&peer.key);
+    assert!(matches!(member.event().await, Event::Up(_)));
+    let ahead = flood.iter().filter(|&(mut socket)| socket.read(&mut [0]).is_ok_and(|len| len > 0)).count();
+    assert!(ahead < flood.len() / 2, "{ahead} calls were answered before the member's");
 }

@@ -1,15 +1,15 @@
 //! What waits for a thread: bounded, most pressing first, and fair among senders.
 //!
-//! Each rank has its own room, so no flood of one kind can push out another. A sender may hold only as much of
-//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it. A
-//! broker's clients share one turn. A sender that has been costly can be made to let the others go first.
+//! Each rank has its own room, so no flood of one kind can push out another. Within a rank, brokers are served in turn,
+//! then a broker's keys, then a key's links. A broker may hold only as much of the room as is still free, so a flood
+//! mostly delays whoever sends it. A link that has been costly can be made to let the others go first.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use links::Caller;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use proofs::PeerKey;
+use proofs::caller::{Caller, Class};
+use proofs::{BrokerId, PeerKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
@@ -57,103 +57,92 @@ struct State<T> {
     is_closed: bool,
 }
 
-/// A broker's clients, its root key, or a sender that has a turn to itself.
-type Party = Result<Caller, PeerKey>;
-
-/// Senders that wait: parties in turn, and each party's senders in turn.
-#[derive(Default)]
-struct Turns {
-    parties: VecDeque<Party>,
-    senders: HashMap<Party, VecDeque<PeerKey>>,
+/// One level of who a message is charged to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    /// A broker's callers of one class, or all callers of that class.
+    Callers(Class, Option<BrokerId>),
+    Key(PeerKey),
 }
 
-impl Turns {
-    fn push(&mut self, party: Party, sender: PeerKey) {
-        let senders = self.senders.entry(party).or_default();
-        self.parties.extend(senders.is_empty().then_some(party));
-        senders.push_back(sender);
-    }
+/// Two parties, of which the second is part of the first, and then the link.
+type Sender = (Party, Party, PeerKey);
+type Queue<T> = fair::Queue<Party, Party, PeerKey, T>;
 
-    fn first(&self) -> Option<&PeerKey> {
-        self.senders.get(self.parties.front()?)?.front()
-    }
-
-    fn pop(&mut self) -> Option<PeerKey> {
-        let party = self.parties.pop_front()?;
-        let senders = self.senders.get_mut(&party)?;
-        let sender = senders.pop_front();
-        if senders.is_empty() {
-            self.senders.remove(&party);
-        } else {
-            self.parties.push_back(party);
+fn sender(caller: Option<Caller>, link: PeerKey) -> Sender {
+    match caller.map(|caller| caller.payer()) {
+        None => (Party::Key(link), Party::Key(link), link),
+        Some((class @ Class::Provisional, broker, _)) => {
+            (Party::Callers(class, None), Party::Callers(class, broker), link)
         }
-        sender
+        Some((class, broker, key)) => (Party::Callers(class, broker), Party::Key(key), link),
     }
-}
-
-struct Sender<T> {
-    party: Party,
-    items: VecDeque<(T, usize)>,
-    bytes: usize,
 }
 
 struct Line<T> {
-    senders: HashMap<PeerKey, Sender<T>>,
-    turns: Turns,
-    /// Until when each sender must give way, and those whose turn has come while it had to.
+    in_turn: Queue<T>,
+    /// Until when each link must give way, and the messages of those whose turn has come while they had to.
     giving_way: HashMap<PeerKey, Instant>,
-    last_turns: VecDeque<PeerKey>,
+    set_aside: Queue<T>,
     /// How often those have been passed over.
     overtakings: usize,
-    bytes: usize,
     len: usize,
     passes: usize,
 }
 
+fn transfer<T>(sender: &Sender, from: &mut Queue<T>, to: &mut Queue<T>) {
+    from.remove(sender).into_iter().for_each(|entry| _ = to.push(entry.sender, entry.item, entry.weight));
+}
+
 impl<T> Line<T> {
-    fn push(&mut self, party: Party, from: PeerKey, item: T, bytes: usize) {
-        let sender = self.senders.entry(from).or_insert_with(|| {
-            self.turns.push(party, from);
-            Sender { party, items: VecDeque::new(), bytes: 0 }
-        });
-        sender.items.push_back((item, bytes));
-        sender.bytes += bytes;
-        self.bytes += bytes;
+    fn push(&mut self, sender: Sender, item: T, bytes: usize) {
+        let is_set_aside = self.set_aside.oldest_of(&sender).is_some();
+        _ = if is_set_aside { &mut self.set_aside } else { &mut self.in_turn }.push(sender, item, bytes);
         self.len += 1;
+    }
+
+    fn has_room(&self, sender: &Sender, bytes: usize, bytes_max: usize) -> bool {
+        let sum = |weight: &dyn Fn(&Queue<T>) -> usize| weight(&self.in_turn) + weight(&self.set_aside);
+        let all = sum(&Queue::weight);
+        // A few long messages can take all that is free, and then a modest sender would be refused for others' flood.
+        let is_assured = || {
+            let share =
+                self.in_turn.share_of(sender, bytes_max).min(self.set_aside.share_of(sender, bytes_max));
+            sum(&|queue| queue.weight_of(sender)) + bytes <= BYTES_ASSURED.max(share / 2)
+                && all.saturating_sub(bytes_max) < SENDERS_MAX * BYTES_ASSURED
+        };
+        sum(&|queue| queue.weight_of_class(&sender.0)) + all < bytes_max || is_assured()
+    }
+
+    fn must_give_way(&self, (.., link): &Sender) -> bool {
+        self.giving_way.get(link).is_some_and(|until| Instant::now() < *until)
     }
 
     /// Sets aside those whose turn has come while they must give way. Says whether anyone else waits.
     fn find_one_in_turn(&mut self) -> bool {
-        while let Some(from) = self.turns.first() {
-            if self.giving_way.get(from).is_none_or(|until| *until <= Instant::now()) {
+        while let Some((sender, _)) = self.in_turn.peek() {
+            if !self.must_give_way(&sender) {
                 return true;
             }
-            self.last_turns.extend(self.turns.pop());
+            transfer(&sender, &mut self.in_turn, &mut self.set_aside);
         }
         false
     }
 
-    fn next_sender(&mut self) -> Option<PeerKey> {
-        if self.overtakings < OVERTAKINGS_MAX && self.find_one_in_turn() {
-            self.overtakings += usize::from(!self.last_turns.is_empty());
-            return self.turns.pop();
-        }
-        self.overtakings = 0;
-        self.last_turns.pop_front()
-    }
-
     fn pop(&mut self) -> Option<T> {
-        let from = self.next_sender()?;
-        let sender = self.senders.get_mut(&from)?;
-        let (item, bytes) = sender.items.pop_front()?;
-        sender.bytes -= bytes;
-        if sender.items.is_empty() {
-            self.senders.remove(&from);
+        let entry = if self.overtakings < OVERTAKINGS_MAX && self.find_one_in_turn() {
+            self.overtakings += usize::from(!self.set_aside.is_empty());
+            self.in_turn.pop()?
         } else {
-            self.turns.push(sender.party, from);
-        }
-        (self.bytes, self.len, self.passes) = (self.bytes - bytes, self.len - 1, 0);
-        Some(item)
+            self.overtakings = 0;
+            let entry = self.set_aside.pop()?;
+            if !self.must_give_way(&entry.sender) {
+                transfer(&entry.sender, &mut self.set_aside, &mut self.in_turn);
+            }
+            entry
+        };
+        (self.len, self.passes) = (self.len - 1, 0);
+        Some(entry.item)
     }
 }
 
@@ -169,8 +158,9 @@ fn first_due<T>(lines: &mut [Line<T>]) -> usize {
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        let (senders, turns, giving_way, last_turns) = Default::default();
-        Self { senders, turns, giving_way, last_turns, overtakings: 0, bytes: 0, len: 0, passes: 0 }
+        // A message that has been queued is never evicted: `has_room` bounds these.
+        let [in_turn, set_aside] = [(); 2].map(|()| Queue::new(usize::MAX).by_item());
+        Self { in_turn, giving_way: HashMap::new(), set_aside, overtakings: 0, len: 0, passes: 0 }
     }
 }
 
@@ -187,7 +177,7 @@ impl<T> Inbox<T> {
         self.offer_for(None, rank, from, item, bytes)
     }
 
-    /// Likewise, but all senders of one `caller` share a turn.
+    /// Likewise, but the message is charged to `caller`'s broker and key.
     pub fn offer_for(
         &self,
         caller: Option<Caller>,
@@ -199,16 +189,11 @@ impl<T> Inbox<T> {
         let mut state = self.state.lock();
         let State { ranks, is_closed } = &mut *state;
         let line = &mut ranks[rank as usize];
-        let held = line.senders.get(&from).map_or(0, |sender| sender.bytes);
-        let (bytes, bytes_max) = (bytes + OVERHEAD_BYTES, BYTES_MAX[rank as usize]);
-        // A few long messages can take all that is free, and then a modest sender would be refused for others' flood.
-        let half_a_share = bytes_max / (line.senders.len() + 1) / 2;
-        let is_assured = held + bytes <= BYTES_ASSURED.max(half_a_share)
-            && line.bytes.saturating_sub(bytes_max) < SENDERS_MAX * BYTES_ASSURED;
-        if *is_closed || !is_assured && held + line.bytes >= bytes_max {
+        let (sender, bytes) = (sender(caller, from), bytes + OVERHEAD_BYTES);
+        if *is_closed || !line.has_room(&sender, bytes, BYTES_MAX[rank as usize]) {
             return Err(item);
         }
-        line.push(caller.ok_or(from), from, item, bytes);
+        line.push(sender, item, bytes);
         self.wake(state, rank);
         Ok(())
     }
@@ -243,7 +228,7 @@ impl<T> Inbox<T> {
         self.drained
             .wait_while(&mut state, |state| !state.is_closed && state.ranks[rank as usize].len >= len_max);
         if !state.is_closed {
-            state.ranks[rank as usize].push(Err(NO_SENDER), NO_SENDER, item, 0);
+            state.ranks[rank as usize].push(sender(None, NO_SENDER), item, 0);
         }
         self.wake(state, rank);
     }
@@ -327,14 +312,12 @@ mod tests {
     #[test]
     fn one_brokers_many_clients_share_a_turn() {
         let inbox = Inbox::default();
-        let offer = |broker, key| {
-            inbox.offer_for(
-                Some(Caller::Broker(proofs::BrokerId(broker))),
-                Rank::Clients,
-                PeerKey([key; 32]),
-                key,
-                0,
-            )
+        let log = fixtures::Log::default();
+        let offer = |broker: u8, key| {
+            let (link, federation) = (PeerKey([key; 32]), log.genesis.id());
+            let pass = proofs::pass::Pass::sign(federation, &fixtures::secret(&format!("b{broker}.0")), link);
+            let caller = Caller::stranger(link).with_pass(federation, &pass).unwrap();
+            inbox.offer_for(caller.as_enrolled(&log.tip.registry), Rank::Clients, link, key, 0)
         };
         [(0, 1), (0, 1), (0, 2), (0, 3), (1, 4), (1, 4)]
             .into_iter()

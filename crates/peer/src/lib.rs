@@ -12,6 +12,7 @@
 
 mod asked;
 mod data;
+mod enrolment;
 mod inbox;
 mod metrics;
 mod peer;

@@ -167,6 +167,7 @@ impl Metrics {
             ("archive_filling_vaults", node.archive.filling.unwrap_or(0) as f64, "Vaults in which this peer has work left."),
             ("connections", links.connections as f64, "Open connections, clients' included."),
             ("handshakes_total", links.handshakes as f64, "Connections made."),
+            ("displaced_calls_total", links.displaced_calls as f64, "Calls hung up on during their handshakes, to make room."),
             ("vote_messages_sent_total", self.sent[Kind::Votes as usize][0].get(), "Votes and certificates sent to others."),
             ("sent_bytes_total", links.sent_bytes as f64, "Bytes sent, before encryption."),
             ("sent_messages_total", links.sent_messages as f64, "Messages sent."),

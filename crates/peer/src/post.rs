@@ -3,19 +3,22 @@
 use std::collections::HashMap;
 use std::mem::{Discriminant, discriminant};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use links::{Caller, Event, Fault, Lane, Links};
+use links::{Event, Fault, Lane, Links};
 use parking_lot::Mutex;
+use proofs::caller::{Caller, Class};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
 use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::asked::Asked;
+use crate::enrolment::{ENROLMENT_ASK, Enrolment};
 use crate::inbox::{Inbox, Rank};
 use crate::metrics::{Kind, Metrics};
 use crate::readers::{Access, Readers};
@@ -27,6 +30,8 @@ const SLOW_DECODES_MAX: [usize; 2] = [1, 3];
 /// Whoever has a keeper make a longer answer gives way to other clients, for a microsecond a byte.
 const CHEAP_ANSWER_BYTES_MAX: usize = 64 << 10;
 pub const HOLD_BACK: Duration = Duration::from_secs(1);
+/// A link is not read while its proof waits for a header. After this long it is told to ask elsewhere.
+const HEADER_WAIT_MAX: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MS: u32 = 500;
 /// The log is told of each kind of fault of each peer no more often than this.
 const WARNING_GAP: Duration = Duration::from_secs(3600);
@@ -46,6 +51,9 @@ pub struct Post {
     asked: Mutex<Asked>,
     warned: Mutex<HashMap<(PeerKey, Discriminant<Fault>), Instant>>,
     slow_decodes: [Arc<Semaphore>; 2],
+    enrolment: Option<Arc<Enrolment>>,
+    /// Ends when this is dropped, or its links are closed.
+    renewal: OnceLock<JoinSet<()>>,
 }
 
 /// A question that needs enrolment, what it takes in memory, and the bytes that it came in.
@@ -61,9 +69,13 @@ impl Post {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|post: &Weak<Self>| {
-            let post = post.clone();
+            let handler = post.clone();
+            let links = Links::start(links, move |event| Self::handle(handler.upgrade(), event));
+            let enrolment = readers.clone().map(|readers| Arc::new(Enrolment::new(links.clone(), readers)));
             Self {
-                links: Links::start(links, move |event| Self::handle(post.upgrade(), event)),
+                links,
+                enrolment,
+                renewal: OnceLock::new(),
                 node: Inbox::default(),
                 keepers: (0..keepers).map(|_| Inbox::default()).collect(),
                 metrics,
@@ -78,10 +90,32 @@ impl Post {
         })
     }
 
+    /// Takes in how far the node has got.
+    pub fn follow(&self, status: &node::Status) {
+        self.is_joining.fetch_and(status.enrolled.is_none(), Ordering::Relaxed);
+        if let Some(readers) = &self.readers {
+            readers.follow(&self.links, &status.tip, &status.pool, &status.registry);
+        }
+    }
+
+    /// Starts to keep a proof of this peer's own enrolment.
+    pub fn keep_enrolment(self: &Arc<Self>) {
+        let Some(enrolment) = self.enrolment.clone() else { return };
+        let (post, links) = (Arc::downgrade(self), self.links.clone());
+        let send = move |to, message| _ = post.upgrade().map(|post| post.send(&[to], message));
+        let renew = async move {
+            tokio::select! {
+                () = links.port_free() => {}
+                () = enrolment.keep_renewing(send) => {}
+            }
+        };
+        self.renewal.get_or_init(|| JoinSet::from_iter([renew]));
+    }
+
     async fn handle(post: Option<Arc<Self>>, event: Event) {
         let Some(post) = post else { return };
         match event {
-            Event::Heard { from, mut messages } => {
+            Event::Heard { from, mut messages, arrived } => {
                 messages.retain(|bytes| {
                     Message::answered_by(bytes).is_none_or(|id| post.asked.lock().settle(from, id))
                 });
@@ -91,16 +125,16 @@ impl Post {
                 }
                 let is_quick = messages.iter().all(|message| message.len() <= QUICK_DECODE_BYTES_MAX);
                 let reads = if is_quick {
-                    post.hear(from, &messages)
+                    post.hear(from, arrived, &messages)
                 } else {
                     let turns = post.slow_decodes[usize::from(post.links.knows(&from))].clone();
                     let (post, turn) = (post.clone(), turns.acquire_owned().await);
-                    let hear = move || (post.hear(from, &messages), turn).0;
+                    let hear = move || (post.hear(from, arrived, &messages), turn).0;
                     tokio::task::spawn_blocking(hear).await.unwrap_or_default()
                 };
-                post.admit(from, reads).await;
+                post.admit(from, arrived, reads).await;
                 // Said anew each time, so that a key that is revoked loses its broker's turns.
-                post.links.vouch(&from, post.caller_of(&from));
+                post.links.vouch(&from, post.caller(from).payer());
             }
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
@@ -108,6 +142,7 @@ impl Post {
                 if !matches!(fault, Fault::Unreachable(_) | Fault::NotAtRelay(_) | Fault::Broken(_)) {
                     post.warn(peer, &fault);
                 }
+                post.enrolment.iter().for_each(|enrolment| enrolment.answered(peer, None));
                 post.has_met_another.fetch_or(fault == Fault::OtherFederation, Ordering::Relaxed);
                 // These rank with that peer's votes, so that a link that flaps can crowd out no one else.
                 let _ = post.node.offer(Rank::Votes, peer, node::Input::LinkDown(peer), 0);
@@ -127,7 +162,7 @@ impl Post {
     }
 
     /// Delivers all but the questions that need enrolment, which it returns.
-    fn hear(&self, from: PeerKey, messages: &[Bytes]) -> Vec<Read> {
+    fn hear(&self, from: PeerKey, arrived: Instant, messages: &[Bytes]) -> Vec<Read> {
         let (is_known, mut reads) = (self.links.knows(&from), Vec::new());
         for bytes in messages {
             let Ok((message, cost)) = Message::decode(bytes) else {
@@ -137,60 +172,80 @@ impl Post {
             if self.is_joining.load(Ordering::Relaxed) && is_proof_of_the_log(&message) {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
-            let message = match &self.readers {
-                Some(readers) => readers.hear(&self.links, from, message),
-                None => Some(message),
-            };
-            match message {
-                Some(Message::Ask { ref question, .. }) if question.needs_enrolment() => {
-                    reads.extend(message.map(|read| (read, cost, bytes.clone())))
+            match self.take_credentials(from, message) {
+                Some(read) if matches!(&read, Message::Ask { question, .. } if question.needs_enrolment()) => {
+                    reads.push((read, cost, bytes.clone()))
                 }
-                Some(message) => self.deliver(from, is_known, message, cost),
+                Some(message) => self.deliver(self.caller(from), arrived, is_known, message, cost),
                 None => {}
             }
         }
         reads
     }
 
-    /// Delivers `reads` if their link may read, and otherwise says why not.
-    async fn admit(self: &Arc<Self>, from: PeerKey, mut reads: Vec<Read>) {
-        let readers = self.readers.as_ref().filter(|_| !reads.is_empty());
-        let access = || readers.map_or(Access::Granted, |readers| readers.access(self, from));
-        let access = match access() {
-            Access::Pending(lookup) => {
-                // A link is charged only for the bytes, so nothing more may be held while it waits.
-                let encoded = Vec::from_iter(reads.iter().map(|(.., bytes)| bytes.clone()));
-                drop(reads);
-                lookup.wait().await;
-                reads = self.hear(from, &encoded);
-                access()
+    /// Takes `message` if it is about who a link is or who this peer is, and otherwise hands it back.
+    fn take_credentials(&self, from: PeerKey, message: Message) -> Option<Message> {
+        let (Some(readers), Some(enrolment)) = (&self.readers, &self.enrolment) else { return Some(message) };
+        match message {
+            Message::Pass(pass) => readers.show_pass(&self.links, from, &pass),
+            Message::Invitation(invitation) => readers.show_invitation(&self.links, from, *invitation),
+            Message::Enrolment(proof) => readers.show_proof(&self.links, from, &proof),
+            Message::FollowEnrolment if readers.caller(from).key() == self.links.key() => {
+                enrolment.subscribe(from)
             }
-            settled => settled,
-        };
+            Message::Answer { id: ENROLMENT_ASK, answer, .. } => enrolment.answered(from, Some(answer)),
+            Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } => {
+                enrolment.refused();
+                return Some(message);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Delivers `reads` if their link may read, and otherwise says why not.
+    async fn admit(&self, from: PeerKey, arrived: Instant, mut reads: Vec<Read>) {
+        let readers = self.readers.as_ref().filter(|_| !reads.is_empty());
+        let (mut caller, mut access) =
+            readers.map_or((Caller::stranger(from), Access::Granted), |readers| readers.access(from));
+        if let (Some(readers), &Access::Pending(height)) = (readers, &access) {
+            // A link is charged only for the bytes, so nothing more may be held while it waits.
+            let encoded = Vec::from_iter(reads.into_iter().map(|(.., bytes)| bytes));
+            // An idle peer has probably been fed that header, and not yet checked it.
+            _ = self.node.offer_for(Some(caller), Rank::Strangers, from, node::Input::Open, 0);
+            _ = tokio::time::timeout(HEADER_WAIT_MAX, readers.reach(height)).await;
+            reads = self.hear(from, arrived, &encoded);
+            (caller, access) = readers.access(from);
+        }
         let refusal = match access {
             Access::Granted => None,
             Access::Refused(why) => Some(why),
-            Access::Pending(_) => Some(Cannot::Busy),
+            Access::Pending(_) => Some(readers.map_or(Cannot::Busy, |readers| Cannot::Behind(readers.tip()))),
         };
         for (read, cost, _) in reads {
             if let (Some(why), Message::Ask { id, .. }) = (refusal, &read) {
                 self.metrics.refused_reads.add(1);
                 self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
             } else {
-                self.deliver(from, self.links.knows(&from), read, cost);
+                self.deliver(caller, arrived, self.links.knows(&from), read, cost);
             }
         }
     }
 
-    fn caller_of(&self, link: &PeerKey) -> Option<Caller> {
-        self.readers.as_ref()?.caller_of(link)
+    fn caller(&self, link: PeerKey) -> Caller {
+        self.readers.as_ref().map_or(Caller::stranger(link), |readers| readers.caller(link))
     }
 
     /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
-    fn deliver(&self, from: PeerKey, is_known: bool, message: Message, bytes: usize) {
-        let rank = if is_known { rank(&message) } else { Rank::Clients };
-        let caller = (rank == Rank::Clients).then(|| self.caller_of(&from)).flatten();
-        let rank = if is_known || caller.is_some() { rank } else { Rank::Strangers };
+    fn deliver(&self, caller: Caller, _arrived: Instant, is_known: bool, message: Message, bytes: usize) {
+        let (from, is_enrolled) = (caller.link(), caller.class() <= Class::Enrolled);
+        let rank = match (is_known, is_enrolled) {
+            (true, _) => rank(&message),
+            (false, true) => Rank::Clients,
+            (false, false) => Rank::Strangers,
+        };
+        // Otherwise the link is in the address book, and has a turn and room to itself.
+        let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
                 if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
@@ -247,7 +302,7 @@ impl Post {
         }
         if to.contains(&own) {
             let bytes = codec::encoded_len(&message);
-            self.deliver(own, true, message, bytes);
+            self.deliver(self.caller(own), Instant::now(), true, message, bytes);
         }
     }
 }
@@ -341,7 +396,7 @@ mod tests {
         let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
         Post::handle(
             Some(peer.clone()),
-            Event::Heard { from: PeerKey([2; 32]), messages: vec![read.into()] },
+            Event::Heard { from: PeerKey([2; 32]), messages: vec![read.into()], arrived: Instant::now() },
         )
         .await;
         let waiting = |rank| peer.node.len(rank) + peer.keepers[0].len(rank);

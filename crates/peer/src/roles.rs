@@ -114,9 +114,13 @@ impl Roles {
             ..links::Config::new(config.secret.clone(), genesis.id())
         };
         let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());
-        let readers = Some(Readers::new(stored.clone(), &status, config.answers_strangers).into());
+        let readers =
+            Readers::new(stored.clone(), status.tip.clone(), status.pool.clone(), config.answers_strangers);
+        let post = Post::new(links, genesis.federation(), count, Some(readers.into()), metrics);
+        post.follow(&status);
+        post.keep_enrolment();
         let roles = Self {
-            post: Post::new(links, genesis.federation(), count, readers, metrics),
+            post,
             stored,
             status: Mutex::new(status),
             serving: (0..count).map(|_| AtomicBool::new(false)).collect(),
@@ -219,10 +223,7 @@ impl Roles {
                 }
                 if has_news || now.tick.since(published) >= STATUS_PERIOD {
                     let status = node.status();
-                    self.post.is_joining.fetch_and(status.enrolled.is_none(), Ordering::Relaxed);
-                    if let Some(readers) = &self.post.readers {
-                        readers.follow(&self.post.links, &status);
-                    }
+                    self.post.follow(&status);
                     (*self.status.lock(), published) = (status, now.tick);
                 }
             });
@@ -290,6 +291,9 @@ impl Roles {
                 Urgency::Archive => self.archive_jobs.put(Rank::Bulk, job),
             },
             Effect::Keeper(input) => {
+                if let (keeper::Input::Certified(header), Some(readers)) = (&input, &self.post.readers) {
+                    readers.certified(header);
+                }
                 self.post
                     .keepers
                     .iter()

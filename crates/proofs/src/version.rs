@@ -68,7 +68,7 @@ pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)]
 /// That of release 7089d78. [`crate::legacy`] reads it, only to check an export.
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
-pub const LINKS: RangeInclusive<u16> = 9..=9;
+pub const LINKS: RangeInclusive<u16> = 10..=10;
 /// A peer's write-ahead journal.
 pub const JOURNAL: u16 = 3;
 /// A keeper's stored rows.

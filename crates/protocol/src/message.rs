@@ -16,7 +16,7 @@ use proofs::outcome::{OutcomeProof, Search};
 use proofs::pass::Pass;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Excerpt, Topic};
+use proofs::registry::{EnrolmentProof, Excerpt, Invitation, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
@@ -71,8 +71,14 @@ pub enum Message {
     /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
     Restore(Shard, archive::Bookmark),
     Parcel(archive::Parcel),
-    /// From a client, before its first question on a link that needs enrolment.
+    /// From a client, first on each link. This and the next two are a link's credentials.
     Pass(Pass),
+    /// From a client that is joining, with a pass by the invitation's key.
+    Invitation(Box<(Invitation, Pass)>),
+    /// A recent proof for the key that the link speaks for.
+    Enrolment(Box<EnrolmentProof>),
+    /// From a gateway to its own peer, which then sends it each new [`Self::Enrolment`] of the key that they share.
+    FollowEnrolment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

@@ -306,7 +306,7 @@ async fn fetch<T>(
         let reply = async {
             loop {
                 match events.recv().await? {
-                    Event::Heard { from, messages } if from == contact.key => {
+                    Event::Heard { from, messages, .. } if from == contact.key => {
                         return codec::decode(messages.first()?).ok();
                     }
                     Event::Down(key, _) if key == contact.key => return None,

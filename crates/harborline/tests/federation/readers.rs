@@ -9,6 +9,7 @@ use proofs::bundle::Bundle;
 use proofs::codec::{self, List};
 use proofs::pass::Pass;
 use proofs::read::Watched;
+use proofs::registry::Topic;
 use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
 use protocol::keeper::{self, At};
 use protocol::message::{Answer, AskId, Cannot, Message, Question};
@@ -64,6 +65,18 @@ impl Asker {
 
 pub fn anyone() -> SecretKey {
     SecretKey::from_seed(rand::random())
+}
+
+/// A proof that `key` is enrolled, which a member gives to anyone.
+pub fn enrolment(genesis: &Genesis, member: &Contact, key: &SecretKey) -> Message {
+    let (asker, question) =
+        (Asker::new(genesis, member, anyone()), Question::Registry(Topic::Peer(key.peer_key())));
+    match codec::decode(&eventually("the member has a registry", || asker.answer(&question).ok())).unwrap() {
+        Message::Answer { answer: Answer::Registry(height, excerpt), .. } => {
+            Message::Enrolment(excerpt.into_enrolment_proof(height).into())
+        }
+        other => panic!("{other:?}"),
+    }
 }
 
 fn identity(federation: &Federation, name: &str) -> SecretKey {
@@ -149,10 +162,13 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
         let link = || Asker::new(&genesis, &contact(&federation, name), anyone());
         let (own, stranger, self_made, thief) = (link(), link(), link(), link());
         let pass = Pass::sign(genesis.id(), &ann, own.links.key());
+        let proof = enrolment(&genesis, &contact(&federation, "p0"), &ann);
         own.send(&Message::Pass(pass));
+        own.send(&proof);
         eventually("an enrolled key reads the load", || (own.ask(read) == Ok(true)).then_some(()));
         self_made.send(&Message::Pass(Pass::sign(genesis.id(), &anyone(), self_made.links.key())));
         thief.send(&Message::Pass(pass));
+        [&stranger, &self_made, &thief].iter().for_each(|asker| asker.send(&proof));
         for (asker, question) in [&stranger, &self_made, &thief]
             .iter()
             .flat_map(|asker| questions.iter().map(move |each| (asker, each)))
@@ -194,12 +210,92 @@ fn a_revoked_key_stops_reading_outside_the_pool_within_128_blocks_however_long_a
     let _inside = runtime.enter();
     let link = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
     link.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), link.links.key())));
+    let proof = enrolment(&genesis, &contact(&federation, "p0"), &identity(&federation, "ann"));
+    link.send(&proof);
     eventually("an enrolled key reads the load", || (link.ask(&read) == Ok(true)).then_some(()));
 
     federation.until_it_waits("revoke ann");
     let last = federation.peers[0].height() + 128 + 8;
     while federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap() <= last {}
     assert_ne!(link.ask(&read), Ok(true), "it still reads");
+
+    let new = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
+    new.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), new.links.key())));
+    for link in [link, new] {
+        link.send(&proof);
+        assert_eq!(link.ask(&read), Err(Cannot::NotEnrolled));
+    }
+}
+
+/// The proof that is read with is the second that the peer sends, and no member is left to ask about it.
+#[test]
+fn a_peer_sends_its_gateway_each_new_proof_and_a_keeper_asks_no_one_about_it() {
+    let federation = Federation::start("--epoch-blocks 1000 --shards 2");
+    let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
+    let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let (runtime, read) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)).remove(0));
+    let _inside = runtime.enter();
+    let as_ann = |name| {
+        let link = Asker::new(&genesis, &contact(&federation, name), anyone());
+        link.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), link.links.key())));
+        link
+    };
+    let gateway = as_ann("ann");
+    gateway.send(&Message::FollowEnrolment);
+    let [first, second] = [(); 2].map(|()| {
+        let sent = eventually("a proof comes", || {
+            federation.peers[0].put(json!({"dock/busy": "yes"}));
+            gateway.heard.try_recv().ok()
+        });
+        let Message::Enrolment(proof) = codec::decode(&sent).unwrap() else { panic!("that is no proof") };
+        proof
+    });
+    assert!(first.height < second.height && federation.peers[0].height() < first.height.0 + 96);
+    let stranger = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
+    eventually("the keeper has that header", || stranger.answer(&Question::Header(second.height)).ok());
+    federation.peers.iter().for_each(|peer| peer.kill());
+
+    let link = as_ann("kiosk");
+    link.send(&Message::Enrolment(second));
+    assert_eq!(link.ask(&read), Ok(true));
+}
+
+/// Every read is diverted from the members, which need no proof.
+#[test]
+fn a_client_without_a_peer_of_its_own_renews_its_proof_whether_it_is_busy_or_was_idle() {
+    struct OnlyFrom(proofs::PeerKey, std::sync::Arc<dyn client::Transport>);
+    impl client::Transport for OnlyFrom {
+        fn send(&self, to: &Contact, message: Message) {
+            if to.key == self.0 || !matches!(message, Message::Ask { question: Question::Keeper(_), .. }) {
+                self.1.send(to, message);
+            }
+        }
+
+        fn time(&self) -> proofs::Time {
+            self.1.time()
+        }
+    }
+    let federation = Federation::start("--peers 1 --epoch-blocks 1000 --shards 2");
+    let (_kiosk, keeper) = (federation.join("kiosk", "--kiosk"), contact(&federation, "kiosk").key);
+    let booked = federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap();
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let (_inside, reader) = (runtime.enter(), Some(identity(&federation, "p0")));
+    let config = client::Config { reader, patience: PATIENCE, ..client::Config::new(genesis.into()) };
+    let [busy, idle] = [(); 2]
+        .map(|()| client::Client::connect_through(config.clone(), |real| OnlyFrom(keeper, real)).unwrap());
+    let read = |client: &client::Client, height| {
+        let read = runtime.block_on(client.get(&[SLOT.parse().unwrap()], Height(height))).unwrap();
+        assert_eq!(read.rows[0].value(), LOAD.parse().ok().as_ref());
+    };
+    let mut height = booked;
+    read(&idle, height);
+    while height < booked + 128 {
+        height = federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap();
+        read(&busy, height);
+    }
+    read(&idle, booked);
 }
 
 #[test]

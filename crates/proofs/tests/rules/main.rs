@@ -2,6 +2,7 @@
 
 mod archive;
 mod batches;
+mod callers;
 mod certificates;
 mod claims;
 mod custody;

@@ -345,7 +345,7 @@ impl Roles {
             }
             Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
             // The peer that runs this node decides who may ask.
-            Message::Pass(_) => {}
+            Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
             Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
             }
         }

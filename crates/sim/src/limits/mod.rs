@@ -5,7 +5,7 @@
 //! millisecond at a time, and shares its cores equally among the threads of its peers that have work.
 
 mod costs;
-mod fair;
+mod interface;
 mod threads;
 
 use std::collections::{BTreeMap, HashMap};
@@ -19,7 +19,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Price};
-use self::fair::Line;
+use self::interface::Line;
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::host::Chore;
 use crate::network::{Network, Place};
@@ -31,6 +31,13 @@ const SLICE_US: u64 = 250;
 const BOOKING_BYTES: usize = 340;
 /// A link drops what is sent while a lane holds this much.
 const LANE_BYTES_MAX: u64 = 16 << 20;
+
+/// Serves its senders in turn, and each sender's items in order.
+type Senders<K, T> = fair::Queue<(), (), K, T>;
+
+fn senders<K: Copy + Ord, T>() -> Senders<K, T> {
+    fair::Queue::new(usize::MAX).by_item()
+}
 
 /// The machines that the peers run on. Clients' machines have a site, and no limits.
 #[derive(Clone, Copy, Debug, clap::Args)]

@@ -3,9 +3,8 @@
 use protocol::effect::{Job, Urgency};
 use protocol::message::Message;
 
-use super::Packet;
 use super::costs::Costs;
-use super::fair::Fair;
+use super::{Packet, Senders, senders};
 use crate::host::Chore;
 use crate::network::Place;
 use crate::world::Event;
@@ -50,9 +49,8 @@ pub enum Task {
 }
 
 /// One rank of a queue: tasks with their microseconds, by sender, and how often the rank has been passed over.
-type Rank = (Fair<Place, (u64, Task)>, usize);
+type Rank = (Senders<Place, (u64, Task)>, usize);
 
-#[derive(Default)]
 pub struct Threads {
     queues: [[Rank; RANKS]; 6],
     /// What each thread is doing, and the microseconds that are left of it.
@@ -70,6 +68,13 @@ pub fn rank(message: &Message) -> usize {
     }
 }
 
+impl Default for Threads {
+    fn default() -> Self {
+        let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
+        Self { queues, running: Default::default(), tasks: 0 }
+    }
+}
+
 impl Threads {
     pub fn is_idle(&self) -> bool {
         self.tasks == 0
@@ -77,7 +82,7 @@ impl Threads {
 
     pub fn push(&mut self, (queue, rank): (Queue, usize), sender: Place, us: u64, task: Task) {
         self.tasks += 1;
-        self.queues[queue as usize][rank].0.push(sender, (us, task));
+        _ = self.queues[queue as usize][rank].0.push(((), (), sender), (us, task), 1);
     }
 
     /// Queues the sending or the receiving of a packet.
@@ -87,7 +92,11 @@ impl Threads {
             Queue::Send => (packet.to.0, price.send_us, Task::Send(packet)),
             _ => (packet.from.0, price.receive_us, Task::Receive(packet)),
         };
-        let call_us = if self.queues[queue as usize][lane].0.has(other) { 0 } else { price.call_us };
+        let call_us = if self.queues[queue as usize][lane].0.weight_of(&((), (), other)) > 0 {
+            0
+        } else {
+            price.call_us
+        };
         self.push((queue, lane), other, call_us + us, task);
     }
 
@@ -118,7 +127,7 @@ impl Threads {
         let waiting = ranks.iter_mut().filter(|(tasks, _)| !tasks.is_empty());
         let (tasks, passes) = waiting.min_by_key(|(_, passes)| *passes <= PASSES_MAX)?;
         *passes = 0;
-        tasks.serve(|_| true)
+        tasks.pop().map(|entry| entry.item)
     }
 
     /// Runs one thread for up to `slice_us`, and returns how long it had work for.

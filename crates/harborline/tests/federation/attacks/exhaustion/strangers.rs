@@ -113,7 +113,7 @@ fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
 #[test]
 fn strangers_who_keep_making_links_and_passes_do_not_keep_a_new_reader_from_a_keeper() {
     let refusals = read_amid_strangers(true);
-    fixtures::may_fail(refusals <= 3, format!("a reader was first refused {refusals} times"));
+    assert!(refusals <= 3, "a reader was first refused {refusals} times");
 }
 
 /// The most times that any of five readers is refused before it is answered.
@@ -148,7 +148,11 @@ fn read_amid_strangers(are_fresh: bool) -> usize {
         });
         thread::sleep(Duration::from_secs(5));
         let refusals = |broker| {
+            let _inside = siege.runtime.enter();
+            let proof =
+                crate::readers::enrolment(&siege.genesis, &siege.contact("p0"), &siege.writer(broker));
             let reader = with_pass(&siege.writer(broker));
+            reader.send(0, &proof);
             let is_refused = |_: &usize| {
                 thread::sleep(Duration::from_millis(100));
                 reader.send(0, &ask);

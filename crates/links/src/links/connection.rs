@@ -17,9 +17,10 @@ use proofs::PeerKey;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::Shared;
 use crate::frame::{Incoming, Outgoing, PROBE};
-use crate::links::Shared;
 use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+use crate::stream::{Stream, in_time};
 use crate::table::Line;
 use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
 
@@ -32,32 +33,29 @@ const SHORT_WRITE_BYTES: usize = 16 << 10;
 /// Enough to be greeted, and to ask a question or two and show who is calling.
 const NEWCOMER_TURNS: usize = 8;
 
-/// Whatever has proved who is at its other end. Closing it must read there as an end, and losing it as an error.
-pub type Stream = Box<dyn Duplex>;
-
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
-
 pub struct Connection {
     shared: Arc<Shared>,
     key: PeerKey,
     line: Arc<Line>,
     used: Mutex<Instant>,
+    /// When its task last woke, and began to wait for a turn.
+    woke: Mutex<std::time::Instant>,
 }
 
 impl Connection {
-    pub fn attach(shared: Arc<Shared>, key: PeerKey, line: Arc<Line>) -> Self {
+    pub(super) fn attach(shared: Arc<Shared>, key: PeerKey, line: Arc<Line>) -> Self {
         shared.table.lock().attach(key, &line);
-        Self { shared, key, line, used: Mutex::new(Instant::now()) }
+        Self {
+            shared,
+            key,
+            line,
+            used: Mutex::new(Instant::now()),
+            woke: Mutex::new(std::time::Instant::now()),
+        }
     }
 
-    pub async fn run(self, mut stream: Stream) {
+    pub async fn run(self, stream: Stream) {
         let carry = Box::pin(async {
-            // The dialler attaches on hearing this, so this end has always attached first.
-            if !self.line.dialled {
-                self.shared.greeting.say(&mut stream).await?;
-            }
             let (reader, writer) = tokio::io::split(stream);
             let (mut read, mut write) = (pin!(self.read(reader)), pin!(self.write(writer)));
             tokio::select! {
@@ -76,7 +74,8 @@ impl Connection {
         let mut turns = 0usize;
         let party = || {
             turns = turns.saturating_add(1);
-            self.shared.table.lock().party_of(&self.key, turns <= NEWCOMER_TURNS)
+            *self.woke.lock() = std::time::Instant::now();
+            self.shared.table.lock().party_of(&self.key, (turns <= NEWCOMER_TURNS).then_some(self.line.from))
         };
         // A link that is cut gives back its memory and its socket without waiting for a turn.
         let ended = tokio::select! {
@@ -111,6 +110,9 @@ impl Connection {
         let mut outgoing = Outgoing::default();
         let mut charges: [Vec<Charge>; LANES] = Default::default();
         let mut written_bytes = 0;
+        // A peer that dials attaches on hearing the callee's greeting, so the callee has always attached first.
+        let mut greeting =
+            (!self.line.dialled || !self.line.is_greeted()).then(|| self.shared.greeting.bytes());
         loop {
             let current = self.refill(&mut outgoing, &mut charges, written_bytes);
             let mut write = outgoing.next_write();
@@ -118,6 +120,9 @@ impl Connection {
                 write.extend(PROBE);
             }
             written_bytes = write.len();
+            if let Some(greeting) = greeting.take() {
+                write.splice(..0, greeting);
+            }
             if write.is_empty() && current {
                 self.line.wake.notified().await;
                 continue;
@@ -150,6 +155,8 @@ impl Connection {
     ) -> bool {
         let mut table = self.shared.table.lock();
         table.counters.sent_bytes += written_bytes as u64;
+        let is_between_messages = outgoing.lane(Lane::Urgent).is_empty();
+        let credentials = is_between_messages.then(|| table.credentials_due(&self.key, &self.line)).flatten();
         let Some(queues) = table.queues(&self.key, &self.line) else { return false };
         let mut taken = 0;
         for lane in Lane::ALL {
@@ -159,6 +166,10 @@ impl Connection {
                 taken += hand.len();
             }
         }
+        for message in credentials.into_iter().flatten().rev() {
+            outgoing.lane(Lane::Urgent).push_front(message);
+            taken += 1;
+        }
         table.counters.sent_messages += taken as u64;
         let charged = charges.iter().flatten().map(Charge::bytes).sum();
         note(&self.line.unwritten, charged, taken > 0);
@@ -167,6 +178,10 @@ impl Connection {
 
     /// Reads until the other end says goodbye.
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<(), Fault> {
+        if !self.line.is_greeted() {
+            in_time(self.shared.greeting.expect(&mut reader)).await?;
+            self.shared.table.lock().greeted(self.key, &self.line);
+        }
         let mut incoming = Incoming::default();
         let (mut is_known, mut charge, mut deadline) = (false, Charge::default(), None);
         loop {
@@ -191,12 +206,12 @@ impl Connection {
             self.shared.table.lock().heard(&self.key, bytes, messages.len());
             // A stranger cannot keep its memory by sending a byte now and then.
             let progressed = is_known || !messages.is_empty();
-            let (arrived, held) = (std::time::Instant::now(), incoming.unfinished_bytes());
+            let (arrived, held) = (*self.woke.lock(), incoming.unfinished_bytes());
             let since = incoming.unfinished_since(arrived).unwrap_or(arrived);
             if !messages.is_empty() {
                 let whole: usize = messages.iter().map(|message| message.len() + OVERHEAD_BYTES).sum();
                 self.hold(&mut charge, since, held + whole)?;
-                (self.shared.handler)(Event::Heard { from: self.key, messages }).await;
+                (self.shared.handler)(Event::Heard { from: self.key, messages, arrived }).await;
             }
             if let Some(ended) = ended {
                 return ended;

@@ -1,0 +1,49 @@
+//! The settings of one key's links.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use proofs::{Address, FederationId, SecretKey};
+
+use crate::{Listener, STRANGER_MESSAGE_BYTES_MAX};
+
+pub struct Config {
+    pub secret: SecretKey,
+    pub federation: FederationId,
+    /// A client has none: its replies come back over the connections that it opens.
+    pub listener: Option<Listener>,
+    /// What others are told to dial. If that names relays, it waits for calls there.
+    pub address: Option<Address>,
+    /// Whether its listener also relays for peers behind NAT, who must name it by that address.
+    pub relay: bool,
+    /// How many keys outside the address book may be connected, if the limit on files allows. One more displaces the
+    /// quietest link of whoever has most. A client, which no one can call, keeps no more links than this in all.
+    pub strangers_max: usize,
+    /// The most that a message may hold from a stranger who has been [introduced](Links::introduce).
+    pub introduced_bytes_max: usize,
+    /// How long a link rests after a short write, so that a busy sender's messages share the next.
+    pub rest: Duration,
+    /// The most to send, over all connections together.
+    pub sent_bytes_per_s: Option<NonZero<u64>>,
+}
+
+impl Config {
+    pub fn new(secret: SecretKey, federation: FederationId) -> Self {
+        Self {
+            secret,
+            federation,
+            listener: None,
+            address: None,
+            relay: false,
+            strangers_max: 4096,
+            introduced_bytes_max: STRANGER_MESSAGE_BYTES_MAX,
+            rest: Duration::ZERO,
+            sent_bytes_per_s: None,
+        }
+    }
+
+    /// Whether no one can call this key.
+    pub(crate) fn is_client(&self) -> bool {
+        self.listener.is_none() && self.address.is_none()
+    }
+}

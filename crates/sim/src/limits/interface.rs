@@ -1,0 +1,68 @@
+//! A machine's network interface.
+
+use super::{Senders, senders};
+
+/// What one connection sends before the next has its turn.
+const TURN_BYTES: u64 = 16 << 10;
+
+/// One direction of a machine's network interface. Connections share it equally. As on a real link, the urgent lane
+/// goes first, but takes only half while bulk is waiting.
+pub struct Line<K, T> {
+    /// Urgent and then bulk. Each item has the bytes that it has left to send.
+    lanes: [Senders<K, (u64, T)>; 2],
+}
+
+impl<K: Copy + Ord, T> Default for Line<K, T> {
+    fn default() -> Self {
+        Self { lanes: [senders(), senders()] }
+    }
+}
+
+impl<K: Copy + Ord, T> Line<K, T> {
+    pub fn push(&mut self, connection: K, is_bulk: bool, bytes: u64, item: T) {
+        _ = self.lanes[usize::from(is_bulk)].push(((), (), connection), (bytes, item), 0);
+    }
+
+    /// Carries this many bytes, and returns the items whose last byte was among them.
+    pub fn carry(&mut self, mut room: u64) -> Vec<T> {
+        let mut carried = Vec::new();
+        for (lane, reserved) in [(0, room / 2), (1, 0), (0, 0)] {
+            while room > reserved
+                && let Some(fair::Entry { sender, item: (left, item), .. }) = self.lanes[lane].pop()
+            {
+                let bytes = left.min(TURN_BYTES).min(room - reserved);
+                room -= bytes;
+                if bytes == left {
+                    carried.push(item);
+                } else {
+                    _ = self.lanes[lane].push_front(sender, (left - bytes, item), 0);
+                }
+            }
+        }
+        carried
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vote_overtakes_bulk_and_each_lane_keeps_its_order() {
+        let mut line = Line::default();
+        for (is_bulk, bytes, name) in [(true, 150_000, "long"), (true, 10, "short"), (false, 200, "vote")] {
+            line.push(0, is_bulk, bytes, name);
+        }
+        assert_eq!([line.carry(100_000), line.carry(100_000)], [vec!["vote"], vec!["long", "short"]]);
+    }
+
+    #[test]
+    fn neither_a_lane_nor_a_connection_can_starve_another() {
+        let mut line = Line::default();
+        (0..1000).for_each(|_| line.push(0, false, 1000, "flood"));
+        line.push(1, false, 1000, "vote");
+        line.push(1, true, 50_000, "bulk");
+        let carried = line.carry(100_000);
+        assert_eq!((carried[1], carried[50], carried.len()), ("vote", "bulk", 51));
+    }
+}
