@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use proofs::pass::Pass;
 use proofs::registry::{EnrolmentClaim, EnrolmentProof, Invitation, Topic};
 use proofs::{Contact, FederationId, Height, PeerKey, SecretKey, codec};
-use protocol::message::{Cannot, Message};
+use protocol::wire::{Cannot, Message};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -12,7 +12,7 @@ use links::{Lane, Links};
 use parking_lot::Mutex;
 use proofs::registry::{EnrolmentClaim, EnrolmentProof, Topic};
 use proofs::{Height, PeerKey, codec};
-use protocol::message::{Answer, AskId, Message, Question};
+use protocol::wire::{Answer, AskId, Message, Question};
 use rand::seq::IteratorRandom;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use proofs::caller::{Caller, Class};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
-use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
-use protocol::{keeper, node};
+use protocol::wire::{Answer, Cannot, Message, Question, TurnedBack};
+use protocol::{keeper, node, wire};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -248,8 +248,9 @@ impl Post {
         let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
-                if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
-                    message
+                if let Message::Ask {
+                    question: Question::Keeper(wire::keeper::Question::Chunk { .. }), ..
+                } = message
                 {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
@@ -347,9 +348,9 @@ fn too_busy_for(message: Message, federation: FederationId) -> Option<Message> {
 #[cfg(test)]
 mod tests {
     use links::{Config, Listener};
-    use proofs::genesis::Settings;
+    use proofs::settings::Settings;
     use proofs::{Contact, Hash, Height, SecretKey};
-    use protocol::message::AskId;
+    use protocol::wire::AskId;
 
     use super::*;
 

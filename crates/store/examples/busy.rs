@@ -10,16 +10,18 @@ use harborline_store::rows::RowFile;
 use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
-use proofs::genesis::{Founding, Settings};
+use proofs::genesis::Founding;
 use proofs::read::KnownRuns;
 use proofs::row::Row;
 use proofs::run::Run;
+use proofs::settings::Settings;
 use proofs::{
     CertifiedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, SealedHeader, Shard, Shards, Time,
 };
-use protocol::keeper::{self, At, Effect, Input, Keeper, Lane, import, in_order};
-use protocol::message::{Answer, AskId, Message, Question, SeatMessage};
-use protocol::time::{Now, Tick, ms};
+use protocol::keeper::{Effect, Input, Keeper, Lane, import, in_order};
+use protocol::runtime::{Now, Tick, ms};
+use protocol::wire::keeper::At;
+use protocol::wire::{Answer, AskId, Message, Question, SeatMessage, keeper};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value as Json;
 

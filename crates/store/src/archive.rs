@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use proofs::bundle::Bundle;
 use proofs::codec::{decode, encode};
+use proofs::registry::Bundle;
 use proofs::{Epoch, FederationId, Height, Shard};
-use protocol::archive::{Disk, Page, Volume};
+use protocol::storage::archive::{Disk, Page, Volume};
 
 use crate::Files;
 use crate::checksum::{seal, unseal};

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use proofs::codec::decode;
-use proofs::committee::Seats;
+use proofs::seats::Seats;
 
-use super::Pieces;
-use super::disk::{Disk, Page, Volume, gleaned};
+use super::disk::gleaned;
+use crate::storage::archive::{Disk, Page, Pieces, Volume};
 
 /// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no gleaned ones, since
 /// a stripe has a blank for a block that was given up as lost. An item with none has its header alone.
@@ -70,9 +70,10 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use fixtures::{found, settings};
-    use proofs::bundle::{BLANK, Bundle};
+    use proofs::bundle::BLANK;
     use proofs::codec::encode;
     use proofs::pieces::Coded;
+    use proofs::registry::Bundle;
     use proofs::{CertifiedHeader, Height, Shard};
 
     use super::*;

@@ -1,14 +1,13 @@
 //! The last blocks from before a recovery. Their committees are gone, so each peer was given all of each.
 
 use proofs::body::Body;
-use proofs::certificate::BlockId;
 use proofs::outcome::Searched;
 use proofs::pieces::{Gathered, Share};
-use proofs::succession::Handed;
+use proofs::registry::Handed;
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
+use proofs::{BlockId, CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
-use crate::record::Shelf;
+use crate::storage::Shelf;
 
 /// Every block that a genesis hands on, each with enough of its pieces to rebuild it. The other last blocks come
 /// with no pieces, since a header that was only notarized is on no shelf, and it takes headers to prove older ones.

@@ -1,0 +1,245 @@
+//! Answering questions about a shard, at once or after a short wait, but always with a proof or a refusal.
+
+use std::time::Duration;
+
+use proofs::Height;
+use proofs::chunk::{Chunk, ProvenChunk};
+use proofs::codec::List;
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, ScanProof, View, Watched};
+use proofs::row::Kept;
+use proofs::run::{Link, Run};
+use proofs::table::EntryProof;
+use proofs::tree::Damaged;
+
+use super::{Holding, Stage};
+use crate::keeper::Context;
+use crate::keeper::context::Request;
+use crate::keeper::versions::{Layered, Version};
+use crate::runtime::{Tick, ms};
+use crate::wire::Cannot;
+use crate::wire::keeper::{Answer, At, Question, WATCH_PATIENCE};
+
+/// A shard that is further than this behind the tip has not caught up.
+const LAG_MAX: u64 = 8;
+/// A receipt can reach a client before its block reaches the keeper, but not by more than this.
+const READ_PATIENCE: Duration = ms(1000);
+/// How many keys the questions that wait on one shard may name.
+const WAITING_KEYS_MAX: usize = 8192;
+/// About how large an answer to another keeper grows.
+pub const BULK_BYTES: usize = 2 << 20;
+
+/// Whether `chunk` is as large as an honest keeper makes one. Small ones could draw a copy out without end.
+pub fn is_ample(chunk: &ProvenChunk) -> bool {
+    chunk.next.is_none() || chunk.rows.iter().map(Kept::bytes).sum::<usize>() >= BULK_BYTES
+}
+
+#[derive(Default)]
+pub struct Waiting {
+    requests: Vec<(Tick, Request)>,
+    keys: usize,
+    /// They need another look when the height served moves from this, or at `until`.
+    served: Option<Height>,
+    until: Option<Tick>,
+}
+
+impl Waiting {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+}
+
+enum Unanswered {
+    /// It might be answered at a later height.
+    NotYet,
+    NotHeld,
+    Damaged,
+}
+
+impl From<Damaged> for Unanswered {
+    fn from(_: Damaged) -> Self {
+        Self::Damaged
+    }
+}
+
+/// All that it takes to prove something at one height, but the disk.
+struct Snapshot<'a> {
+    entry: &'a EntryProof,
+    runs: &'a [(Link, Run)],
+    version: Version<'a>,
+}
+
+impl Holding {
+    fn snapshot<'a>(&'a self, entry: &'a EntryProof) -> Option<Snapshot<'a>> {
+        let Stage::Serving(versions) = &self.stage else { return None };
+        Some(Snapshot {
+            entry,
+            runs: self.chain.up_to(entry.entry.head)?,
+            version: versions.of(&entry.entry)?,
+        })
+    }
+
+    /// The newest height that the shard can be read at, unless it has not caught up.
+    pub fn served(&self, tip: Height) -> Option<Height> {
+        let mut recent = self.entries.iter().rev().take_while(|(height, _)| **height >= tip.minus(LAG_MAX));
+        recent.find(|(_, entry)| self.snapshot(entry).is_some()).map(|(height, _)| *height)
+    }
+
+    /// Whether it has just taken in many blocks at once, a cut and its fold among them, and lacks only the new tree.
+    pub fn is_about_to_serve(&self, context: &Context) -> bool {
+        let tip = context.tip();
+        context.recent.get(tip.previous()).is_some_and(|header| header.unchecked().is_some())
+            && matches!(&self.stage, Stage::Serving(versions) if versions.folding.is_some())
+            && self.chain.through() >= tip
+    }
+
+    pub fn asked(&mut self, request: Request, context: &mut Context) {
+        let is_watch = matches!(request.question, Question::Changes { .. });
+        self.consider(context.now + if is_watch { WATCH_PATIENCE } else { READ_PATIENCE }, request, context);
+    }
+
+    pub fn answer_waiting(&mut self, context: &mut Context) {
+        let served = self.served(context.tip());
+        if served != self.waiting.served || self.waiting.until.is_some_and(|until| until <= context.now) {
+            let waiting = std::mem::replace(&mut self.waiting, Waiting { served, ..Waiting::default() });
+            waiting.requests.into_iter().for_each(|(until, request)| self.consider(until, request, context));
+        }
+        self.waiting.until.into_iter().for_each(|until| context.wake_by(until));
+    }
+
+    pub fn refuse_waiting(self, context: &mut Context) {
+        self.waiting.requests.iter().for_each(|(_, request)| context.refuse(request, Cannot::NotHeld));
+    }
+
+    fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
+        let keys = match &request.question {
+            Question::Read { keys, .. } => keys.len(),
+            Question::Scan { scan, .. } => scan.ranges().len(),
+            _ => 1,
+        };
+        let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
+        let recalled = self.reach(&request.question).map_or(Ok(()), |after| self.recall(after, context));
+        match recalled
+            .map_err(Unanswered::from)
+            .and_then(|()| self.answer(&request.question, may_wait, context))
+        {
+            Ok((answer, height)) => context.answer(&request, answer, height),
+            Err(Unanswered::NotYet) if may_wait => {
+                if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } =
+                    request.question
+                    && let At::AtLeast(height) | At::Exactly(height) = at
+                    && !self.entries.contains_key(&height)
+                {
+                    context.is_awaited(height);
+                }
+                self.waiting.keys += keys;
+                self.waiting.until = Some(self.waiting.until.map_or(until, |first| first.min(until)));
+                self.waiting.requests.push((until, request));
+                context.wake_by(until);
+            }
+            Err(Unanswered::NotYet) => {
+                context.refuse(&request, Cannot::Behind(self.served(context.tip()).unwrap_or_default()));
+            }
+            Err(Unanswered::NotHeld) => context.refuse(&request, Cannot::NotHeld),
+            Err(Unanswered::Damaged) => {
+                context.refuse(&request, Cannot::NotHeld);
+                self.damaged(context);
+                context.wake_by(context.now);
+            }
+        }
+    }
+
+    /// The height after which `question` needs every run, if it can be an old one.
+    fn reach(&self, question: &Question) -> Option<Height> {
+        match question {
+            Question::Read { at, .. }
+            | Question::List { at, .. }
+            | Question::Scan { at, .. }
+            | Question::History { at, .. } => match at {
+                At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
+                At::AtLeast(_) => None,
+            },
+            Question::Changes { from: after, .. } | Question::Runs { after, .. } => Some(*after),
+            Question::Chunk { .. } => None,
+        }
+    }
+
+    fn at(&self, at: At, context: &Context) -> Result<Snapshot<'_>, Unanswered> {
+        let unserved = if self.is_about_to_serve(context) { Unanswered::NotYet } else { Unanswered::NotHeld };
+        let served = self.served(context.tip()).ok_or(unserved)?;
+        let height = match at {
+            At::AtLeast(least) => served.max(least),
+            At::Exactly(height) => height,
+        };
+        let lacking = if height > served { Unanswered::NotYet } else { Unanswered::NotHeld };
+        self.entries.get(&height).and_then(|entry| self.snapshot(entry)).ok_or(lacking)
+    }
+
+    fn prove(
+        &self,
+        at: At,
+        context: &Context,
+        prove: impl FnOnce(View) -> Result<Answer, Unanswered>,
+    ) -> Result<(Answer, Option<Height>), Unanswered> {
+        let Snapshot { entry, runs, version } = self.at(at, context)?;
+        let rows = Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
+        Ok((prove(View { entry, runs, tree: version.tree, rows: &rows })?, Some(entry.height)))
+    }
+
+    /// The answer, and the height of the header that it must be checked against.
+    fn answer(
+        &self,
+        question: &Question,
+        may_wait: bool,
+        context: &Context,
+    ) -> Result<(Answer, Option<Height>), Unanswered> {
+        match question {
+            Question::Read { keys, at, known } => self.prove(*at, context, |view| {
+                Ok(Answer::Read(ReadProof::prove_knowing(view, keys, *known)?.into()))
+            }),
+            Question::List { folder, after, limit, at } => self.prove(*at, context, |view| {
+                Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
+            }),
+            Question::Scan { scan, at } => {
+                self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
+            }
+            Question::History { key, at } => {
+                self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
+            }
+            Question::Changes { watched, from } => {
+                self.prove(At::AtLeast(*from), context, |view| changes(view, watched, *from, may_wait))
+            }
+            Question::Chunk { tree, after, .. } => {
+                let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
+                let version =
+                    versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
+                let rows =
+                    Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
+                Ok((Answer::Chunk(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?), None))
+            }
+            Question::Runs { after, last, .. } => {
+                self.chain.up_to(*last).and_then(|runs| newest_runs(runs, *after)).ok_or(Unanswered::NotHeld)
+            }
+        }
+    }
+}
+
+fn changes(view: View, watched: &Watched, from: Height, may_wait: bool) -> Result<Answer, Unanswered> {
+    // A reader that is this far behind is catching up, and must know that nothing has changed before the window closes.
+    let is_catching_up = view.entry.height.since(from) > proofs::transaction::WINDOW_BLOCKS / 4;
+    if may_wait && !is_catching_up && watched.is_unchanged(view, from) {
+        return Err(Unanswered::NotYet);
+    }
+    Ok(Answer::Changes(ChangesProof::prove(view, watched, from).ok_or(Unanswered::NotHeld)?.into()))
+}
+
+fn newest_runs(runs: &[(Link, Run)], after: Height) -> Option<(Answer, Option<Height>)> {
+    let mut bytes = 0;
+    let fits = |(_, run): &&(Link, Run)| {
+        let before = bytes;
+        bytes += run.bytes();
+        before < BULK_BYTES && run.height() > after
+    };
+    let runs = &runs[runs.len() - runs.iter().rev().take(255).take_while(fits).count()..];
+    let (before, runs) = (runs.first()?.0, List::first_of(runs.iter().map(|(_, run)| run.clone())));
+    Some((Answer::Runs { before, runs }, None))
+}

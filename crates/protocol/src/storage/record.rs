@@ -1,0 +1,161 @@
+//! What a peer writes to its disk, and what it can read back.
+//!
+//! The journal is short and is read once, at start. The shelf is long, and is looked things up in.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::{Aggregate, Evidence, Statement};
+use proofs::pieces::Share;
+use proofs::pool::{Pool, Roster};
+use proofs::registry::FormerEpochs;
+use proofs::{BlockId, CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
+
+use super::archive;
+use super::resume::Doubt;
+use crate::ledger::{Snapshot, Step};
+
+/// At how many heights a readable header is looked for. Each leap that was cut short may take a thousand of them.
+const DAMAGED_MAX: usize = 16_384;
+
+/// An entry in the journal.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// This journal has every vote of ours that could still matter. Founding writes the first.
+    Complete,
+    Vote(Statement),
+    Certificate(Aggregate),
+    Snapshot(Box<Snapshot>),
+    Step(Arc<Step>),
+    Evidence(Box<Evidence>),
+    /// Takes back an earlier `Complete`.
+    Doubted(Doubt),
+    /// The journal may lack votes from before this block, whose header on the shelf shows that they no longer matter.
+    /// A peer that started from below it would come again to those rounds.
+    Floor(Height),
+}
+
+impl Record {
+    /// The height up to which a journal of these `records` relies on the shelf's headers.
+    pub fn floor_of(records: &[Self]) -> Height {
+        let floor = |record: &Self| if let Self::Floor(height) = record { *height } else { Height(0) };
+        records.iter().map(floor).fold(Height(0), Ord::max)
+    }
+}
+
+/// Something for the shelf.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Shelved {
+    /// Headers are shelved in order of height. A peer that skips ahead leaves a gap, which it may fill later.
+    Header(Box<SealedHeader>),
+    /// An epoch's roster is shelved before its headers are.
+    Roster(Box<Roster>),
+    /// Our pieces of a block that we voted for. A height can have several blocks, until one is certified.
+    Share(Box<Leaf>, Share),
+    /// In place of a `Header`: one that is saved, with votes that have not been checked.
+    UncheckedHeader(Box<SealedHeader>),
+}
+
+impl From<&CertifiedHeader> for Shelved {
+    fn from(header: &CertifiedHeader) -> Self {
+        match header.unchecked() {
+            Some(claim) => Self::UncheckedHeader(Box::new(claim)),
+            None => Self::Header(Box::new(header.sealed().clone())),
+        }
+    }
+}
+
+/// What was shelved, as far as it has been written and is undamaged. Shelving something again repairs it.
+pub trait Shelf: Send + Sync {
+    /// The height of the last header, or 0.
+    fn tip(&self) -> Height;
+    /// Stretches of heights, in order, outside which it has no header. What a leap has passed over need be in none.
+    fn stretches(&self) -> Vec<RangeInclusive<Height>> {
+        vec![Height(0)..=self.tip()]
+    }
+    fn certified(&self, height: Height) -> Option<CertifiedHeader>;
+    /// The same header as it was shelved, whether or not its votes were checked.
+    fn header(&self, height: Height) -> Option<SealedHeader> {
+        self.certified(height).as_ref().map(CertifiedHeader::claim)
+    }
+    fn roster(&self, epoch: Epoch) -> Option<Roster>;
+    fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
+    /// False only if it has no share of any block at these `heights`, with or without its header. This may be slow.
+    fn may_have_share(&self, _heights: RangeInclusive<Height>) -> bool {
+        true
+    }
+    /// Where the archivist's jobs read and write, without going through the journal.
+    fn archive(&self) -> &dyn archive::Disk;
+    /// What this peer had in the federations that this one was recovered from. It is only read.
+    fn retired(&self) -> &[Stored] {
+        &[]
+    }
+    /// Whether it has more from those federations, which could not be opened.
+    fn has_unopened(&self) -> bool {
+        false
+    }
+}
+
+/// The headers and rosters that this peer has verified, from any thread.
+#[derive(Clone)]
+pub struct Stored {
+    pub federation: Federation,
+    pub shelf: Arc<dyn Shelf>,
+    pub(crate) former: Arc<FormerEpochs>,
+    genesis: CertifiedHeader,
+    first_pool: Arc<Pool>,
+}
+
+impl Stored {
+    pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
+        let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
+        let former = Arc::new(genesis.former_epochs());
+        Self { federation, shelf, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
+    }
+
+    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        if height == self.genesis.height { Some(self.genesis.clone()) } else { self.shelf.certified(height) }
+    }
+
+    /// What cannot be read back is fetched again, like anything else that is missing.
+    ///
+    /// A leap that was cut short leaves a header that nothing can start from, far above the rest, so the heights
+    /// between are passed over. The one at the `journal_floor` is the last to be tried.
+    pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
+        let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
+        let readable = |height| self.header(height).filter(is_fit);
+        let last = self.shelf.tip();
+        let stretches = self.shelf.stretches().into_iter();
+        let shelved = stretches.flat_map(|each| each.start().through(*each.end())).rev();
+        shelved
+            .take_while(|height| *height > self.genesis.height)
+            .take(DAMAGED_MAX)
+            .chain(Some(journal_floor).filter(|floor| *floor < last))
+            .find_map(readable)
+            .unwrap_or_else(|| self.genesis.clone())
+    }
+
+    pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
+        if epoch <= Epoch(1) {
+            return (epoch == Epoch(1)).then(|| self.first_pool.clone());
+        }
+        let closing = self.header(self.federation.settings.closing(epoch.previous()))?;
+        Pool::verify(self.federation, self.shelf.roster(epoch)?, &closing).ok()
+    }
+}
+
+impl Doubt {
+    /// What a journal of these `records` says of itself.
+    pub fn of(records: &[Record]) -> Option<Self> {
+        let mut doubt = Some(Self::Lost);
+        for record in records {
+            match record {
+                Record::Complete => doubt = None,
+                Record::Doubted(more) => doubt = doubt.max(Some(*more)),
+                _ => {}
+            }
+        }
+        doubt
+    }
+}
