@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
 use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
-use protocol::wire::{Answer, Cannot, Message};
+use protocol::wire::Message;
 
 use crate::Trouble;
 use crate::client::Core;

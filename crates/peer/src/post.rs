@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use proofs::caller::{Caller, Class};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
+use protocol::runtime::{Origin, Tick};
 use protocol::wire::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node, wire};
 use tokio::sync::Semaphore;
@@ -48,6 +49,8 @@ pub struct Post {
     /// Whether a peer in the address book has answered as one of another federation.
     pub has_met_another: AtomicBool,
     federation: Federation,
+    /// The time from which the roles count their ticks.
+    started: Instant,
     asked: Mutex<Asked>,
     warned: Mutex<HashMap<(PeerKey, Discriminant<Fault>), Instant>>,
     slow_decodes: [Arc<Semaphore>; 2],
@@ -67,6 +70,7 @@ impl Post {
         keepers: usize,
         readers: Option<Arc<Readers>>,
         metrics: Arc<Metrics>,
+        started: Instant,
     ) -> Arc<Self> {
         Arc::new_cyclic(|post: &Weak<Self>| {
             let handler = post.clone();
@@ -83,6 +87,7 @@ impl Post {
                 is_joining: AtomicBool::new(true),
                 has_met_another: AtomicBool::new(false),
                 federation,
+                started,
                 asked: Mutex::default(),
                 warned: Mutex::default(),
                 slow_decodes: SLOW_DECODES_MAX.map(|count| Semaphore::new(count).into()),
@@ -237,7 +242,8 @@ impl Post {
     }
 
     /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
-    fn deliver(&self, caller: Caller, _arrived: Instant, is_known: bool, message: Message, bytes: usize) {
+    fn deliver(&self, caller: Caller, arrived: Instant, is_known: bool, message: Message, bytes: usize) {
+        let origin = Origin { caller, arrived: Some(Tick(arrived - self.started)) };
         let (from, is_enrolled) = (caller.link(), caller.class() <= Class::Enrolled);
         let rank = match (is_known, is_enrolled) {
             (true, _) => rank(&message),
@@ -258,14 +264,15 @@ impl Post {
                     caller,
                     rank,
                     from,
-                    keeper::Input::Heard(from, message),
+                    keeper::Input::Heard(origin, message),
                     bytes,
                 ) {
                     Err(keeper::Input::Heard(_, message)) => message,
                     _ => return,
                 }
             }
-            None => match self.node.offer_for(caller, rank, from, node::Input::Heard(from, message), bytes) {
+            None => match self.node.offer_for(caller, rank, from, node::Input::Heard(origin, message), bytes)
+            {
                 Err(node::Input::Heard(_, message)) => message,
                 _ => return,
             },
@@ -365,9 +372,15 @@ mod tests {
         let listener = Listener::bind("127.0.0.1:0").unwrap();
         let address = listener.address().to_string().parse().unwrap();
         // No thread takes from this peer's inboxes.
-        let peer =
-            Post::new(Config { listener: Some(listener), ..config(1) }, federation, 1, None, Arc::default());
-        let client = Post::new(config(2), federation, 1, None, Arc::default());
+        let peer = Post::new(
+            Config { listener: Some(listener), ..config(1) },
+            federation,
+            1,
+            None,
+            Arc::default(),
+            Instant::now(),
+        );
+        let client = Post::new(config(2), federation, 1, None, Arc::default(), Instant::now());
         client.links.learn(Contact { key: peer.links.key(), address });
         for id in (0..20_000).map(AskId) {
             client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), question: Question::Tip });
@@ -391,7 +404,7 @@ mod tests {
             generation: Default::default(),
         };
         let config = Config::new(SecretKey::from_seed([1; 32]), federation.id);
-        let peer = Post::new(config, federation, 1, None, Arc::default());
+        let peer = Post::new(config, federation, 1, None, Arc::default(), Instant::now());
         let question = Question::Feed { height: Height(0), shards: List::first_of([]) };
         assert!(question.needs_enrolment());
         let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });

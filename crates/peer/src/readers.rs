@@ -15,7 +15,7 @@ use proofs::pool::Pool;
 use proofs::registry::{EnrolmentClaim, EnrolmentProof, Invitation, Registry};
 use proofs::{BrokerId, CertifiedHeader, Height, PeerKey};
 use protocol::Stored;
-use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+use protocol::wire::Cannot;
 use tokio::sync::watch;
 
 /// How far behind the log a peer may be, and still keep the promise that a revoked key is refused within 128 blocks.

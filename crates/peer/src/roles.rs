@@ -115,7 +115,7 @@ impl Roles {
         let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());
         let readers =
             Readers::new(stored.clone(), status.tip.clone(), status.pool.clone(), config.answers_strangers);
-        let post = Post::new(links, genesis.federation(), count, Some(readers.into()), metrics);
+        let post = Post::new(links, genesis.federation(), count, Some(readers.into()), metrics, started);
         post.follow(&status);
         post.keep_enrolment();
         let roles = Self {

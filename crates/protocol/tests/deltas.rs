@@ -6,7 +6,7 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::keeper;
 use harborline_protocol::ledger::Step;
 use harborline_protocol::node::{Config, Effect, Input};
-use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire::keeper::Feed;
 use harborline_protocol::wire::{Answer, AskId, Message, Part, Question, SeatMessage};
 use harborline_protocol::{Effects, Node};
@@ -65,7 +65,7 @@ impl Batcher {
         let (header, feed) =
             (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
         self.take(Input::Heard(
-            secret("b0.0").peer_key(),
+            Origin::of(secret("b0.0").peer_key()),
             Message::Feed { header, feed, changed: Height(0) },
         ));
     }
@@ -75,7 +75,7 @@ impl Batcher {
     }
 
     fn offer(&mut self, from: PeerKey, delta: Step) {
-        self.take(Input::Heard(from, SeatMessage::Step(Arc::new(delta)).into()));
+        self.take(Input::Heard(Origin::of(from), SeatMessage::Step(Arc::new(delta)).into()));
     }
 }
 
@@ -95,7 +95,7 @@ fn a_member_that_was_once_asked_cannot_strip_later_blocks_of_their_outcomes() {
 
     let question = Question::Outcome { id: batcher.delta(2).changes.outcomes.all()[0].id, after: Height(0) };
     let ask = Message::Ask { id: AskId(9), known: Height(0), question };
-    batcher.take(Input::Heard(secret("a client").peer_key(), ask));
+    batcher.take(Input::Heard(Origin::of(secret("a client").peer_key()), ask));
     assert!(matches!(batcher.answer, Some(Answer::Outcome(_))), "{:?}", batcher.answer);
 }
 
@@ -127,7 +127,10 @@ fn a_liars_deltas_do_not_fill_a_members_memory_nor_crowd_out_a_true_one() {
         let mut delta = heavy.clone();
         delta.leaf.header.load = nth;
         let delta = Arc::new(delta);
-        batcher.take(Input::Heard(secret("b2.0").peer_key(), SeatMessage::Step(delta.clone()).into()));
+        batcher.take(Input::Heard(
+            Origin::of(secret("b2.0").peer_key()),
+            SeatMessage::Step(delta.clone()).into(),
+        ));
         Arc::downgrade(&delta)
     };
     let offered = Vec::from_iter((0..200).map(offer));
@@ -151,7 +154,7 @@ fn a_liars_early_parts_for_the_next_epoch_take_no_more_memory_than_their_bytes()
         let transactions = List::first_of((0..20).map(|_| decode::<Transaction>(&bytes).unwrap()));
         actions.extend(transactions.iter().map(|each| Arc::downgrade(each.action().unwrap())));
         let part = SeatMessage::Part(Part { epoch: Epoch(2), round: Round(1), number, transactions });
-        batcher.take(Input::Heard(secret("b2.0").peer_key(), part.into()));
+        batcher.take(Input::Heard(Origin::of(secret("b2.0").peer_key()), part.into()));
     }
     let held = actions.iter().filter(|action| action.strong_count() > 0).count();
     let kilobytes = (held * 255 * size_of::<Decree>()) >> 10;
@@ -184,7 +187,7 @@ fn a_liars_feeds_do_not_fill_the_memory_of_a_peer_that_leaves_them_unopened() {
                 (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &runs, &[Shard(0)]));
             node.handle(
                 now,
-                Input::Heard(liar, Message::Feed { header, feed, changed: Height(0) }),
+                Input::Heard(Origin::of(liar), Message::Feed { header, feed, changed: Height(0) }),
                 &mut effects,
             );
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::ledger::{Gap, Patch, Sources};
 use harborline_protocol::node::{Config, Effect, Input};
-use harborline_protocol::runtime::{Disk, Now, Tick, ms};
+use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
 use harborline_protocol::storage::Record;
 use harborline_protocol::wire::keeper::Feed;
 use harborline_protocol::wire::{Message, SeatMessage};
@@ -60,7 +60,7 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
     let mut node = Node::start(at(0), config, journal, store.shelf(), &mut Effects::default());
     let mut inputs = VecDeque::from_iter((1..=BLOCKS).map(|height| {
         let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
-        Input::Heard(holders[0], Message::Feed { header, feed, changed: Height(0) })
+        Input::Heard(Origin::of(holders[0]), Message::Feed { header, feed, changed: Height(0) })
     }));
     let mut late = BTreeMap::<u64, Vec<Input>>::new();
     (0..3600).find(|second| {
@@ -74,17 +74,19 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
                     Effect::Send(to, Message::Seat(question)) => {
                         let lying = to.iter().filter(|member| liars.contains(member));
-                        inputs.extend(lying.map(|from| Input::Heard(*from, lie().into())));
+                        inputs.extend(lying.map(|from| Input::Heard(Origin::of(*from), lie().into())));
                         let asked = to.iter().filter(|member| holders.contains(member));
-                        inputs.extend(
-                            asked.filter_map(|from| Some(Input::Heard(*from, answer(&question)?.into()))),
-                        );
+                        inputs.extend(asked.filter_map(|from| {
+                            Some(Input::Heard(Origin::of(*from), answer(&question)?.into()))
+                        }));
                         if let SeatMessage::WantRows(height, Gap::Window(first)) = question
                             && to.iter().any(|member| holders.contains(member))
                         {
                             let next = || answer(&SeatMessage::WantRows(height, Gap::Window(first.next())));
                             late.entry(second + 25).or_default().extend(
-                                liars.iter().filter_map(|from| Some(Input::Heard(*from, next()?.into()))),
+                                liars
+                                    .iter()
+                                    .filter_map(|from| Some(Input::Heard(Origin::of(*from), next()?.into()))),
                             );
                         }
                     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::node::{Config, Effect, Input};
-use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire::keeper::Feed;
 use harborline_protocol::wire::{Answer, AskId, Message, Question};
 use harborline_protocol::{Effects, Node};
@@ -46,9 +46,9 @@ fn step(
     for effect in effects.drain() {
         match effect {
             Effect::Work(job) => next.push(Input::Done(job.run())),
-            Effect::Send(to, Message::Ask { id, question: Question::Next, .. }) => {
-                next.extend(to.into_iter().filter(&answers).map(|from| Input::Heard(from, answer(id, all))))
-            }
+            Effect::Send(to, Message::Ask { id, question: Question::Next, .. }) => next.extend(
+                to.into_iter().filter(&answers).map(|from| Input::Heard(Origin::of(from), answer(id, all))),
+            ),
             _ => {}
         }
     }
@@ -67,7 +67,9 @@ fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
     let (mut done, mut answers) = (Vec::new(), Vec::new());
     for (turn, liar) in (1..=500).zip(liars.into_iter().cycle()) {
         let mut inputs = std::mem::take(&mut done);
-        inputs.extend([ahead(&log, &all[4]), answer(AskId(2), &junk)].map(|lie| Input::Heard(liar, lie)));
+        inputs.extend(
+            [ahead(&log, &all[4]), answer(AskId(2), &junk)].map(|lie| Input::Heard(Origin::of(liar), lie)),
+        );
         inputs.append(&mut answers);
         let mut effects = Effects::default();
         inputs.into_iter().for_each(|input| node.handle(at(turn), input, &mut effects));
@@ -76,7 +78,7 @@ fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
                 Effect::Work(job) => done.push(Input::Done(job.run())),
                 Effect::Send(to, Message::Ask { id, question: Question::Next, .. }) => {
                     let honest = to.into_iter().filter(|member| !liars.contains(member));
-                    answers.extend(honest.map(|from| Input::Heard(from, answer(id, &all))));
+                    answers.extend(honest.map(|from| Input::Heard(Origin::of(from), answer(id, &all))));
                 }
                 _ => {}
             }
@@ -106,11 +108,11 @@ fn liars_that_crowd_out_other_members_and_hand_over_old_headers_slowly_do_not_ke
         |turn: u64| Now { tick: Tick(ms(150 * turn)), wall: Time(log.tip.header().time.0 + 3_600_000_000) };
     let (mut node, mut inputs) = (start(&log, "b0.0", at(0)), Vec::new());
     for turn in 4..100 {
-        inputs.splice(..0, liars.iter().map(|liar| Input::Heard(*liar, ahead(&log, &all[19]))));
+        inputs.splice(..0, liars.iter().map(|liar| Input::Heard(Origin::of(*liar), ahead(&log, &all[19]))));
         // The next header comes just before the log would seem quiet.
         if turn % 9 == 2 {
             let next = &all[turn as usize / 9 - 1..][..1];
-            inputs.push(Input::Heard(liars[0], answer(AskId(2), next)));
+            inputs.push(Input::Heard(Origin::of(liars[0]), answer(AskId(2), next)));
         }
         inputs = step(&mut node, at(turn), inputs, &all, |member| !liars.contains(member));
     }

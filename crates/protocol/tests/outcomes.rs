@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::ledger::Step;
 use harborline_protocol::node::{Config, Effect, Input};
-use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire::keeper::Feed;
 use harborline_protocol::wire::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use harborline_protocol::{Effects, Node};
@@ -68,7 +68,7 @@ impl Batcher {
         let (header, feed) =
             (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
         let feed = Message::Feed { header, feed, changed: Height(0) };
-        self.take(Input::Heard(secret("b0.0").peer_key(), feed));
+        self.take(Input::Heard(Origin::of(secret("b0.0").peer_key()), feed));
         self.wait().expect("it lacks a delta")
     }
 
@@ -83,19 +83,19 @@ impl Batcher {
     }
 
     fn offer(&mut self, from: PeerKey, delta: Step) {
-        self.take(Input::Heard(from, SeatMessage::Step(Arc::new(delta)).into()));
+        self.take(Input::Heard(Origin::of(from), SeatMessage::Step(Arc::new(delta)).into()));
     }
 
     fn submit_last(&mut self) {
         let submission = Submission { transaction: self.last.transaction().clone(), insist: false };
         let submit = Message::Submit { known: Height(0), transactions: List::first_of([submission]) };
-        self.take(Input::Heard(secret("a client").peer_key(), submit));
+        self.take(Input::Heard(Origin::of(secret("a client").peer_key()), submit));
     }
 
     fn has_outcomes_of(&mut self, height: u64) -> bool {
         let (id, after) = (self.delta(height).changes.outcomes.all()[0].id, Height(height - 1));
         let ask = Message::Ask { id: AskId(9), known: Height(0), question: Question::Outcome { id, after } };
-        self.take(Input::Heard(secret("a client").peer_key(), ask));
+        self.take(Input::Heard(Origin::of(secret("a client").peer_key()), ask));
         matches!(self.answer.take(), Some(Answer::Outcome(_)))
     }
 }

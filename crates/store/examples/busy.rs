@@ -19,7 +19,7 @@ use proofs::{
     CertifiedHeader, Genesis, Header, Height, Key, Leaf, PeerId, Position, SealedHeader, Shard, Shards, Time,
 };
 use protocol::keeper::{Effect, Input, Keeper, Lane, import, in_order};
-use protocol::runtime::{Now, Tick, ms};
+use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::At;
 use protocol::wire::{Answer, AskId, Message, Question, SeatMessage, keeper};
 use rustix::time::{ClockId, clock_gettime};
@@ -178,7 +178,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let ask = |keys: &Vec<Key>| {
             let (keys, known) = (List::first_of(keys.clone()), known[place(keys)].stretch());
             let read = keeper::Question::Read { keys, at: At::AtLeast(height), known };
-            Input::Heard(me, Message::Ask { id: AskId(0), known: height, question: Question::Keeper(read) })
+            Input::Heard(
+                Origin::of(me),
+                Message::Ask { id: AskId(0), known: height, question: Question::Keeper(read) },
+            )
         };
         let answers = bench.give("read: keeper", reads.iter().map(ask).collect());
         assert_eq!(answers.len(), reads.len());

@@ -12,7 +12,7 @@ use proofs::registry::{self, Card, Namespace, Order, Peer, Registry, Sharing, Vo
 use proofs::settings::Settings;
 use proofs::{BrokerId, Contact, Genesis, Hash, Height, Key, PeerKey, SecretKey, Shards, Time, Value, codec};
 use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
-use protocol::runtime::{Now, Tick};
+use protocol::runtime::{Now, Origin, Tick};
 use protocol::{Effect, Effects, Message, Node, node, runtime};
 use store::{Simulated, Store};
 use tokio::sync::mpsc;
@@ -246,10 +246,12 @@ impl Federation {
                         let (due, from, message) = post.unwrap();
                         sleep_until(due).await;
                         match Lane::of(&message, self.genesis.federation().settings.shards, 1) {
-                            Some(_) => {
-                                keeper.handle(self.now(), keeper::Input::Heard(from, message), &mut kept)
-                            }
-                            None => inputs.push(node::Input::Heard(from, message)),
+                            Some(_) => keeper.handle(
+                                self.now(),
+                                keeper::Input::Heard(Origin::of(from), message),
+                                &mut kept,
+                            ),
+                            None => inputs.push(node::Input::Heard(Origin::of(from), message)),
                         }
                     }
                     Err(_) => {

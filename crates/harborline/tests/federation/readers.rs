@@ -186,9 +186,13 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
     federation.run(&format!("get {SLOT} --dir ann")).says(0, LOAD);
     federation.until_it_waits("revoke ann");
     let revoked = federation.peers[0].height();
-    // The links that were let in before are still open.
+    let gateway = Asker::new(&genesis, &contact(&federation, "ann"), anyone());
+    gateway.send(&Message::Pass(Pass::sign(genesis.id(), &ann, gateway.links.key())));
+    // The links that were let in before are still open, and show every proof that the stolen peer can get.
     for link in &anns_links {
+        gateway.send(&Message::FollowEnrolment);
         eventually("the revoked key is refused", || {
+            gateway.heard.try_iter().for_each(|proof| link.send(&codec::decode(&proof).unwrap()));
             let height = federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap();
             let answer = link.ask(&self::questions(&genesis, At::AtLeast(Height(height)))[0]);
             assert!(answer.is_err() || height <= revoked + 128 + 8, "it still reads at {height}");

@@ -37,7 +37,7 @@ use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
 use crate::recent::Recent;
-use crate::runtime::{Now, Tick, ms};
+use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
 use crate::wire::keeper::Feed;
 use crate::wire::{Cannot, Message};
@@ -98,7 +98,7 @@ pub enum Input {
     /// The archive wants a snapshot. A keeper that cannot make one now ignores this.
     Snapshot(Arc<Commission>),
     /// A message that [`Lane::of`] gives to this keeper.
-    Heard(PeerKey, Message),
+    Heard(Origin, Message),
     LinkDown(PeerKey),
     Done(Done),
     Woke,
@@ -200,7 +200,7 @@ impl Keeper {
         if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
             input
         {
-            self.hear(Request { from, id, known, question });
+            self.hear(Request { from: from.link(), id, known, question });
             self.context.hurry(self.holdings.iter().flatten().map(|(shard, _)| *shard));
         } else {
             // A header without checked votes is always followed by a later one, so nothing is done at its height.
@@ -235,9 +235,18 @@ impl Keeper {
         }
     }
 
+    fn take_feed(&mut self, from: PeerKey, height: Height, feed: Feed, is_fed: bool) {
+        let is_awaited = self.holdings.iter().flatten().any(|(_, holding)| !holding.waiting.is_empty());
+        // If this feed lacks a run, there is no point in waiting for another.
+        self.context.missed_feeds.entry(height).and_modify(|until| *until = Some(self.context.now));
+        self.fed(from, height, feed, is_fed);
+        if self.has_early_feed() && (is_awaited || !self.is_serving()) {
+            self.context.effects.push(Effect::Open);
+        }
+    }
+
     fn take(&mut self, input: Input) {
         let (context, mut holdings) = (&mut self.context, self.holdings.iter_mut().flatten());
-        let is_fed = matches!(input, Input::Fed { .. });
         match input {
             Input::Certified(header) => self.certified(header),
             Input::Opened => {
@@ -262,22 +271,16 @@ impl Keeper {
             // Only a feed whose header is here is ever asked for, so strangers' answers cannot crowd out an early one.
             Input::Heard(_, Message::Answer { answer: wire::Answer::Feed { height, .. }, .. })
                 if height > context.tip() => {}
-            Input::Fed { from, height, feed }
-            | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
-                let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());
-                // If this feed lacks a run, there is no point in waiting for another.
-                context.missed_feeds.entry(height).and_modify(|until| *until = Some(context.now));
-                self.fed(from, height, feed, is_fed);
-                if self.has_early_feed() && (is_awaited || !self.is_serving()) {
-                    self.context.effects.push(Effect::Open);
-                }
+            Input::Fed { from, height, feed } => self.take_feed(from, height, feed, true),
+            Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
+                self.take_feed(from.link(), height, feed, false)
             }
             Input::Rebuilt { height, runs } => {
                 context.rebuilding.remove(&height);
                 holdings.for_each(|(shard, holding)| holding.chain.rebuilt(height, runs.get(shard).cloned()));
             }
             Input::Heard(from, Message::Answer { id, answer, .. }) => {
-                if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from, id)) {
+                if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from.link(), id)) {
                     holding.answered(
                         if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None },
                         context,

@@ -263,7 +263,7 @@ impl Liar {
     pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
         match &mut input {
             Input::Heard(client, Message::Submit { transactions, .. })
-                if self.swallows(*client, transactions, out) =>
+                if self.swallows(client.link(), transactions, out) =>
             {
                 input = Input::Woke;
             }
@@ -272,7 +272,7 @@ impl Liar {
             }
             Input::Heard(from, Message::Seat(SeatMessage::Part(part))) => {
                 if let Some(last) = part.transactions.last() {
-                    remember(&mut self.submitted, (*from, last.clone()));
+                    remember(&mut self.submitted, (from.link(), last.clone()));
                 }
             }
             Input::Heard(_, Message::Seat(SeatMessage::FoldCertificate { epoch, certificate })) => {

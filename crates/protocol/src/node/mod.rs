@@ -34,8 +34,8 @@ use crate::dissemination;
 use crate::keeper;
 use crate::mempool::{self, Client};
 use crate::runtime::{
-    self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, RoleHost, SKIPPED_ASK, Served, SyncId, Tick,
-    Verified, ms,
+    self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, Origin, RoleHost, SKIPPED_ASK, Served, SyncId,
+    Tick, Verified, ms,
 };
 use crate::seat::{self, Seat, SeatStatus};
 use crate::storage::{Doubt, Record, Shelf};
@@ -58,7 +58,7 @@ pub struct Config {
 }
 
 pub enum Input {
-    Heard(PeerKey, Message),
+    Heard(Origin, Message),
     LinkDown(PeerKey),
     /// Answers this [`crate::runtime::Disk::Sync`], and every earlier one.
     Synced(SyncId),
@@ -286,7 +286,7 @@ impl Node {
 impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
-            Input::Heard(from, message) => self.hear(cx, from, message),
+            Input::Heard(origin, message) => self.hear(cx, origin.link(), message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);

@@ -6,10 +6,12 @@
 mod chain;
 mod context;
 mod effect;
+mod origin;
 mod time;
 
 pub(crate) use self::chain::{Chain, NEXT_ASK, QUIET_MAX, SKIPPED_ASK, Verified};
 pub(crate) use self::context::{Context, Me, RoleHost, Served};
 pub use self::context::{Enrolled, Options};
 pub use self::effect::{Disk, Effect, Effects, Host, Job, SyncId, Urgency};
+pub use self::origin::Origin;
 pub use self::time::{Now, Tick, ms};

@@ -1,6 +1,7 @@
 //! A keeper answers only what it can prove, and sends its folds, whatever it is fed.
 
 use harborline_protocol::keeper::{Disk, Input};
+use harborline_protocol::runtime::Origin;
 use harborline_protocol::wire;
 use harborline_protocol::wire::keeper::{Answer, At, Feed, Question};
 use harborline_protocol::wire::{AskId, Cannot, Message};
@@ -262,7 +263,7 @@ fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
     for stranger in 0..32 {
         let answer = wire::Answer::Feed { height, feed: feed(&[]) };
         let unasked = Message::Answer { id: AskId(0), advance: None, answer };
-        late.give(0, Input::Heard(PeerKey([stranger; 32]), unasked));
+        late.give(0, Input::Heard(Origin::of(PeerKey([stranger; 32])), unasked));
     }
     late.give(0, Input::Certified(header));
     late.model = world.model;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper, Lane, Mark, MemoryDisk};
-use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire;
 use harborline_protocol::wire::keeper::{At, Feed};
 use harborline_protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage};
@@ -258,7 +258,7 @@ impl World {
             (SEAT, Message::Ask { id, question: Question::Feed { height, shards }, .. }) => {
                 let feed = Feed::new(&self.blocks[height.0 as usize].1, &Runs::new(), &shards);
                 let message = Message::Answer { id, advance: None, answer: Answer::Feed { height, feed } };
-                self.inputs.push_back((from, Input::Heard(SEAT, message)));
+                self.inputs.push_back((from, Input::Heard(Origin::of(SEAT), message)));
             }
             // There is no archive here, so the blocks are all that there is to fall back on.
             (_, Message::Restore(..)) => {}
@@ -274,7 +274,7 @@ impl World {
                     self.chunk_budget -=
                         usize::from(matches!(question, wire::keeper::Question::Chunk { .. }));
                 }
-                self.inputs.push_back((to.0[0].into(), Input::Heard(peer(from), message)));
+                self.inputs.push_back((to.0[0].into(), Input::Heard(Origin::of(peer(from)), message)));
             }
         }
     }
@@ -380,7 +380,7 @@ impl World {
     pub fn ask(&mut self, index: usize, question: wire::keeper::Question) -> AskId {
         self.asks += 1;
         let (id, question) = (AskId(self.asks), Question::Keeper(question));
-        self.give(index, Input::Heard(CLIENT, Message::Ask { id, known: Height(0), question }));
+        self.give(index, Input::Heard(Origin::of(CLIENT), Message::Ask { id, known: Height(0), question }));
         id
     }
 

@@ -11,7 +11,7 @@ use proofs::read::{
 };
 use proofs::{Height, PeerId, PeerKey, Time};
 use protocol::keeper::{Effect, Input, Keeper, Lane, MemoryDisk};
-use protocol::runtime::{Now, Tick, ms};
+use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire;
 use protocol::wire::keeper::{Answer, At, Feed, Question};
 use protocol::wire::{AskId, Message};
@@ -161,7 +161,7 @@ impl World {
                     let id = AskId(self.questions.len() as u64);
                     self.questions.insert(id, question.clone());
                     Input::Heard(
-                        HISTORY.other(3),
+                        Origin::of(HISTORY.other(3)),
                         Message::Ask { id, known, question: wire::Question::Keeper(question) },
                     )
                 };
@@ -170,7 +170,10 @@ impl World {
             Move::Reply(answer) => {
                 let answer = wire::Answer::Keeper(answer);
                 let reply = |(from, id)| {
-                    Input::Heard(from, Message::Answer { id, advance: None, answer: answer.clone() })
+                    Input::Heard(
+                        Origin::of(from),
+                        Message::Answer { id, advance: None, answer: answer.clone() },
+                    )
                 };
                 self.asked.drain(..).map(reply).collect()
             }

@@ -15,7 +15,7 @@ use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
 use protocol::node::{Config, Input};
-use protocol::runtime::{Now, Tick, ms};
+use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::storage::archive::Volume;
 use protocol::wire::archive::Parcel;
 use protocol::wire::{
@@ -78,13 +78,13 @@ impl Memory {
             Message::Seat(SeatMessage::Recall { epoch, nonce }) => {
                 let (certificates, yours) = Default::default();
                 return Some(Input::Heard(
-                    to,
+                    Origin::of(to),
                     SeatMessage::Recalled { epoch, nonce, certificates, yours }.into(),
                 ));
             }
             _ => {}
         }
-        (to == HISTORY.peers[0]).then(|| Input::Heard(to, message.clone()))
+        (to == HISTORY.peers[0]).then(|| Input::Heard(Origin::of(to), message.clone()))
     }
 }
 
@@ -145,7 +145,7 @@ impl Victim {
     }
 
     fn hear(&mut self, from: PeerKey, message: impl Into<Message>) {
-        self.take(Input::Heard(from, message.into()));
+        self.take(Input::Heard(Origin::of(from), message.into()));
     }
 }
 

@@ -7,7 +7,7 @@ use proofs::body::Runs;
 use proofs::settings::Settings;
 use proofs::{Height, SealedHeader};
 use protocol::node::{Config, Effect, Input};
-use protocol::runtime::{Now, Tick, ms};
+use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::Feed;
 use protocol::wire::{Answer, AskId, Message, Question};
 use protocol::{Effects, Node};
@@ -59,7 +59,7 @@ impl Outsider {
     /// The headers in its answer.
     fn ask(&mut self, question: Question) -> Vec<SealedHeader> {
         let ask = Message::Ask { id: AskId(9), known: Height(0), question };
-        self.take(0, Input::Heard(secret("a stranger").peer_key(), ask));
+        self.take(0, Input::Heard(Origin::of(secret("a stranger").peer_key()), ask));
         std::mem::take(&mut self.shown)
     }
 
@@ -73,7 +73,10 @@ impl Outsider {
         let (header, feed) = (Box::new(header), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
         self.take(
             0,
-            Input::Heard(secret("b0.0").peer_key(), Message::Feed { header, feed, changed: Height(0) }),
+            Input::Heard(
+                Origin::of(secret("b0.0").peer_key()),
+                Message::Feed { header, feed, changed: Height(0) },
+            ),
         )
     }
 }
