@@ -8,6 +8,7 @@
 //! beside others makes a key of its own for its links.
 
 mod config;
+mod curve;
 #[doc(hidden)]
 pub mod decoders;
 mod fault;

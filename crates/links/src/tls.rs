@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 
+use ed25519_dalek::{Signature, Verifier, VerifyingKey};
 use iroh::tls::CaTlsConfig;
 use proofs::{Hash, PeerKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -21,11 +22,10 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::knock::Knock;
 use crate::stream::Stream;
-use crate::{Fault, frame};
+use crate::{Fault, curve, frame};
 
-/// What precedes an Ed25519 public key, and a secret one, in DER (RFC 8410).
+/// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// Room for both lanes' turns, so that a write is one system call.
 const BUFFER_BYTES: usize = 3 * frame::TURN_BYTES;
@@ -46,14 +46,13 @@ pub fn provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
     // Left to itself the library offers P-384 first, which costs several times the rest of a handshake.
-    provider.kx_groups = vec![ring::kx_group::X25519];
+    provider.kx_groups = vec![curve::KEY_EXCHANGE];
     Arc::new(provider)
 }
 
 fn certified(secret: &SecretKey) -> Arc<CertifiedKey> {
-    let signer = ring::sign::any_eddsa_type(&[SECRET_PREFIX, &secret.seed()[..]].concat().into());
     let public = [PUBLIC_PREFIX, &secret.peer_key().0].concat().into();
-    Arc::new(CertifiedKey::new(vec![public], signer.expect("any seed is a key")))
+    Arc::new(CertifiedKey::new(vec![public], curve::signing_key(secret)))
 }
 
 /// A relay's end, when it tells a caller its address. It asks for no key.
@@ -67,15 +66,16 @@ pub fn open_server(secret: &SecretKey) -> ServerConfig {
 
 /// The caller's end of that. A false answer costs only a direct path, so any key will do.
 pub fn any_relay() -> CaTlsConfig {
-    CaTlsConfig::custom_server_cert_verifier(Arc::new(|provider| {
-        Ok(Arc::new(AnyKey(provider.signature_verification_algorithms)))
-    }))
+    CaTlsConfig::custom_server_cert_verifier(Arc::new(|_| Ok(Arc::new(AnyKey))))
 }
 
 impl Tls {
     pub fn new(secret: &SecretKey) -> Self {
-        let (provider, own) = (provider(), certified(secret));
-        let any_key = Arc::new(AnyKey(provider.signature_verification_algorithms));
+        Self::showing(certified(secret))
+    }
+
+    fn showing(own: Arc<CertifiedKey>) -> Self {
+        let (provider, any_key) = (provider(), Arc::new(AnyKey));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -131,15 +131,31 @@ pub fn knock_in(mut first_bytes: &[u8]) -> Option<Knock> {
     acceptor.accept().ok()??.client_hello().alpn()?.next()?.try_into().ok().map(Hash)
 }
 
+fn key_in(der: &[u8]) -> Option<[u8; 32]> {
+    der.strip_prefix(PUBLIC_PREFIX)?.try_into().ok()
+}
+
+/// This library verifies in about half of ring's time.
+fn check_signature(
+    message: &[u8],
+    key: &[u8],
+    signed: &DigitallySignedStruct,
+) -> Option<HandshakeSignatureValid> {
+    let key =
+        VerifyingKey::from_bytes(&key_in(key)?).ok().filter(|_| signed.scheme == SignatureScheme::ED25519)?;
+    key.verify(message, &Signature::from_slice(signed.signature()).ok()?).ok()?;
+    Some(HandshakeSignatureValid::assertion())
+}
+
 fn proven_key(state: &CommonState) -> Result<PeerKey, Fault> {
     let shown = state.peer_certificates().and_then(<[_]>::first);
-    let key = shown.and_then(|der| der.strip_prefix(PUBLIC_PREFIX)?.try_into().ok());
+    let key = shown.and_then(|der| key_in(der));
     key.map(PeerKey).ok_or(Fault::Misbehaved("it showed no Ed25519 key"))
 }
 
 /// Accepts whoever can sign the handshake with the key that it shows.
 #[derive(Debug)]
-struct AnyKey(WebPkiSupportedAlgorithms);
+struct AnyKey;
 
 macro_rules! check_signatures {
     () => {
@@ -149,7 +165,7 @@ macro_rules! check_signatures {
             key: &CertificateDer<'_>,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature_with_raw_key(message, &key[..].into(), signed, &self.0)
+            check_signature(message, key, signed).ok_or(rustls::CertificateError::BadSignature.into())
         }
 
         fn verify_tls12_signature(
@@ -201,4 +217,23 @@ impl ClientCertVerifier for AnyKey {
     }
 
     check_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_key_that_is_shown_without_its_secret_is_refused_at_either_end() {
+        let [victim, forger, honest] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let forged = CertifiedKey::new(certified(&victim).cert.clone(), curve::signing_key(&forger));
+        let (forger, honest) = (Tls::showing(forged.into()), Tls::new(&honest));
+        let meet = async |caller: &Tls, callee: &Tls| {
+            let (near, far) = tokio::io::duplex(4096);
+            let (called, answered) = tokio::join!(caller.connect(near, None), callee.accept(far, || ()));
+            (called.is_ok(), answered.is_ok())
+        };
+        assert_eq!(meet(&honest, &Tls::new(&victim)).await, (true, true));
+        assert!(!meet(&honest, &forger).await.0 && !meet(&forger, &honest).await.1);
+    }
 }
