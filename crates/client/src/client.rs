@@ -13,23 +13,23 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::admission::Admission;
-use crate::archive::Archive;
-use crate::ask::HEDGES_MAX;
-use crate::expelled::Memberships;
+use crate::flow::admission::Admission;
 use crate::fresh::Freshness;
-use crate::keepers::Keepers;
-use crate::reader::Reader;
-use crate::rebuild::Rebuilt;
-use crate::recent::Recency;
-use crate::registry::Known;
-use crate::remote::Rooms;
-use crate::scan::ScanCache;
-use crate::standing::{Remotes, Usual};
-use crate::stored::Stored;
-use crate::submit::Outbox;
-use crate::transport::Network;
-use crate::trust::Trust;
+use crate::fresh::renewal::Recency;
+use crate::light::archive::Archive;
+use crate::light::expelled::Memberships;
+use crate::light::registry::Known;
+use crate::light::stored::Stored;
+use crate::light::trust::Trust;
+use crate::read::keepers::Keepers;
+use crate::read::rebuild::Rebuilt;
+use crate::read::scan::ScanCache;
+use crate::rpc::ask::HEDGES_MAX;
+use crate::rpc::reader::Reader;
+use crate::rpc::remote::Rooms;
+use crate::rpc::score::{Remotes, Usual};
+use crate::rpc::transport::Network;
+use crate::txn::submit::Outbox;
 use crate::{Error, Inbox, Transport};
 
 #[derive(Clone, Debug)]
@@ -203,6 +203,11 @@ impl Client {
 
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.core.config.genesis
+    }
+
+    /// What this client has sent and received so far, and over how many links.
+    pub fn traffic(&self) -> links::Counters {
+        self.core.transport.counters()
     }
 
     /// The highest header that this client has verified. It may be old, and may not be on disk yet.

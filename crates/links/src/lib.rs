@@ -26,6 +26,7 @@ mod party;
 mod queue;
 mod relay;
 mod relay_address;
+mod sites;
 mod stream;
 mod table;
 mod tcp;
@@ -45,6 +46,7 @@ pub use frame::Incoming;
 pub use links::{Links, federation_of};
 pub use relay::check_relay;
 pub use relay_address::{RELAYS_MAX, relays_of, via};
+pub use sites::Sites;
 pub use table::Counters;
 pub use tcp::{CannotListen, Listener};
 

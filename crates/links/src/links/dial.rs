@@ -47,7 +47,7 @@ impl Shared {
         }
         let (relays, owner) = (relays_of(address), self.table.lock().owner_of(&key));
         let mut stream = if relays.is_empty() {
-            let socket = tcp::connect(address, self.own_ip, &owner).await?;
+            let socket = crate::sites::reach(address, tcp::connect(address, self.own_ip, &owner)).await?;
             // A knock costs a key exchange, which a client's first try is spared.
             let knocker =
                 if self.is_client { self.patron.get().filter(|_| is_retry) } else { Some(&self.secret) };
