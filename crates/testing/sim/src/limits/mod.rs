@@ -157,7 +157,7 @@ impl Machines {
                 continue;
             };
             *self.usage[from.0].sent.entry(price.purpose).or_default() += price.bytes;
-            sender.push_packet(Queue::Send, packet);
+            sender.push_packet(Queue::Send, packet, self.usage.len());
         }
     }
 
@@ -193,7 +193,7 @@ impl Machines {
             for machine in 0..self.machines.len() {
                 let bytes_a_tick = self.machines[machine].mbit_s.unwrap_or(self.limits.mbit_s) * TICK_US / 8;
                 for packet in self.machines[machine].downlink.carry(bytes_a_tick) {
-                    self.peers[packet.to.0].push_packet(Queue::Receive, packet);
+                    self.peers[packet.to.0].push_packet(Queue::Receive, packet, self.usage.len());
                 }
                 self.compute(machine, &mut events);
                 self.leaving.extend(self.machines[machine].uplink.carry(bytes_a_tick));

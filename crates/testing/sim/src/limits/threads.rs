@@ -15,6 +15,8 @@ const PASSES_MAX: usize = 64;
 const RANKS: usize = 4;
 /// A job's result goes before any message.
 const OWN: usize = 0;
+/// A client's link is read and written only in its turn, with both lanes together. A peer's link needs no turn.
+const CLIENTS_LINKS: usize = 2;
 /// Each thread's queue, and how many of its ranks it takes. One worker is kept for what this round is waiting for.
 pub const THREADS: [(Queue, usize); 8] = [
     (Queue::Receive, RANKS),
@@ -86,13 +88,14 @@ impl Threads {
         _ = self.queues[queue as usize][rank].0.push(((), (), sender), (us, task), 1);
     }
 
-    /// Queues the sending or the receiving of a packet.
-    pub fn push_packet(&mut self, queue: Queue, packet: Packet) {
+    /// Queues the sending or the receiving of a packet. Places from `peers` up are clients'.
+    pub fn push_packet(&mut self, queue: Queue, packet: Packet, peers: usize) {
         let (lane, price) = (usize::from(packet.message.is_bulk()), packet.price);
         let (other, us, task) = match queue {
             Queue::Send => (packet.to.0, price.send_us, Task::Send(packet)),
             _ => (packet.from.0, price.receive_us, Task::Receive(packet)),
         };
+        let lane = if other < peers { lane } else { CLIENTS_LINKS };
         let call_us = if self.queues[queue as usize][lane].0.weight_of(&((), (), other)) > 0 {
             0
         } else {
