@@ -40,6 +40,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](decisions/rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |
 | [office](decisions/office.md) | Tokens, TLS, webhooks that keep no queue, and knowing when the log is stuck |
+| [enrolment in the handshake](decisions/enrolment-in-the-handshake.md) | A reader brings its own proof, and what a new link costs |
+| [sharing links](decisions/sharing-links.md) | One fair queue, and a member's call amid a flood |
 | [readers](decisions/readers.md) | Answering only enrolled keys, from peers that do not hold the registry |
 | [recovery](decisions/recovery.md) | Going on after a committee has died |
 | [memory](measurements/memory.md) | Who holds a busy peer's bytes, and what an idle one costs |

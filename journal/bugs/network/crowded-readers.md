@@ -14,3 +14,5 @@ A member that is silent for 150 ms is not waited for before the next is asked.
 
 **What is left.** Keys are free, so strangers who pay a handshake for each question still compete with new readers. The whole cure is for [a client to carry its proof](../../decisions/readers.md).
 With such strangers, three of five new readers were first refused 8 to 29 times (`strangers_who_keep_making_links_and_passes_do_not_keep_a_new_reader_from_a_keeper`).
+
+What was left has since been [dealt with](../../decisions/enrolment-in-the-handshake.md).

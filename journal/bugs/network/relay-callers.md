@@ -23,3 +23,5 @@ And the bounds on callers were fixed numbers, whose sum was well over a usual li
 **What is left** is a known issue. That share is under half of a link's window with a thousand slow readers, and falls to 16 KB with thousands, so relayed links are then slow
 (`a_thousand_slow_readers_leave_another_receiver_half_of_a_links_window`). Strangers do that only to strangers, and one broker's keys can do it to all known peers. Shares by broker would cure the second, but only a member knows whose each key is.
 No fix has been tried. Each caller also has about 128 KB of buffers.
+
+What was left has since been [dealt with](../../decisions/sharing-links.md).

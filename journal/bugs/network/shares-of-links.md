@@ -26,3 +26,5 @@ and eight all look-ups (`eight_owners_slow_names_hold_up_no_one_elses`). Two cur
 If each owner always had one turn, there would be no bound on threads outside the pool, where each key is an owner.
 
 Messages among members are bounded by key, since they are shared among many links and a broker has only its stake's part of a pool.
+
+What was left has since been [dealt with](../../decisions/sharing-links.md).
