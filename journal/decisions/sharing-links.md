@@ -41,7 +41,8 @@ This *knock* costs 97 µs at each end. So the callee works out its table only on
 
 ## Tests
 
-`a_members_call_overtakes_a_flood_of_calls` uses real sockets. `a_members_handshake_does_not_wait_for_a_flood_of_calls` now gives the member the party that its knock earns. Its limit is unchanged, as are those of the four tests on names and relays.
+`a_members_call_overtakes_a_flood_of_calls` uses real sockets: without the knock, all 400 calls were answered before the member's.
+`a_members_handshake_does_not_wait_for_a_flood_of_calls` now gives the member the party that its knock earns. Its limit is unchanged, as are those of the four tests on names and relays.
 
 The simulation now reads and writes peers' links before clients', as real peers do. It has no handshakes.
 
