@@ -13,6 +13,7 @@
 mod asked;
 mod config;
 mod data;
+mod enrolment;
 mod inbox;
 mod metrics;
 mod peer;

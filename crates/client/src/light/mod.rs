@@ -1,6 +1,7 @@
 //! The light client: certified headers and the registry, however far behind the client is.
 
 pub mod archive;
+mod enrolment;
 pub mod expelled;
 pub mod follow;
 pub mod former;

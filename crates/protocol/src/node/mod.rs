@@ -34,8 +34,8 @@ use crate::dissemination;
 use crate::keeper;
 use crate::mempool::{self, Client};
 use crate::runtime::{
-    self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, RoleHost, SKIPPED_ASK, Served, SyncId, Tick,
-    Verified, ms,
+    self, Chain, Disk, Enrolled, Me, NEXT_ASK, Now, Options, Origin, RoleHost, SKIPPED_ASK, Served, SyncId,
+    Tick, Verified, ms,
 };
 use crate::seat::{self, Seat, SeatStatus};
 use crate::storage::{Doubt, Record, Shelf};
@@ -57,8 +57,12 @@ pub struct Config {
     pub options: Options,
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most inputs are messages, so a box would only add an allocation"
+)]
 pub enum Input {
-    Heard(PeerKey, Message),
+    Heard(Origin, Message),
     LinkDown(PeerKey),
     /// Answers this [`crate::runtime::Disk::Sync`], and every earlier one.
     Synced(SyncId),
@@ -286,7 +290,7 @@ impl Node {
 impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
-            Input::Heard(from, message) => self.hear(cx, from, message),
+            Input::Heard(origin, message) => self.hear(cx, origin.link(), message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);
@@ -357,7 +361,7 @@ impl Roles {
             }
             Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
             // The peer that runs this node decides who may ask.
-            Message::Pass(_) => {}
+            Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
             Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
             }
         }

@@ -4,9 +4,8 @@ use protocol::node::Job;
 use protocol::runtime::Urgency;
 use protocol::wire::Message;
 
-use super::Packet;
 use super::costs::Costs;
-use super::fair::Fair;
+use super::{Packet, Senders, senders};
 use crate::host::Chore;
 use crate::network::Place;
 use crate::world::Event;
@@ -16,6 +15,8 @@ const PASSES_MAX: usize = 64;
 const RANKS: usize = 4;
 /// A job's result goes before any message.
 const OWN: usize = 0;
+/// A client's link is read and written only in its turn, with both lanes together. A peer's link needs no turn.
+const CLIENTS_LINKS: usize = 2;
 /// Each thread's queue, and how many of its ranks it takes. One worker is kept for what this round is waiting for.
 pub const THREADS: [(Queue, usize); 8] = [
     (Queue::Receive, RANKS),
@@ -51,9 +52,8 @@ pub enum Task {
 }
 
 /// One rank of a queue: tasks with their microseconds, by sender, and how often the rank has been passed over.
-type Rank = (Fair<Place, (u64, Task)>, usize);
+type Rank = (Senders<Place, (u64, Task)>, usize);
 
-#[derive(Default)]
 pub struct Threads {
     queues: [[Rank; RANKS]; 6],
     /// What each thread is doing, and the microseconds that are left of it.
@@ -71,6 +71,13 @@ pub fn rank(message: &Message) -> usize {
     }
 }
 
+impl Default for Threads {
+    fn default() -> Self {
+        let queues = std::array::from_fn(|_| std::array::from_fn(|_| (senders(), 0)));
+        Self { queues, running: Default::default(), tasks: 0 }
+    }
+}
+
 impl Threads {
     pub fn is_idle(&self) -> bool {
         self.tasks == 0
@@ -78,17 +85,22 @@ impl Threads {
 
     pub fn push(&mut self, (queue, rank): (Queue, usize), sender: Place, us: u64, task: Task) {
         self.tasks += 1;
-        self.queues[queue as usize][rank].0.push(sender, (us, task));
+        _ = self.queues[queue as usize][rank].0.push(((), (), sender), (us, task), 1);
     }
 
-    /// Queues the sending or the receiving of a packet.
-    pub fn push_packet(&mut self, queue: Queue, packet: Packet) {
+    /// Queues the sending or the receiving of a packet. Places from `peers` up are clients'.
+    pub fn push_packet(&mut self, queue: Queue, packet: Packet, peers: usize) {
         let (lane, price) = (usize::from(packet.message.is_bulk()), packet.price);
         let (other, us, task) = match queue {
             Queue::Send => (packet.to.0, price.send_us, Task::Send(packet)),
             _ => (packet.from.0, price.receive_us, Task::Receive(packet)),
         };
-        let call_us = if self.queues[queue as usize][lane].0.has(other) { 0 } else { price.call_us };
+        let lane = if other < peers { lane } else { CLIENTS_LINKS };
+        let call_us = if self.queues[queue as usize][lane].0.weight_of(&((), (), other)) > 0 {
+            0
+        } else {
+            price.call_us
+        };
         self.push((queue, lane), other, call_us + us, task);
     }
 
@@ -119,7 +131,7 @@ impl Threads {
         let waiting = ranks.iter_mut().filter(|(tasks, _)| !tasks.is_empty());
         let (tasks, passes) = waiting.min_by_key(|(_, passes)| *passes <= PASSES_MAX)?;
         *passes = 0;
-        tasks.serve(|_| true)
+        tasks.pop().map(|entry| entry.item)
     }
 
     /// Runs one thread for up to `slice_us`, and returns how long it had work for.
