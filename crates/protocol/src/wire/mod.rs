@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{self, List, Malformed, within};
 use proofs::outcome::OutcomeProof;
 use proofs::pass::Pass;
+use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Height, SealedHeader, Shard, Shards};
 
@@ -65,8 +66,14 @@ pub enum Message {
     /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
     Restore(Shard, archive::Bookmark),
     Parcel(archive::Parcel),
-    /// From a client, before its first question on a link that needs enrolment.
+    /// From a client, first on each link. This and the next two are a link's credentials.
     Pass(Pass),
+    /// From a client that is joining, with a pass by the invitation's key.
+    Invitation(Box<(Invitation, Pass)>),
+    /// A recent proof for the key that the link speaks for.
+    Enrolment(Box<EnrolmentProof>),
+    /// From a gateway to its own peer, which then sends it each new [`Self::Enrolment`] of the key that they share.
+    FollowEnrolment,
 }
 
 impl Message {
