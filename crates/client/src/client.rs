@@ -29,6 +29,7 @@ use crate::rpc::reader::Reader;
 use crate::rpc::remote::Rooms;
 use crate::rpc::score::{Remotes, Usual};
 use crate::rpc::transport::Network;
+use crate::txn::proxies::Proxies;
 use crate::txn::submit::Outbox;
 use crate::{Error, Inbox, Transport};
 
@@ -87,6 +88,7 @@ pub struct Core {
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
     pub outbox: Outbox,
+    pub proxies: Proxies,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
     pub rebuilt: Rebuilt,
@@ -175,6 +177,7 @@ impl Client {
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),
             outbox: Outbox::default(),
+            proxies: Proxies::new(config.genesis.pool().clone(), random.random()),
             searches: Semaphore::new(32),
             rebuilt: Rebuilt::default(),
             hedges: Semaphore::new(HEDGES_MAX),

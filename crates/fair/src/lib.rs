@@ -108,8 +108,59 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
 
     /// Removes the newest item of the [heaviest](Self::heaviest) sender.
     pub fn evict(&mut self) -> Option<Entry<(C, B, K), T>> {
-        let path = self.classes.heaviest()?;
+        self.take_newest(self.heaviest()?)
+    }
+
+    pub fn heaviest_of_class(&self, class: &C) -> Option<(C, B, K)> {
+        Some(sender((*class, self.classes.get(class)?.heaviest()?)))
+    }
+
+    pub fn evict_of_class(&mut self, class: &C) -> Option<Entry<(C, B, K), T>> {
+        self.take_newest(self.heaviest_of_class(class)?)
+    }
+
+    fn take_newest(&mut self, sender: (C, B, K)) -> Option<Entry<(C, B, K), T>> {
+        let path = path(sender);
         self.classes.edit(path, Fifo::take_newest)?.map(|queued| self.left((path, queued)))
+    }
+
+    /// Who must make way for `weight` more from `sender`: a heavier broker of its class, or else a heavier key of its broker.
+    fn heavier_than(&self, own @ (class, broker, _): &(C, B, K), weight: usize) -> Option<(C, B, K)> {
+        let heaviest = self.heaviest_of_class(class)?;
+        if self.weight_of_broker(class, broker) + weight < self.weight_of_broker(class, &heaviest.1) {
+            return Some(heaviest);
+        }
+        let sibling = (*class, *broker, self.keys(class, broker)?.heaviest()?.0);
+        (self.weight_of(own) + weight < self.weight_of(&sibling)).then_some(sibling)
+    }
+
+    /// Whether [`Self::displace`] would add such an item.
+    pub fn has_room(&self, sender: &(C, B, K), weight: usize, room: usize) -> bool {
+        self.weight_of_class(&sender.0) < room || self.heavier_than(sender, weight).is_some()
+    }
+
+    /// Like [`Self::push`], where the sender's class counts as full once it weighs `room`. A full class takes an item only in
+    /// place of those of strictly heavier senders, whatever their shares, so equal senders cannot keep evicting each other.
+    /// Returns what was evicted, or nothing if `item` was not added.
+    pub fn displace(
+        &mut self,
+        sender: (C, B, K),
+        item: T,
+        weight: usize,
+        room: usize,
+    ) -> Option<Vec<Entry<(C, B, K), T>>> {
+        self.has_room(&sender, weight, room).then_some(())?;
+        let (mut evicted, mut freed) = (Vec::new(), 0);
+        while freed < weight
+            && self.weight_of_class(&sender.0) >= room
+            && let Some(entry) =
+                self.heavier_than(&sender, weight).and_then(|heavier| self.take_newest(heavier))
+        {
+            freed += entry.weight;
+            evicted.push(entry);
+        }
+        evicted.extend(self.push(sender, item, weight));
+        Some(evicted)
     }
 
     /// Removes the item whose turn has come.

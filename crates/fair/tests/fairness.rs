@@ -164,3 +164,18 @@ fn a_share_is_divided_at_each_level_among_those_who_wait() {
         [(0, 0, 0), (0, 0, 2), (0, 1, 0), (0, 2, 0), (1, 0, 0)].map(|sender| queue.share_of(&sender, 120));
     assert_eq!(shares, [30, 20, 60, 40, 30]);
 }
+
+#[test]
+fn a_full_class_makes_way_only_for_a_strictly_lighter_sender() {
+    let mut queue = Queue::new(usize::MAX);
+    let mut displace = |sender| Some(queue.displace(sender, 0, 1, 4)?.first().map(|entry| entry.sender));
+    assert_eq!([(0, 0, 0); 5].map(&mut displace), [Some(None), Some(None), Some(None), Some(None), None]);
+    assert_eq!(displace((1, 0, 0)), Some(None), "another class has its own room");
+    let flood = Some(Some((0, 0, 0)));
+    assert_eq!([(0, 1, 0); 3].map(&mut displace), [flood, flood, None]);
+    assert_eq!(
+        [(0, 1, 1); 2].map(&mut displace),
+        [Some(Some((0, 1, 0))), None],
+        "a new key costs only its broker"
+    );
+}

@@ -2,6 +2,7 @@
 //!
 //! A header commits to outcomes by id, so both "this is its outcome" and "it is not in this block" are provable.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,7 @@ use crate::lanes::Digests;
 use crate::log::Frontier;
 use crate::registry::{Refusal, Registry};
 use crate::transaction::{BLOCK_TRANSACTIONS_MAX, TransactionId, WINDOW_BLOCKS};
-use crate::trie::{PartialTree, Sorted};
+use crate::trie::{Opened, PartialTree, Sorted};
 use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position, sort};
 
 /// Each `name` is a place in [`crate::transaction::Offer::names`].
@@ -89,6 +90,12 @@ pub struct OutcomeTree {
 pub struct OutcomeProof {
     pub found: List<Outcome, BLOCK_TRANSACTIONS_MAX>,
     pub tree: PartialTree,
+}
+
+/// A checked [`OutcomeProof`], from which a proof for any of its outcomes can be cut.
+pub struct OpenedOutcomes {
+    outcomes: BTreeMap<TransactionId, Outcome>,
+    trie: Opened,
 }
 
 /// Proof that a saved block gave a transaction this outcome.
@@ -172,7 +179,19 @@ impl OutcomeTree {
     }
 }
 
+impl OpenedOutcomes {
+    pub fn prove(&self, ids: &[TransactionId]) -> OutcomeProof {
+        let found = List::first_of(ids.iter().filter_map(|id| self.outcomes.get(id).copied()));
+        OutcomeProof { found, tree: self.trie.prove(&Vec::from_iter(ids.iter().map(|id| id.0.0))) }
+    }
+}
+
 impl OutcomeProof {
+    pub fn open(&self, header: &CertifiedHeader) -> Result<OpenedOutcomes, BadProof> {
+        let outcomes = self.receipts(header)?.into_iter().map(|receipt| (receipt.id(), receipt.outcome));
+        Ok(OpenedOutcomes { outcomes: outcomes.collect(), trie: Opened::new(&self.tree)? })
+    }
+
     /// A receipt for each outcome listed.
     pub fn receipts(&self, header: &CertifiedHeader) -> Result<Vec<Receipt>, BadProof> {
         let tree = self.tree.check()?;

@@ -5,8 +5,7 @@
 //! Nor does a large peer's: each voter has as many whole parts' length of its broker's stretch as it is due, and only
 //! the rest goes by lot. Otherwise a few dead peers with a quarter of the stake would now and then hold 67 seats.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,13 +23,6 @@ use crate::{
 const PRESENT_BATCHERS_MAX: usize = 64;
 /// If only the present took transactions, censors who had made everyone else absent could keep them so.
 const ABSENT_BATCHERS_MAX: usize = 16;
-/// Clients, peers and leaders treat all batchers alike, and a broker can enrol any number of voters. So it may have only
-/// this many batchers that are slight: with under a quarter of the places in crews that the usual member has.
-const SLIGHT_BATCHERS_MAX: usize = 5;
-
-/// A transaction that is sent within this many blocks of an epoch's end may miss the last payload. So the next pool's
-/// batchers get a copy, and have it ready for their first.
-pub const HANDOVER_BLOCKS: u64 = 3;
 
 /// A peer's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -76,7 +68,10 @@ pub struct Pool {
     roster: Roster,
     digest: Hash,
     ids: HashMap<PeerKey, MemberId>,
+    /// Each member's places in crews.
+    stakes: Vec<u16>,
     batchers: Vec<MemberId>,
+    batchers_by_stake: Vec<MemberId>,
 }
 
 impl Member {
@@ -123,33 +118,30 @@ impl Roster {
         Hash::of("pool", self)
     }
 
-    fn batchers(&self) -> Vec<MemberId> {
-        let first = |is_present, most| {
-            let members = (0..).map(MemberId).zip(self.members.iter());
-            members.filter(move |(_, it)| it.is_present == is_present && !it.is_empty()).take(most)
-        };
-        let mut held = HashMap::<MemberId, usize>::new();
-        self.crews.iter().for_each(|id| *held.entry(*id).or_default() += 1);
-        let places = |id| held.get(&id).copied().unwrap_or(0);
-        let candidates = first(true, PRESENT_BATCHERS_MAX).chain(first(false, ABSENT_BATCHERS_MAX));
+    fn by_stake(&self, turn: usize) -> MemberId {
+        let layer = turn / SEATS % (self.crews.len() / SEATS);
+        self.crews[layer * SEATS + spread(turn)]
+    }
 
-        // Candidates that are at least as large as the usual one hold over half of all places, so liars cannot be all of
-        // them. If the candidates hold less, they are a fair sample of the seats as they are, and none is slight.
-        let mut sizes = Vec::from_iter(candidates.clone().map(|(id, _)| places(id)));
-        sizes.sort_unstable_by_key(|size| Reverse(*size));
-        let mut larger = 0;
-        let usual = sizes.into_iter().find(|size| {
-            larger += size;
-            2 * larger > self.crews.len()
-        });
-        let mut slight = HashMap::<BrokerId, usize>::new();
-        let has_room = |(id, member): &(MemberId, &Member)| {
-            let is_slight = usual.is_some_and(|usual| 4 * places(*id) < usual);
-            let count = slight.entry(member.broker).or_default();
-            *count += usize::from(is_slight);
-            !is_slight || *count <= SLIGHT_BATCHERS_MAX
-        };
-        candidates.filter(has_room).map(|(id, _)| id).collect()
+    /// The holders of the first places in crews, up to the place that would make one batcher too many. Those are spread
+    /// evenly over the line of stake, so splitting a stake among many voters wins no more of them.
+    fn batchers_by_stake(&self) -> Vec<MemberId> {
+        let mut places = [BTreeMap::<MemberId, usize>::new(), BTreeMap::new()];
+        for id in (0..self.crews.len()).map(|turn| self.by_stake(turn)) {
+            let member = &self.members[usize::from(id.0)];
+            let most = if member.is_present { PRESENT_BATCHERS_MAX } else { ABSENT_BATCHERS_MAX };
+            let places = &mut places[usize::from(!member.is_present)];
+            match places.len() < most || places.contains_key(&id) {
+                true if !member.is_empty() => *places.entry(id).or_default() += 1,
+                false if member.is_present => break,
+                _ => {}
+            }
+        }
+        let mut all = Vec::from_iter(
+            places.into_iter().flatten().flat_map(|(id, count)| std::iter::repeat_n(id, count)),
+        );
+        all.sort_unstable();
+        all
     }
 }
 
@@ -245,7 +237,19 @@ impl Pool {
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
-        Arc::new(Self { federation, digest: roster.digest(), batchers: roster.batchers(), roster, ids })
+        let (batchers_by_stake, mut stakes) = (roster.batchers_by_stake(), vec![0; roster.members.len()]);
+        roster.crews.iter().for_each(|id| stakes[usize::from(id.0)] += 1);
+        let mut batchers = batchers_by_stake.clone();
+        batchers.dedup();
+        Arc::new(Self {
+            federation,
+            digest: roster.digest(),
+            roster,
+            ids,
+            stakes,
+            batchers,
+            batchers_by_stake,
+        })
     }
 
     pub fn federation(&self) -> Federation {
@@ -311,8 +315,12 @@ impl Pool {
 
     /// A member by `turn`, each as often as it has places in crews. Those of neighbouring turns are far apart on the line of stake.
     pub fn by_stake(&self, turn: usize) -> MemberId {
-        let layer = turn / SEATS % (self.roster.crews.len() / SEATS);
-        self.roster.crews[layer * SEATS + spread(turn)]
+        self.roster.by_stake(turn)
+    }
+
+    /// How many places in crews `member` has.
+    pub fn stake(&self, member: MemberId) -> usize {
+        self.stakes[usize::from(member.0)].into()
     }
 
     /// Every seat that `member` may hold in this epoch.
@@ -320,9 +328,21 @@ impl Pool {
         (0..SEATS).filter(|seat| self.crew(*seat).any(|other| other == member)).collect()
     }
 
-    /// The members that take clients' transactions and pass them to the leaders. Those known to be present come first.
+    /// The members that pass transactions to the leaders, each once. Those known to be present come first.
+    /// Liars can be most of these, so never count or draw among them: use [`Self::batchers_by_stake`].
     pub fn batchers(&self) -> &[MemberId] {
         &self.batchers
+    }
+
+    /// The same in the same order, each as often as it has a share of their stake.
+    pub fn batchers_by_stake(&self) -> &[MemberId] {
+        &self.batchers_by_stake
+    }
+
+    /// How often `member` is in [`Self::batchers_by_stake`].
+    pub fn batcher_stake(&self, member: MemberId) -> usize {
+        let all = &self.batchers_by_stake;
+        all.partition_point(|id| *id <= member) - all.partition_point(|id| *id < member)
     }
 
     /// Whether `member` is one of the [`Self::batchers`].

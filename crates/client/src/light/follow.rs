@@ -114,7 +114,7 @@ impl Core {
     pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
         let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
         persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
-        self.canvass(&self.batchers()).await;
+        self.canvass(&self.members()).await;
         Ok(self.tip())
     }
 
@@ -131,12 +131,12 @@ impl Core {
         let mut way = pin!(self.ask_the_way(0, deadline).fuse());
         _ = timeout(STEP_TIME_MAX, &mut way).await;
         loop {
-            let members = self.batchers();
+            let members = self.members();
             // Every member that it knows of may have gone, and its contacts may only have been slow. They may also fall
             // silent once they have led it to another pool, so the way need not end for that pool to be asked.
             let replaced = async {
                 let mut turn = 0;
-                while Arc::ptr_eq(&members, &self.batchers()) {
+                while Arc::ptr_eq(&members, &self.members()) {
                     if way.is_terminated() {
                         sleep(CANVASS_GAP).await;
                         turn += 1;
@@ -220,7 +220,7 @@ impl Core {
             self.walk_to(&from, epoch).await
         };
         let from_pool =
-            |deadline| async move { self.ask_any(&self.batchers(), Pace::Slow, deadline, ask).await };
+            |deadline| async move { self.ask_any(&self.members(), Pace::Slow, deadline, ask).await };
         let from_archive = |deadline| async move {
             self.open(epoch, None, deadline).await?.1.pool().cloned().ok_or(Error::NotHeld)
         };

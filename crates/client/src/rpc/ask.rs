@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::client::Core;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame, Load, Order};
+use crate::rpc::score::{Blame, Order};
 use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
@@ -84,7 +84,7 @@ impl Core {
         loop {
             self.unhalted()?;
             let now = Instant::now();
-            let wait = if let Some(remote) = peers.pick(Load::Questions, &survey.passed) {
+            let wait = if let Some(remote) = peers.pick(&survey.passed) {
                 survey.begin(remote.clone(), now);
                 let answer = ask(remote.clone());
                 running.push(async move { (remote, now, answer.await) });

@@ -1,15 +1,14 @@
 //! Whom to ask first. A client keeps to few peers, and turns away from one that fails it until the blame fades.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
-use proofs::pool::{HANDOVER_BLOCKS, Pool};
-use proofs::transaction::TransactionId;
-use proofs::{Contact, Epoch, Hash, Height, PeerKey};
+use proofs::pool::Pool;
+use proofs::{Contact, Epoch, Hash, PeerKey};
 use tokio::time::Instant;
 
 use crate::Trouble;
@@ -17,17 +16,11 @@ use crate::client::Core;
 use crate::flow::lag::Distance;
 use crate::rpc::remote::{Remote, Source};
 
-/// How long a batcher that has said that it is busy counts as that.
-const BUSY_SPELL: Duration = Duration::from_secs(5);
-/// A peer with this many of our questions in hand, or these bytes of our transactions, shares the work with the next.
+/// A peer with this many of our questions in hand shares the work with the next.
 const QUESTIONS_IN_HAND: usize = 32;
-const BYTES_IN_HAND: usize = 24 << 10;
 
 /// How many peers that are known only on someone's word are remembered, besides those that are being asked.
 const HEARSAY_MAX: usize = 256;
-
-/// A transaction is usually in one of the next four blocks, however long those take.
-const PROMPT_BLOCKS: u64 = 6;
 
 /// How many seconds a failing is remembered for.
 #[derive(Clone, Copy)]
@@ -38,8 +31,6 @@ impl Blame {
     pub const SLIGHT: Self = Self(1);
     pub const SLOW: Self = Self(10);
     pub const STALE: Self = Self(60);
-    /// Every second chance for a batcher that swallows transactions delays about a second's bookings.
-    const SWALLOWED: Self = Self(180);
     pub const LIED: Self = Self(600);
     const MOST: Self = Self(1200);
     /// Peers within this much of each other rank the same, so that a client does not flit between them.
@@ -55,23 +46,18 @@ impl Blame {
     }
 }
 
-/// A transaction, and the last block that a batcher who kept nothing back should have got it into.
-type Suspected = (TransactionId, Height);
-
 /// Times are milliseconds after `born`.
 pub struct Standing {
     born: Instant,
     blamed_until: AtomicU64,
-    busy_until: AtomicU64,
-    /// When it was last blamed, and the transactions that it is suspected of swallowing.
-    record: Mutex<(Option<Instant>, VecDeque<Suspected>)>,
+    blamed_at: Mutex<Option<Instant>>,
     pub distance: Mutex<Distance>,
 }
 
 impl Standing {
     pub fn new() -> Self {
-        let (blamed_until, busy_until, record, distance) = Default::default();
-        Self { born: Instant::now(), blamed_until, busy_until, record, distance }
+        let (blamed_until, blamed_at, distance) = Default::default();
+        Self { born: Instant::now(), blamed_until, blamed_at, distance }
     }
 
     fn left_ms(&self, now: Instant) -> u64 {
@@ -84,44 +70,14 @@ impl Standing {
 
     /// Blames it for something asked at `asked`. One lapse fails many callers at once, and adds up only once.
     pub fn blame(&self, blame: Blame, asked: Instant) -> bool {
-        let (now, mut record) = (Instant::now(), self.record.lock());
+        let (now, mut blamed_at) = (Instant::now(), self.blamed_at.lock());
         let (left, more) = (self.left_ms(now), blame.0 * 1000);
-        let is_new = record.0.is_none_or(|last| last < asked);
+        let is_new = blamed_at.is_none_or(|last| last < asked);
         if is_new || left < more / 2 {
             self.blamed_until.store(self.ms(now) + (left + more).min(Blame::MOST.0 * 1000), Relaxed);
-            record.0 = Some(now);
+            *blamed_at = Some(now);
         }
         is_new || left < more / 2
-    }
-
-    pub fn note_busy(&self) {
-        self.busy_until.store(self.ms(Instant::now() + BUSY_SPELL), Relaxed);
-    }
-
-    fn is_busy(&self, now: Instant) -> bool {
-        self.busy_until.load(Relaxed) > self.ms(now)
-    }
-
-    /// It has said nothing of `id`, which it was handed when the log was at `height`.
-    pub fn suspect(&self, id: TransactionId, sent: Instant, height: Height) {
-        if self.blame(Blame::SWALLOWED, sent) {
-            let suspected = &mut self.record.lock().1;
-            suspected.push_front((id, height.plus(PROMPT_BLOCKS)));
-            suspected.truncate(16);
-        }
-    }
-
-    /// It has answered for the transactions that `has` accepts: with their receipts from the block at `height`, or by
-    /// turning them back. That is forgiven in full only if the log had stalled, since any batcher can show a receipt
-    /// for what another has got in.
-    pub fn delivered(&self, has: impl Fn(&TransactionId) -> bool, height: Option<Height>) {
-        let (suspected, mut forgiven) = (&mut self.record.lock().1, 0);
-        for (_, due) in suspected.iter().filter(|(id, _)| has(id)) {
-            let kept = if height > Some(*due) { Blame::STALE.0 } else { 0 };
-            forgiven += (Blame::SWALLOWED.0 - kept) * 1000;
-        }
-        suspected.retain(|(id, _)| !has(id));
-        self.blamed_until.store(self.blamed_until.load(Relaxed).saturating_sub(forgiven), Relaxed);
     }
 }
 
@@ -130,40 +86,24 @@ pub struct Order {
     remotes: Vec<Arc<Remote>>,
 }
 
-/// What a peer is wanted for.
-#[derive(Clone, Copy)]
-pub enum Load {
-    Questions,
-    /// A transaction of this many bytes, which those that it has in hand are taken to be like.
-    Transaction(usize),
-}
-
 impl Order {
     pub fn all(&self) -> &[Arc<Remote>] {
         &self.remotes
     }
 
-    /// Whether more say that they are busy than could be lying. Among hundreds of batchers, a few always do.
-    pub fn is_busy(&self) -> bool {
-        let now = Instant::now();
-        3 * self.remotes.iter().filter(|remote| remote.standing.is_busy(now)).count() > self.remotes.len()
+    /// The same peers, each once, behind those that go `first`.
+    pub fn after(&self, first: impl Iterator<Item = Arc<Remote>>) -> Self {
+        let mut seen = BTreeSet::new();
+        Self { remotes: first.chain(self.remotes.iter().cloned()).filter(|it| seen.insert(it.key)).collect() }
     }
 
     /// The least blamed of those not in `passed`, and of those one that has room.
-    pub fn pick(&self, load: Load, passed: &[PeerKey]) -> Option<Arc<Remote>> {
+    pub fn pick(&self, passed: &[PeerKey]) -> Option<Arc<Remote>> {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
-            let busy = match load {
-                // More connections mean more and smaller messages, so a busy client still keeps to a few.
-                Load::Questions => (place / 4, remote.questions.count() / QUESTIONS_IN_HAND),
-                // Saying "busy" counts for only so much, or one that swallows in silence would be handed everything.
-                Load::Transaction(bytes) => {
-                    let in_hand = remote.transactions.count() * bytes / BYTES_IN_HAND;
-                    (0, in_hand + 2 * usize::from(remote.standing.is_busy(now)))
-                }
-            };
-            (blame, busy)
+            // More connections mean more and smaller messages, so a busy client still keeps to a few.
+            (blame, place / 4, remote.questions.count() / QUESTIONS_IN_HAND)
         };
         let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
@@ -257,7 +197,13 @@ impl Core {
         Order { remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect() }
     }
 
-    /// The members of the newest known pool to hand transactions to, and to ask about the log.
+    /// The members of the newest known pool to ask about the log. This client's proxies come first.
+    pub fn members(&self) -> Arc<Order> {
+        let pool = self.newest_pool();
+        self.proxies.before(&self.remotes, &pool, self.batchers_of(&pool))
+    }
+
+    /// The members that are sure to have recent blocks' outcomes. They are few, so for all else ask [`Self::members`].
     pub fn batchers(&self) -> Arc<Order> {
         self.batchers_of(&self.newest_pool())
     }
@@ -267,23 +213,18 @@ impl Core {
         self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone()
     }
 
-    /// The next pool's, once the epoch is so near its end that a new transaction may be too late for it.
-    pub fn next_batchers(&self) -> Option<Arc<Order>> {
-        let (settings, height) = (self.settings(), self.height());
-        let open = settings.epoch_of(height.next());
-        let is_ending = settings.closing(open).since(height) <= HANDOVER_BLOCKS;
-        let pool = is_ending.then(|| self.trust.read().pool(open.next()).cloned())??;
-        Some(self.batchers_of(&pool))
-    }
-
     fn batchers_of(&self, pool: &Pool) -> Arc<Order> {
         if let Some(order) = self.remotes.batchers.read().get(&pool.epoch()) {
             return order.clone();
         }
-        let batchers = pool.batchers().iter().map(|batcher| pool.member(*batcher).contact.clone());
-        let present =
-            pool.batchers().partition_point(|batcher| usize::from(batcher.0) < pool.present().len());
-        let order = Arc::new(self.remotes.order(batchers, present));
+        let mut places =
+            Vec::from_iter(pool.batchers_by_stake().iter().map(|id| pool.member(*id)).zip(0u32..));
+        places.sort_by_cached_key(|(member, nth)| {
+            (!member.is_present, Hash::of("order", &(self.remotes.salt, nth)))
+        });
+        let mut seen = BTreeSet::new();
+        places.retain(|(member, _)| seen.insert(member.contact.key));
+        let order = Arc::new(self.remotes.order(places.iter().map(|(member, _)| member.contact.clone()), 0));
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());
@@ -328,22 +269,5 @@ impl Usual {
         let error = taken.as_secs_f64().min(8.0 * *mean + 1e-3) - *mean;
         *mean += error / *weight;
         *spread += (error.abs() - *spread) / *weight;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_third_of_the_batchers_cannot_make_a_federation_seem_busy() {
-        let contact = |number| Contact { key: PeerKey([number; 32]), address: "a:1".parse().unwrap() };
-        let batchers = Remotes::new(Hash::ZERO).order((0..64).map(contact), 48);
-        batchers.all()[..21].iter().for_each(|liar| liar.standing.note_busy());
-        assert!(!batchers.is_busy());
-        batchers.all()[21].standing.note_busy();
-        assert!(batchers.is_busy());
-        tokio::time::advance(BUSY_SPELL).await;
-        assert!(!batchers.is_busy());
     }
 }

@@ -4,11 +4,13 @@
 //! whatever is inserted around it, and paths that start alike form one ordered subtree. Leaves are never removed.
 
 mod hasher;
+mod opened;
 mod partial;
 mod prefix;
 mod sorted;
 
 pub(crate) use hasher::{Hashed, Hasher, Later};
+pub(crate) use opened::Opened;
 pub(crate) use partial::Prover;
 pub use partial::{Checked, PartialTree};
 pub use prefix::{PATH_BYTES_MAX, Span, start_of};

@@ -154,28 +154,34 @@ fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
 }
 
 #[test]
-fn many_voters_win_a_broker_few_batchers_and_cost_no_other_broker_any() {
-    let batchers = |brokers: &[(u32, u32)]| {
+fn many_voters_win_a_broker_no_more_of_the_batchers_than_its_stake() {
+    let federations: [&[(u32, u32)]; 4] = [
+        &[(1, 1), (1, 1), (1, 1), (1, 100)],
+        &[(10, 2), (10, 2), (10, 4), (1, 30)],
+        &[(1, 16); 4],
+        &[(1, 1), (1, 30), (1, 30)],
+    ];
+    for brokers in federations {
         let (pool, mut counts) = (found(brokers, settings()).pool().clone(), [0; 8]);
-        pool.batchers().iter().for_each(|batcher| tally(&mut counts, &pool, *batcher));
-        assert!(pool.batchers().is_sorted());
-        counts[..brokers.len()].to_vec()
-    };
-    assert_eq!(batchers(&[(1, 1), (1, 1), (1, 1), (1, 100)]), [1, 1, 1, 5]);
-    assert_eq!(batchers(&[(10, 2), (10, 2), (10, 4), (1, 30)]), [2, 2, 4, 5]);
-    assert_eq!(batchers(&[(1, 16); 4]), [16; 4]);
-    // One large peer does not take the work from many small ones that hold more between them.
-    assert_eq!(batchers(&[(1, 1), (1, 30), (1, 30)]).iter().sum::<u32>(), 61);
+        pool.batchers_by_stake().iter().for_each(|batcher| tally(&mut counts, &pool, *batcher));
+        let (all, total) =
+            (pool.batchers_by_stake().len() as u32, brokers.iter().map(|it| it.0).sum::<u32>());
+        for ((stake, _), count) in brokers.iter().zip(counts) {
+            assert!((100 * count / all).abs_diff(100 * stake / total) <= 2, "{counts:?} of {brokers:?}");
+        }
+        // No transaction of a small federation takes an extra hop.
+        assert!(pool.batchers().is_sorted() && pool.batchers().len() == pool.members().len().min(64));
+    }
 }
 
 #[test]
-#[should_panic(expected = "liars are most of the batchers")]
 fn liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers() {
     // The first so many brokers lie.
     let are_most = |liars: u32, brokers: &[(u32, u32)]| {
         let pool = found(brokers, settings()).pool().clone();
-        let theirs = pool.batchers().iter().filter(|batcher| pool.member(**batcher).broker.0 < liars);
-        2 * theirs.count() > pool.batchers().len()
+        let theirs =
+            pool.batchers_by_stake().iter().filter(|batcher| pool.member(**batcher).broker.0 < liars);
+        2 * theirs.count() > pool.batchers_by_stake().len()
     };
     let several = are_most(6, &[&[(5, 5); 6][..], &[(18, 1); 3], &[(16, 30)]].concat());
     let one = are_most(1, &[(30, 100), (45, 1), (25, 30)]);

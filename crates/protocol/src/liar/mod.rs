@@ -62,7 +62,8 @@ pub enum Lie {
     LateSeal,
     /// A leader fills its payload to the hard limit, with writes of its own that will be denied.
     FullPayload,
-    /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit.
+    /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit, and to
+    /// throttle some broker.
     FalseTaken,
     /// A leader or a relay holds its shreds back until the seats are about to give up.
     LateShreds,

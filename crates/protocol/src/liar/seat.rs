@@ -119,7 +119,8 @@ impl Liar {
             }
             (Lie::FalseTaken, Message::Seat(SeatMessage::Taken(taken))) => {
                 let share = [0, u32::MAX][self.below(2)];
-                SeatMessage::Taken(Taken { counts: List::default(), share, ..*taken }).into()
+                let throttled = Some((proofs::BrokerId(self.below(4) as u32), 0));
+                SeatMessage::Taken(Taken { parts: List::default(), share, throttled, ..*taken }).into()
             }
             (
                 Lie::FalseWitness | Lie::FalseAttestation | Lie::ForgedFoldCertificate,

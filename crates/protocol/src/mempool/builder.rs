@@ -1,23 +1,24 @@
-//! Building a payload, as its leader: checking the batchers' parts as they come, and sealing a fair share of each.
+//! Building a payload, as its leader: checking the batchers' parts as they come, and sealing a fair share for each broker.
 //!
 //! The leader checks all that could spoil its payload, and waits for no one. What has not been checked soon after the
 //! time comes is left to the next leader.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use proofs::codec::List;
 use proofs::identity::all_signed;
 use proofs::pool::MemberId;
 use proofs::transaction::{SignedTransaction, Transaction};
 use proofs::{Epoch, FederationId, Round, Shard};
 
-use super::fair_queue::FairQueue;
-use super::{Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
+use super::cap::Limits;
+use super::draft::{Candidate, Draft, Source};
+use super::{Host, LIGHT_WEIGHT_MAX};
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
 use crate::dissemination::Sealed;
-use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
+use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{PARTS_MAX, Part, SeatMessage, Taken};
+use crate::wire::{Part, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -27,13 +28,13 @@ const JOB_FOLDS: usize = 16;
 /// since. Otherwise a leader with busy cores would take only its first part, and every batcher would send the rest again.
 const LAST_JOBS: u64 = 2;
 
-/// A round, a batcher, and the number of its part.
-type PartId = (Round, MemberId, u8);
+type Unchecked = (Round, Source, Transaction);
+type Checked = (Round, Source, Candidate);
 
 /// The result of checking what had come. What is missing was bad.
 pub struct CheckedParts {
     pub epoch: Epoch,
-    parts: Vec<(PartId, Option<Vec<SignedTransaction>>)>,
+    parts: Vec<(MemberId, Option<Vec<Checked>>)>,
     folds: Vec<(MemberId, Option<FoldCertificate>)>,
 }
 
@@ -46,23 +47,20 @@ impl CheckedParts {
 /// A payload that has not been sealed yet.
 #[derive(Default)]
 struct Open {
-    /// The weight that has been let in from each batcher, checked or not: of light transactions, and of heavy ones.
-    weights: [BTreeMap<MemberId, usize>; 2],
-    /// Of each part, those of its first transactions that have been checked.
-    parts: BTreeMap<MemberId, BTreeMap<u8, Vec<SignedTransaction>>>,
+    draft: Draft,
     first_part_at: Option<Tick>,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
 }
 
 /// One epoch's.
-#[derive(Default)]
 pub struct Builder {
     open: BTreeMap<Round, Open>,
     sealed: BTreeSet<Round>,
     /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
     /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
-    unchecked: FairQueue<MemberId, (PartId, Transaction)>,
+    /// Each batcher is named with its stake, and its heavy transactions queue apart from its light ones.
+    unchecked: fair::Queue<(), (MemberId, u32), bool, Unchecked>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
@@ -72,19 +70,13 @@ pub struct Builder {
     shunned: BTreeSet<MemberId>,
 }
 
-/// The most that one sender can have of `cap`, if each of the others has what it wants or else as much. That is
-/// max-min fairness.
-fn share(wanted: impl Iterator<Item = usize>, cap: usize) -> usize {
-    let (mut wanted, mut left) = (Vec::from_iter(wanted), cap);
-    wanted.sort_unstable();
-    for (place, want) in wanted.iter().enumerate() {
-        let others = wanted.len() - place;
-        if others == 1 || want * others > left {
-            return left / others;
-        }
-        left -= want;
+impl Default for Builder {
+    fn default() -> Self {
+        // Each open payload lets in only so much.
+        let unchecked = fair::Queue::new(usize::MAX).with_shares(|()| 1, |(_, stake)| *stake);
+        let (open, sealed, unchecked_folds, folds, shunned) = Default::default();
+        Self { open, sealed, unchecked, unchecked_folds, is_checking: false, jobs_ended: 0, folds, shunned }
     }
-    cap
 }
 
 /// Checks all the parts together and, only if one is bad, each alone.
@@ -95,95 +87,24 @@ fn check(federation: FederationId, parts: Vec<Vec<Transaction>>) -> Vec<Option<V
     }
 }
 
-fn is_heavy(transaction: &Transaction) -> bool {
-    weight(transaction) > LIGHT_WEIGHT_MAX
+fn check_job(
+    federation: FederationId,
+    tip: &State,
+    job: BTreeMap<MemberId, Vec<Unchecked>>,
+) -> Vec<(MemberId, Option<Vec<Checked>>)> {
+    let parts = job.values().map(|all| all.iter().map(|(.., each)| each.clone()).collect()).collect();
+    let candidate = |((round, source, _), signed)| (round, source, Candidate::new(tip, signed));
+    let checked = job.into_iter().zip(check(federation, parts));
+    let candidates = |all: Vec<Unchecked>, signed| all.into_iter().zip(signed).map(candidate).collect();
+    checked.map(|((batcher, all), signed)| (batcher, signed.map(|signed| candidates(all, signed)))).collect()
 }
 
 impl Open {
-    /// Charges `batcher` for the first of `transactions`, up to the one that fills its share or the part. Returns how
-    /// many that is.
-    fn admit<'a>(
-        &mut self,
-        (batcher, number): (MemberId, u8),
-        transactions: impl Iterator<Item = &'a Transaction>,
-        cap: usize,
-    ) -> usize {
-        let (parts, mut transactions) = (self.parts.entry(batcher).or_default(), transactions.peekable());
-        if usize::from(number) >= PARTS_MAX || parts.contains_key(&number) {
-            return 0;
-        }
-        parts.insert(number, Vec::new());
-        let is_alone = transactions.peek().is_some_and(|first| is_heavy(first));
-        let weights = &mut self.weights[usize::from(is_alone)];
-        let others = weights.iter().filter(|(other, _)| **other != batcher).map(|(_, weight)| *weight);
-        let share = share(others.chain([cap]), cap);
-        let used = weights.entry(batcher).or_default();
-        // An honest part may run over by one broker's turn.
-        let limit = share.min(*used + 2 * PART_WEIGHT);
-        let fitting = transactions
-            .take(if is_alone { 1 } else { usize::MAX })
-            .take_while(|each| is_heavy(each) == is_alone);
-        fitting.map_while(|each| (*used < limit).then(|| *used += weight(each))).count()
-    }
-
-    fn fill(&mut self, now: Tick, (batcher, number): (MemberId, u8), transactions: Vec<SignedTransaction>) {
-        if !transactions.is_empty() {
+    fn add(&mut self, now: Tick, source: Source, candidate: Candidate) {
+        self.draft.add(source, candidate);
+        if !self.draft.is_empty() {
             self.first_part_at.get_or_insert(now);
-            self.parts.entry(batcher).or_default().entry(number).or_default().extend(transactions);
         }
-    }
-
-    /// Cuts each batcher's light parts down to its share of `cap`, and returns that share.
-    ///
-    /// Heavy transactions have the room that is left, one from each batcher in turn, from the `turn`th. The first of
-    /// them is taken even if there is none, so that the largest transaction gets into a busy log.
-    fn trim(&mut self, cap: usize, turn: usize) -> usize {
-        let (mut light, mut heavy) = (Vec::new(), Vec::new());
-        let batchers = self.parts.len();
-        for (place, parts) in self.parts.values_mut().enumerate() {
-            let (own, rest): (Vec<_>, Vec<_>) =
-                parts.values_mut().partition(|part| part.first().is_some_and(|first| is_heavy(first)));
-            heavy.extend(
-                own.into_iter()
-                    .enumerate()
-                    .map(|(nth, part)| ((nth, (place + turn % batchers) % batchers), part)),
-            );
-            light.push(rest);
-        }
-        heavy.sort_by_key(|(order, _)| *order);
-        let weigh = |part: &Vec<SignedTransaction>| part.iter().map(|each| weight(each)).sum::<usize>();
-        let first_heavy = heavy.first().map_or(0, |(_, part)| weigh(part));
-        let wanted = light.iter().map(|parts| parts.iter().map(|part| weigh(part)).sum());
-        let share = share(wanted, cap.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy)));
-
-        // Batchers whose share is too small for their first transaction pool their shares, and take turns. Otherwise a
-        // low cap could leave every payload empty, and only a payload that is not empty can raise it.
-        let too_much = |parts: &[&mut Vec<SignedTransaction>]| {
-            parts
-                .iter()
-                .find_map(|part| part.first())
-                .map(|first| weight(first))
-                .filter(|first| *first > share)
-        };
-        let (mut taken, mut pooled) = (0, share * light.iter().filter_map(|parts| too_much(parts)).count());
-        light.rotate_left(turn.checked_rem(batchers).unwrap_or(0));
-        for parts in light {
-            let drawn = too_much(&parts).filter(|first| *first <= pooled);
-            pooled -= drawn.unwrap_or(0);
-            let mut room = drawn.or(Some(share));
-            for part in parts {
-                part.retain(|each| {
-                    room = room.and_then(|room| room.checked_sub(weight(each)));
-                    room.is_some()
-                });
-                taken += weigh(part);
-            }
-        }
-        let limit = cap.max(taken + first_heavy).min(BLOCK_WEIGHT_MAX);
-        for (_, part) in heavy {
-            if taken + weigh(part) <= limit { taken += weigh(part) } else { part.clear() }
-        }
-        share
     }
 }
 
@@ -200,11 +121,16 @@ impl Builder {
             && !self.shunned.contains(&from)
             && transactions.iter().all(|each| each.protocol() <= schedule.pool().protocol())
             && let Some(open) = self.open(schedule, round)
+            && open.draft.open_part(from, number)
         {
-            let count = open.admit((from, number), transactions.iter(), cap);
-            for transaction in transactions.into_iter().take(count) {
-                let weight = weight(&transaction);
-                self.unchecked.push(from, ((round, from, number), transaction), weight);
+            let mut admits = open.draft.admitter(schedule.pool(), from, cap);
+            let weighed = transactions.into_iter().map(|each| (weight(&each), each)).enumerate();
+            let batcher = (from, schedule.pool().batcher_stake(from) as u32);
+            for (index, (weight, transaction)) in
+                Vec::from_iter(weighed.filter(move |(_, each)| admits(each.0)))
+            {
+                let sender = ((), batcher, weight > LIGHT_WEIGHT_MAX);
+                _ = self.unchecked.push(sender, (round, (from, number, index), transaction), weight);
             }
         }
     }
@@ -213,14 +139,20 @@ impl Builder {
     pub fn take_own(
         &mut self,
         now: Tick,
-        schedule: &Schedule,
+        (schedule, tip): (&Schedule, &State),
         cap: usize,
         (round, number): (Round, u8),
-        mut part: Vec<SignedTransaction>,
+        part: Vec<SignedTransaction>,
     ) {
-        if let Some(open) = self.open(schedule, round) {
-            part.truncate(open.admit((schedule.me, number), part.iter().map(|each| each.transaction()), cap));
-            open.fill(now, (schedule.me, number), part);
+        if let Some(open) = self.open(schedule, round)
+            && open.draft.open_part(schedule.me, number)
+        {
+            let mut admits = open.draft.admitter(schedule.pool(), schedule.me, cap);
+            for (index, each) in
+                Vec::from_iter(part.into_iter().enumerate().filter(move |(_, it)| admits(weight(it))))
+            {
+                open.add(now, (schedule.me, number, index), Candidate::new(tip, each));
+            }
         }
     }
 
@@ -246,11 +178,12 @@ impl Builder {
 
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
         (self.is_checking, self.jobs_ended) = (false, self.jobs_ended + 1);
-        for ((round, batcher, number), part) in checked.parts {
-            match (part, self.open.get_mut(&round)) {
-                (Some(part), Some(open)) => open.fill(now, (batcher, number), part),
-                (Some(_), None) => {}
-                (None, _) => _ = self.shunned.insert(batcher),
+        for (batcher, part) in checked.parts {
+            self.shunned.extend(part.is_none().then_some(batcher));
+            for (round, source, candidate) in part.into_iter().flatten() {
+                if let Some(open) = self.open.get_mut(&round) {
+                    open.add(now, source, candidate);
+                }
             }
         }
         for (from, certificate) in checked.folds {
@@ -266,14 +199,14 @@ impl Builder {
         &mut self,
         cx: &mut Context<impl Host>,
         (schedule, pacemaker): (&Schedule, &Pacemaker),
-        (tip, is_awaited): (&State, bool),
-        cap: usize,
+        (tip, is_awaited): (&Arc<State>, bool),
+        limits: Limits,
         may_fill: impl Fn(Round) -> bool,
     ) {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
         self.sealed.retain(|round| *round >= present);
-        let (has_unchecked, jobs) = (self.is_checking || self.unchecked.weight() > 0, self.jobs_ended);
+        let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
@@ -281,30 +214,30 @@ impl Builder {
                 && (ahead == 0 || !has_unchecked || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs)
             {
                 if !may_fill(round) {
-                    open.parts.clear();
+                    open.draft = Draft::default();
                 }
-                self.seal(cx, schedule, round, schedule.parent.as_deref().unwrap_or(tip), cap);
+                self.seal(cx, schedule, round, schedule.parent.as_deref().unwrap_or(tip), limits);
             }
         }
         if !self.is_checking {
-            self.start_checking(cx, schedule);
+            self.start_checking(cx, schedule, tip);
         }
     }
 
-    /// What the next job checks: an equal weight from each batcher, as the next transactions of its parts.
-    fn take_unchecked(&mut self) -> BTreeMap<PartId, Vec<Transaction>> {
-        let mut parts = BTreeMap::<_, Vec<_>>::new();
-        while parts.is_empty() && self.unchecked.weight() > 0 {
-            for (part @ (round, from, _), transaction) in self.unchecked.take(JOB_WEIGHT) {
+    /// What the next job checks: a weight from each batcher in proportion to its stake.
+    fn take_unchecked(&mut self) -> BTreeMap<MemberId, Vec<Unchecked>> {
+        let mut job = BTreeMap::<_, Vec<_>>::new();
+        while job.is_empty() && !self.unchecked.is_empty() {
+            for unchecked @ (round, (from, ..), _) in self.unchecked.take(JOB_WEIGHT) {
                 if self.open.contains_key(&round) && !self.shunned.contains(&from) {
-                    parts.entry(part).or_default().push(transaction);
+                    job.entry(from).or_default().push(unchecked);
                 }
             }
         }
-        parts
+        job
     }
 
-    fn start_checking(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule) {
+    fn start_checking(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, tip: &Arc<State>) {
         let parts = self.take_unchecked();
         let folds = std::iter::from_fn(|| self.unchecked_folds.pop_first());
         let folds =
@@ -313,14 +246,13 @@ impl Builder {
             return;
         }
         self.is_checking = true;
-        let (ids, parts): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-        let pool = schedule.pool().clone();
+        let (pool, tip) = (schedule.pool().clone(), tip.clone());
         cx.out.work(Urgency::Now, move || {
             let is_good =
                 |each: &FoldCertificate| each.claims(&pool).is_some_and(|claims| all_signed(&claims));
             CheckedParts {
                 epoch: pool.epoch(),
-                parts: ids.into_iter().zip(check(pool.federation().id, parts)).collect(),
+                parts: check_job(pool.federation().id, &tip, parts),
                 folds: folds
                     .into_iter()
                     .map(|((from, _), each)| (from, Some(each).filter(is_good)))
@@ -335,27 +267,25 @@ impl Builder {
         schedule: &Schedule,
         round: Round,
         latest: &State,
-        cap: usize,
+        limits: Limits,
     ) {
         let (pool, mut open) = (schedule.pool(), self.open.remove(&round).unwrap_or_default());
         self.sealed.insert(round);
-        let (epoch, share) = (pool.epoch(), open.trim(cap, cx.random() as usize) as u32);
-        let taken = |counts| SeatMessage::Taken(Taken { epoch, round, counts, share });
-        for (batcher, parts) in &open.parts {
-            let numbers = 0..parts.keys().next_back().map_or(0, |last| last + 1);
-            let counts = numbers.map(|number| parts.get(&number).map_or(0, Vec::len) as u16).collect();
-            cx.out.send(pool.key(*batcher), taken(List::new(counts).expect("only so many parts are let in")));
+        for (batcher, taken) in open.draft.seal(pool, round, limits, cx.random()) {
+            cx.out.send(pool.key(batcher), SeatMessage::Taken(taken));
         }
-        let others = pool.batchers().iter().filter(|batcher| !open.parts.contains_key(batcher));
-        cx.out.send_all(others.map(|batcher| pool.key(*batcher)), taken(List::default()));
 
         self.folds.retain(|_, each| latest.table.accepts(&each.result));
         let folds = self.folds.extract_if(.., |_, each| each.is_current(round)).take(PAYLOAD_FOLDS_MAX);
         let folds = Vec::from_iter(folds.map(|(_, certificate)| certificate));
         let (committee, secret) = (pool.committee(round), cx.me.secret.clone());
         cx.out.work(Urgency::Now, move || {
-            let transactions = open.parts.values().flat_map(BTreeMap::values).flatten().map(|each| &**each);
-            let bytes = Payload::encode(committee.pool().federation().id, transactions, folds);
+            let transactions = open.draft.into_transactions();
+            let bytes = Payload::encode(
+                committee.pool().federation().id,
+                transactions.iter().map(|each| &**each),
+                folds,
+            );
             Sealed::new(&committee, &secret, bytes)
         });
     }
@@ -364,68 +294,10 @@ impl Builder {
 #[cfg(test)]
 mod tests {
     use fixtures::Log;
-    use proofs::transaction::TransactionId;
+    use proofs::codec::List;
 
     use super::*;
-
-    #[test]
-    fn a_share_is_what_the_modest_leave_divided_among_the_rest() {
-        let share_of = |wanted: &[usize]| share(wanted.iter().copied(), 100);
-        assert_eq!(
-            [&[][..], &[5], &[10, 20], &[10, 500, 500], &[60; 4]].map(share_of),
-            [100, 100, 90, 45, 25]
-        );
-    }
-
-    #[test]
-    fn a_flood_from_one_batcher_costs_the_leader_one_cap_and_crowds_out_no_other() {
-        let (log, mut open) = (Log::default(), Open::default());
-        let light = log.sign(0, "dock/a=1");
-        let cap = 100 * weight(&light);
-        let mut offer = |batcher, number, count| {
-            let count =
-                open.admit((MemberId(batcher), number), vec![light.transaction(); count].into_iter(), cap);
-            open.fill(Tick::default(), (MemberId(batcher), number), vec![light.clone(); count]);
-            count
-        };
-        assert_eq!([offer(0, 0, 1000), offer(0, 1, 1000), offer(1, 0, 30), offer(1, 0, 30)], [100, 0, 30, 0]);
-        open.trim(cap, 0);
-        assert_eq!(Vec::from_iter(open.parts.values().map(|parts| parts[&0].len())), [70, 30]);
-    }
-
-    #[test]
-    fn heavy_transactions_take_turns_in_a_full_payload_and_take_nothing_from_light_ones() {
-        let log = Log::default();
-        let (light, heavy) =
-            (log.sign(0, "dock/a=1"), log.sign(0, &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12)));
-        let mut winners = BTreeSet::new();
-        for turn in 0..3 {
-            let mut open = Open::default();
-            for batcher in (0..3).map(MemberId) {
-                open.fill(Tick::default(), (batcher, 0), vec![heavy.clone()]);
-                open.fill(Tick::default(), (batcher, 1), vec![light.clone(); 50]);
-            }
-            open.trim(90 * weight(&light), turn);
-            assert!(open.parts.values().all(|parts| parts[&1].len() == 30));
-            let taken =
-                Vec::from_iter(open.parts.keys().filter(|batcher| !open.parts[batcher][&0].is_empty()));
-            assert!(taken.len() == 1 && winners.insert(*taken[0]));
-        }
-    }
-
-    #[test]
-    fn batchers_take_turns_when_no_share_has_room_for_a_transaction() {
-        let transaction = Log::default().sign(0, "dock/a=1");
-        let taken = [0, 3].map(|turn| {
-            let mut open = Open::default();
-            for batcher in (0..5).map(MemberId) {
-                open.fill(Tick::default(), (batcher, 0), vec![transaction.clone(); 2]);
-            }
-            open.trim(5 * weight(&transaction) / 2, turn);
-            Vec::from_iter(open.parts.values().map(|parts| parts[&0].len()))
-        });
-        assert_eq!(taken, [[1, 1, 0, 0, 0], [0, 0, 0, 1, 1]]);
-    }
+    use crate::ledger::BLOCK_WEIGHT_MAX;
 
     /// The schedule of the first round's leader.
     fn leading(log: &Log) -> Schedule {
@@ -438,17 +310,20 @@ mod tests {
         Part { epoch: Epoch(1), round: Round(1), number, transactions: List::first_of(transactions) }
     }
 
-    /// Checks one job, and returns what the payload then has of the first part of each of `batchers`.
-    fn run_job<const N: usize>(
-        log: &Log,
-        builder: &mut Builder,
-        batchers: [MemberId; N],
-    ) -> [Vec<TransactionId>; N] {
-        let (ids, parts): (Vec<_>, Vec<_>) = builder.take_unchecked().into_iter().unzip();
-        let parts = ids.into_iter().zip(check(log.genesis.id(), parts)).collect();
+    /// Checks one job, and adds to `counts` how many of each batcher's transactions it found good.
+    fn run_job(log: &Log, builder: &mut Builder, counts: &mut [usize; 4]) {
+        let parts = check_job(log.genesis.id(), &State::genesis(&log.genesis), builder.take_unchecked());
+        parts
+            .iter()
+            .for_each(|(from, good)| counts[usize::from(from.0)] += good.as_ref().map_or(0, Vec::len));
         builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
-        let parts = &builder.open[&Round(1)].parts;
-        batchers.map(|batcher| parts[&batcher][&0].iter().map(|each| each.id()).collect())
+    }
+
+    /// How many of its transactions each batcher is told are in the payload.
+    fn taken(mut builder: Builder, schedule: &Schedule) -> Vec<usize> {
+        let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: BLOCK_WEIGHT_MAX };
+        let told = builder.open.remove(&Round(1)).unwrap().draft.seal(schedule.pool(), Round(1), limits, 0);
+        told.iter().map(|(_, taken)| taken.parts[0].iter().filter(|is_taken| **is_taken).count()).collect()
     }
 
     /// Different transactions, of about 16 KB each.
@@ -464,13 +339,13 @@ mod tests {
         for (batcher, count) in batchers.into_iter().zip([12, 12, 15, 12]) {
             builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, all[..count].to_vec()));
         }
-        let counts = run_job(&log, &mut builder, batchers).map(|taken| taken.len());
+        let mut counts = [0; 4];
+        run_job(&log, &mut builder, &mut counts);
         assert!(counts.iter().all(|count| (8..=9).contains(count)), "{counts:?}");
-        let ids = Vec::from_iter(all.iter().map(|each| each.id(log.genesis.id())));
-        assert_eq!(run_job(&log, &mut builder, batchers), [12, 12, 15, 12].map(|count| &ids[..count]));
+        run_job(&log, &mut builder, &mut counts);
+        assert_eq!(taken(builder, &schedule), [12, 12, 15, 12]);
     }
 
-    /// The leader tells a batcher only how many it took, so they must be the first.
     #[test]
     fn nothing_that_follows_a_forgery_is_taken_though_another_job_would_check_it() {
         let (log, mut builder) = (Log::default(), Builder::default());
@@ -481,8 +356,8 @@ mod tests {
         for (batcher, transactions) in batchers.into_iter().zip([&bad, &good, &good, &good]) {
             builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, transactions.clone()));
         }
-        run_job(&log, &mut builder, batchers);
-        assert_eq!(run_job(&log, &mut builder, batchers).map(|taken| taken.len()), [0, 15, 15, 15]);
+        (0..2).for_each(|_| run_job(&log, &mut builder, &mut [0; 4]));
+        assert_eq!(taken(builder, &schedule), [0, 15, 15, 15]);
     }
 
     #[test]
@@ -497,7 +372,7 @@ mod tests {
         (0..=u8::MAX).for_each(|number| hear(0, number, usize::from(number % 2) * 200));
         hear(1, 0, 1);
         let first_job = builder.take_unchecked();
-        assert!(first_job.iter().any(|((_, from, _), _)| *from == MemberId(1)));
+        assert!(first_job.contains_key(&MemberId(1)));
         assert!(
             first_job.iter().all(|(_, part)| !part.is_empty()) && builder.unchecked.weight() > JOB_WEIGHT
         );

@@ -4,6 +4,9 @@
 //! scaled to the time that a round should take. The cap follows the median of the last nine, which have nine
 //! different terms' leaders, so liars who pad or dawdle cannot drive it. It is never much over what payloads have
 //! lately weighed, so a surge waits at the batchers, who can turn it back, and not in one long round.
+//!
+//! Every broker waits for long rounds, so they are not made long for one broker's sake. One that has more of a payload
+//! than all the others together has a second cap, which aims at rounds that are hardly longer than empty ones.
 
 use std::collections::VecDeque;
 use std::iter::repeat;
@@ -22,10 +25,19 @@ const BLOCKS_TO_RISE: usize = 3;
 const WEIGHT_MIN: usize = 128 << 10;
 /// What a federation is trusted to take until it shows otherwise. Quick rounds bring the cap back up to this by steps.
 const WEIGHT_START: usize = BLOCK_WEIGHT_MAX / 4;
+const ONE_BROKER_START: usize = WEIGHT_START / 4;
 const STEP: usize = WEIGHT_MIN / 8;
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub payload: usize,
+    /// One broker may have this much of a payload, or as much as all the others together if that is more.
+    pub one_broker: usize,
+}
 
 pub struct Cap {
     weight: usize,
+    one_broker: usize,
     /// The last block that was timed, and when it came, unless the log was idle.
     last: Option<(Height, Tick)>,
     /// That block's round and weight.
@@ -53,13 +65,24 @@ fn median<T: Ord>(all: impl Iterator<Item = T>) -> T {
 impl Default for Cap {
     fn default() -> Self {
         let (last, parent, blocks) = (None, (Round(0), 0), VecDeque::new());
-        Self { weight: WEIGHT_START, last, parent, blocks, empty_round: BLOCK_GAP }
+        Self {
+            weight: WEIGHT_START,
+            one_broker: ONE_BROKER_START,
+            last,
+            parent,
+            blocks,
+            empty_round: BLOCK_GAP,
+        }
     }
 }
 
 impl Cap {
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    pub fn limits(&self) -> Limits {
+        Limits { payload: self.weight, one_broker: self.one_broker }
     }
 
     /// Whether the last round that had no excuse took over half as long again as an empty one.
@@ -93,6 +116,15 @@ impl Cap {
         }
         let agreed = self.estimates().chain(repeat(0)).take(BLOCKS_TO_RISE).min();
         self.weight = weight.max(agreed.unwrap_or(0)).clamp(WEIGHT_MIN, BLOCK_WEIGHT_MAX);
+
+        // A light block says nothing of what one broker's flood costs.
+        let one_broker = match (2 * tip.weight as usize >= self.one_broker, took > self.empty_round * 5 / 4) {
+            (true, true) if is_excused => self.one_broker,
+            (true, true) => self.one_broker / 2,
+            (true, false) => self.one_broker * 9 / 8,
+            (false, _) => ONE_BROKER_START.clamp(self.one_broker * 7 / 8, self.one_broker + STEP),
+        };
+        self.one_broker = one_broker.clamp(WEIGHT_MIN, BLOCK_WEIGHT_MAX);
     }
 
     /// What each block says that the cap should be. One that was slow for some other reason says to leave it.
@@ -141,6 +173,21 @@ mod tests {
         }
         let (weight, _) = run(&mut Cap::default(), |cap, _| (cap, 150 + (cap / (20 << 10)) as u64));
         assert_eq!(weight, BLOCK_WEIGHT_MAX);
+    }
+
+    #[test]
+    fn one_broker_gets_what_leaves_rounds_short_however_fast_the_federation_is() {
+        for weight_a_ms in [2 << 10, 8 << 10, 40 << 10] {
+            let (mut cap, header) = (Cap::default(), fixtures::Log::busy(1).certified(1).header().clone());
+            let mut now = 0;
+            for height in (1..=200).map(Height) {
+                let weight = cap.limits().one_broker;
+                now += 200.max(150 + weight / weight_a_ms) as u64;
+                cap.note(Tick(ms(now)), &Header { height, weight: weight as u32, ..header.clone() });
+            }
+            assert!(now / 200 < 300, "rounds of {} ms at {weight_a_ms}", now / 200);
+            assert!(cap.limits().one_broker >= 50 * weight_a_ms, "it is denied what would slow no round");
+        }
     }
 
     #[test]

@@ -1,31 +1,43 @@
 //! The mempool: from a client's submission to a sealed payload, and from the certified block back to a receipt.
 //!
-//! A batcher checks what clients submit at its [`ingress`], queues it fairly among brokers, and sends one copy to the
-//! leader whose payload is open ([`batcher`]). That leader's [`builder`] checks each batcher's part, takes a fair share
-//! from each up to its [`cap`], and seals. Load is limited there, once, before anything is copied 200 times.
+//! Any member of the pool takes submissions ([`intake`]), and checks their signatures at its [`ingress`]. A member that is
+//! no batcher passes them to one as a [`proxy`]. A [`batcher`] keeps them in its [`backlog`], and sends one copy to the
+//! leader whose payload is open. That leader's [`builder`] checks each batcher's part, adds it to a [`draft`] of the
+//! payload, and seals that within its [`cap`]. Load is limited there, once, before anything is copied 200 times.
+//!
+//! Every queue on the way is a [`fair::Queue`], so a flood displaces only itself. Until its signature has been checked, a
+//! transaction is charged to the link that brought it. From then on it is charged to its signer's [`account`].
 
+mod account;
+mod backlog;
 mod batcher;
 mod builder;
 mod cap;
-mod fair_queue;
-mod hogs;
+mod clients;
+mod draft;
 mod ingress;
+mod intake;
 mod outcomes;
-mod sponsors;
+mod proxy;
 
-pub(crate) use self::batcher::{Batcher, turn_back};
 pub(crate) use self::builder::{Builder, CheckedParts};
 pub(crate) use self::cap::Cap;
-pub(crate) use self::ingress::{Arrival, Client};
+pub(crate) use self::clients::Client;
+pub(crate) use self::ingress::Arrival;
+pub(crate) use self::intake::Mempool;
 pub(crate) use self::outcomes::RecentOutcomes;
 use crate::dissemination::Sealed;
 use crate::runtime::RoleHost;
 
-/// A part stops growing at this weight, so that no sender's part keeps a leader from another's for long.
+/// A part stops growing at this weight, so that a leader can check the first while the next is on its way.
 const PART_WEIGHT: usize = 128 << 10;
-/// A heavier transaction may be more than a batcher's whole share. Each goes in a part of its own, and such parts are
-/// accounted for apart from the rest, so that neither kind can crowd out the other.
+/// A heavier transaction may be more than a batcher's whole share. Heavy ones are accounted for apart from the rest, so
+/// that neither kind can crowd out the other.
 const LIGHT_WEIGHT_MAX: usize = 32 << 10;
+/// The most that a batcher queues of one class, and that a proxy has on its way.
+const QUEUE_WEIGHT: usize = 2 << 20;
+/// A client that has read this far past our tip is better served by a member that is not behind.
+const BEHIND_BLOCKS_MAX: u64 = 8;
 
 /// A host that takes the results of the mempool's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + From<Sealed>> {}

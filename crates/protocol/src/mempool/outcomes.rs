@@ -12,7 +12,7 @@ use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{BlockId, Height, PeerKey};
 
 use super::Host;
-use super::ingress::Client;
+use super::clients::Client;
 use crate::ledger::{Block, Step};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::{Answer, AskId, Cannot, Message, SeatMessage};

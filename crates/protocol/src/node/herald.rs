@@ -166,14 +166,14 @@ pub fn tell(cx: &mut Context, place: &Place, action: Action, tries: u32) {
 /// Hands it to any batcher.
 fn submit(cx: &mut Context, transaction: Transaction) {
     let (pool, known) = (cx.chain.latest_pool().clone(), cx.chain.tip().height);
-    let batcher = cx.pick(pool.batchers()).map(|batcher| pool.key(*batcher));
+    let batcher = cx.pick(pool.batchers_by_stake()).map(|batcher| pool.key(*batcher));
     let transactions = List::first_of([Submission { transaction, insist: false }]);
     cx.out.send_all(batcher, Message::Submit { known, transactions });
 }
 
 /// Passes on an enrolled peer's word about itself. The peer then needs no link to a batcher.
 ///
-/// A batcher holds a forgery against the link that brings it, so the signature is checked first.
+/// A forgery would slow a batcher's checks of what members send, so the signature is checked first.
 pub fn relay(
     cx: &mut Context,
     registry: &proofs::registry::Registry,

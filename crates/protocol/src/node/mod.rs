@@ -286,7 +286,7 @@ impl Node {
 impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
-            Input::Heard(origin, message) => self.hear(cx, origin.link(), message),
+            Input::Heard(origin, message) => self.hear(cx, origin, message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);
@@ -328,11 +328,12 @@ impl Roles {
         }
     }
 
-    fn hear(&mut self, cx: &mut Context, from: PeerKey, message: Message) {
+    fn hear(&mut self, cx: &mut Context, origin: Origin, message: Message) {
+        let from = origin.link();
         match message {
             Message::Seat(message) => self.seat.hear(cx, from, message),
             Message::Submit { known, transactions } => {
-                self.seat.hear_submit(cx, Client { key: from, known }, transactions.into_vec())
+                self.seat.hear_submit(cx, (origin, Client { key: from, known }), transactions.into_vec())
             }
             Message::Ask { id, question: Question::Handover(question), .. } => {
                 self.archivist.hear_handover(cx, from, id, question)
@@ -353,13 +354,13 @@ impl Roles {
             }
             Message::Parcel(parcel) => self.archivist.hear_parcel(cx, from, parcel),
             Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
-                self.seat.hear_receipts(cx, advance.header, &outcomes)
+                self.seat.hear_receipts(cx, from, advance.header, &outcomes)
             }
+            Message::TurnedBack(all) => self.seat.hear_refusals(cx, from, all.into_vec()),
             Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
             // The peer that runs this node decides who may ask.
             Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
-            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
-            }
+            Message::Receipts { .. } | Message::Filled(_) | Message::Restore(..) => {}
         }
     }
 

@@ -337,7 +337,7 @@ impl Duty {
             cx,
             (&self.schedule, &held.pacemaker),
             (&held.blocks.tip, is_awaited),
-            held.cap.weight(),
+            held.cap.limits(),
             |round| self.agreement.may_fill(round),
         );
         self.lead(cx, held);

@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
-use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use status::SeatStatus;
@@ -38,8 +37,8 @@ use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
 use crate::keeper;
 use crate::ledger::{Block, State};
-use crate::mempool::{self, Arrival, Batcher, Cap, CheckedParts, Client, RecentOutcomes};
-use crate::runtime::{Context, RoleHost, SyncId, Tick, ms};
+use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
+use crate::runtime::{Context, Origin, RoleHost, SyncId, Tick, ms};
 use crate::storage::{Doubt, Record};
 use crate::wire::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 
@@ -96,7 +95,7 @@ struct Held {
 
 pub(crate) struct Seat {
     held: Held,
-    batcher: Batcher,
+    mempool: Mempool,
     folds: Folds,
     standing: Standing,
     heartbeat: Heartbeat,
@@ -127,7 +126,7 @@ impl Seat {
         let (cap, outcomes, pacemaker) = Default::default();
         Self {
             held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
-            batcher: Batcher::default(),
+            mempool: Mempool::default(),
             folds: Folds::default(),
             standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
@@ -203,7 +202,7 @@ impl Seat {
             }
             SeatMessage::Abstaining { doubt, .. } => _ = self.abstaining.insert(key, doubt),
             SeatMessage::Taken(taken) => {
-                self.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
+                self.mempool.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
@@ -218,29 +217,17 @@ impl Seat {
         }
     }
 
-    pub fn hear_submit(&mut self, cx: &mut Context<impl Host>, client: Client, submissions: Vec<Submission>) {
-        if self.is_batching(cx) {
-            return self.batcher.hear_submit(
-                cx,
-                &self.held.blocks.tip,
-                &self.held.outcomes,
-                client,
-                submissions,
-            );
-        }
-        let federation = cx.federation().id;
-        let ids = submissions.iter().map(|each| each.transaction.id(federation));
-        mempool::turn_back(cx, ids.map(|id| (client.key, id, TurnedBack::NotGathering)));
+    pub fn hear_submit(&mut self, cx: &mut Context<impl Host>, from: (Origin, Client), all: Vec<Submission>) {
+        self.mempool.hear_submit(cx, (&self.held.blocks.tip, &self.held.outcomes), from, all);
     }
 
-    /// The next pool's batchers take transactions as the epoch ends. A client may be a block or two ahead of us.
-    fn is_batching(&self, cx: &Context<impl Host>) -> bool {
-        let is_closing =
-            cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= HANDOVER_BLOCKS + 2;
-        let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
-        let is_in =
-            |epoch| cx.chain.pool(epoch).is_some_and(|pool| has_us(pool) && pool.check_known().is_ok());
-        is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
+    pub fn hear_refusals(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        all: Vec<(TransactionId, TurnedBack)>,
+    ) {
+        self.mempool.proxy.hear_refusals(cx, from, all);
     }
 
     /// A block that was made after this peer started, once [`Self::send_heartbeat`] has found one.
@@ -255,9 +242,11 @@ impl Seat {
     pub fn hear_receipts(
         &mut self,
         cx: &mut Context<impl Host>,
+        from: PeerKey,
         header: SealedHeader,
         outcomes: &OutcomeProof,
     ) {
+        self.mempool.proxy.hear_receipts(cx, from, &header, outcomes);
         if let Some(standing) = self.heartbeat.hear_receipts(cx, header, outcomes)
             && matches!(self.standing, Standing::Unsure(_))
         {
@@ -300,7 +289,8 @@ impl Seat {
             .then(|| self.state())
     }
 
-    pub fn link_down(&mut self, cx: &Context<impl Host>, peer: PeerKey) {
+    pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
+        self.mempool.proxy.link_down(cx, peer);
         self.abstaining.remove(&peer);
         if cx.chain.is_member(&peer) {
             self.held.pacemaker.silent.insert(peer);
@@ -324,7 +314,7 @@ impl Seat {
         let (held, epoch) = (&mut self.held, self.epoch);
         match (done, &mut self.duty) {
             (Done::Verified(arrivals), _) => {
-                self.batcher.verified(cx, &held.blocks.tip, &held.outcomes, arrivals)
+                self.mempool.verified(cx, &held.blocks.tip, &held.outcomes, arrivals)
             }
             (Done::Fold(checked), duty) => {
                 self.folds.checked(cx, duty.as_ref().map(|duty| &duty.schedule), *checked)
@@ -405,21 +395,27 @@ impl Seat {
         }
         // Receipts for the closing block go out first, since the clients of the rest are sent elsewhere.
         let has_followed = !self.is_following || self.held.blocks.tip.id == cx.chain.tip().id();
-        if has_followed && !self.is_batching(cx) {
-            self.batcher.close(cx);
+        if has_followed && !Mempool::is_batching(cx) {
+            self.mempool.batcher.close(cx);
         }
         if let Some(duty) = self.duty.as_mut().filter(|_| self.is_following && self.epoch == cx.chain.epoch())
         {
             let held = &mut self.held;
             duty.follow_rounds(cx, held);
             let schedule = Some(&duty.schedule).filter(|_| duty.pool.is_batcher(duty.me));
-            for (id, part) in self.batcher.advance(cx, schedule) {
-                duty.builder.take_own(cx.now.tick, &duty.schedule, held.cap.weight(), id, part);
+            for (id, part) in self.mempool.advance(cx, schedule) {
+                duty.builder.take_own(
+                    cx.now.tick,
+                    (&duty.schedule, &held.blocks.tip),
+                    held.cap.weight(),
+                    id,
+                    part,
+                );
             }
             duty.advance(cx, held);
             self.folds.advance(cx, &duty.schedule, &held.pacemaker, &held.blocks.tip);
         } else {
-            self.batcher.advance(cx, None);
+            self.mempool.advance(cx, None);
         }
         if self.is_following {
             self.seek_state(cx);
@@ -435,14 +431,14 @@ impl Seat {
         while let Some(block) = held.blocks.promote(cx) {
             held.outcomes.push(&block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
-                self.batcher.certified(cx, &header, &block);
+                self.mempool.batcher.certified(cx, &header, &block);
                 certified::feed(cx, &header, &block);
             }
         }
         let tip = held.blocks.tip.clone();
         if tip.id != before {
             if tip.header().epoch == self.epoch {
-                self.batcher.settle(cx, &tip, tip.header().round);
+                self.mempool.batcher.settle(cx, &tip, tip.header().round);
             }
             tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
             // Each member has its own turn, so that a quorum never waits for the disk at once.
@@ -458,7 +454,7 @@ impl Seat {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some() && pool.check_known().is_ok());
         self.epoch = pool.epoch();
-        self.batcher.enter_epoch(cx, &self.held.blocks.tip);
+        self.mempool.batcher.enter_epoch(cx, &self.held.blocks.tip);
         self.folds.enter_epoch(me.is_some());
         self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
         self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));

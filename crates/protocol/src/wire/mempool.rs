@@ -1,9 +1,9 @@
-//! A transaction's messages on its way from a client, through a batcher, to a leader.
+//! A transaction's messages on its way from a client, through a proxy and a batcher, to a leader.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, within};
 use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, BadTransaction, Transaction};
-use proofs::{Epoch, Height, Round};
+use proofs::{BrokerId, Epoch, Height, Round};
 
 use crate::ledger::BLOCK_WEIGHT_MAX;
 
@@ -24,12 +24,15 @@ pub enum TurnedBack {
     Busy {
         retry_after_ms: u32,
     },
-    /// This peer is not a batcher, or no longer, or is too far behind the client.
+    /// This peer is not a member, or is too far behind the client, or has lost its batcher.
     NotGathering,
     /// There is no more room for links that have not yet brought anything of a broker's. Strangers can cause that,
     /// so it says nothing of the federation's load.
     Crowded,
 }
+
+/// The most transactions that one message submits, turns back or has receipts for.
+pub const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
 
 /// How many parts a batcher may send for one round.
 pub(crate) const PARTS_MAX: usize = 255;
@@ -50,8 +53,10 @@ pub struct Part {
 pub struct Taken {
     pub epoch: Epoch,
     pub round: Round,
-    /// For each part by its number, how many of its first transactions are in the payload.
-    pub counts: List<u16, PARTS_MAX>,
-    /// The most weight of light transactions that one batcher could have had in the payload.
+    /// For each part by its number, whether each of its transactions is in the payload. One that is not listed is not.
+    pub parts: List<List<bool, BLOCK_TRANSACTIONS_MAX>, PARTS_MAX>,
+    /// The most weight of light transactions that this batcher could have had in the payload.
     pub share: u32,
+    /// A broker that is near the most that one may have of a payload, and how much of its weight this batcher is to send.
+    pub throttled: Option<(BrokerId, u32)>,
 }

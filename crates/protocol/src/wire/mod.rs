@@ -19,7 +19,7 @@ use proofs::{Height, SealedHeader, Shard, Shards};
 
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
 pub(crate) use self::mempool::PARTS_MAX;
-pub use self::mempool::{Part, Submission, Taken, TurnedBack};
+pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
 pub use self::seat::{Content, Proposal, SeatMessage};
 pub(crate) use self::shred::Seal;
 pub use self::shred::{PayloadId, Shred};
@@ -38,19 +38,19 @@ pub enum Message {
         advance: Option<Box<Advance>>,
         answer: Answer,
     },
-    /// From a client to a batcher. Sending the same bytes again, to anyone, is always safe.
+    /// From a client to any member, or from a proxy to a batcher. Sending the same bytes again, to anyone, is always safe.
     Submit {
         known: Height,
         #[borsh(deserialize_with = "within::<_, _, { 2 * TRANSACTION_BYTES_MAX }>")]
-        transactions: List<Submission, 1024>,
+        transactions: List<Submission, MESSAGE_TRANSACTIONS_MAX>,
     },
-    /// From a batcher: the outcomes that one block gave to this client's transactions.
+    /// From a member: the outcomes that one block gave to this client's transactions.
     Receipts {
         advance: Box<Advance>,
         outcomes: OutcomeProof,
     },
-    /// From a batcher. It proves nothing: a liar can say this and pass the transaction on all the same.
-    TurnedBack(List<(TransactionId, TurnedBack), 1024>),
+    /// From a member. It proves nothing: a liar can say this and pass the transaction on all the same.
+    TurnedBack(List<(TransactionId, TurnedBack), MESSAGE_TRANSACTIONS_MAX>),
     /// From a seat on duty to the peers that it feeds, once a block is certified.
     Feed {
         header: Box<SealedHeader>,

@@ -17,7 +17,7 @@ use protocol::keeper::{self, Change, Disk as _, Keeper, Lane, MemoryDisk};
 use protocol::liar::{Habits, Liar};
 use protocol::node::{self, Effect, Effects, Input, Job, Node};
 use protocol::runtime;
-use protocol::runtime::{Disk, Now, Origin, SyncId, Tick};
+use protocol::runtime::{Disk, Now, SyncId, Tick};
 use protocol::wire::SeatMessage;
 use rand::RngExt;
 use store::{Simulated, Store, Volumes};
@@ -314,10 +314,10 @@ impl Host {
                 if let Some(scheme) = outside.cabal.hear(&self.schemes, from, &message) {
                     return outside.report.add(format!("scheme: {scheme:?}"), 1);
                 }
-                let message = Rc::unwrap_or_clone(message);
+                let (origin, message) = (outside.origin(from), Rc::unwrap_or_clone(message));
                 match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
-                    Some(_) => self.tell_keeper(outside, keeper::Input::Heard(Origin::of(from), message)),
-                    None => self.tell_node(outside, Input::Heard(Origin::of(from), message)),
+                    Some(_) => self.tell_keeper(outside, keeper::Input::Heard(origin, message)),
+                    None => self.tell_node(outside, Input::Heard(origin, message)),
                 }
             }
             Event::LinkDown(peer) => {

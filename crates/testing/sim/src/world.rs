@@ -8,7 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::{Inbox, Transport};
+use proofs::caller::Caller;
+use proofs::pass::Pass;
 use proofs::{Contact, Genesis, PeerKey, Time, codec};
+use protocol::runtime::Origin;
 use protocol::wire::{Answer, Message, SeatMessage, TurnedBack, keeper};
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{RngExt, SeedableRng};
@@ -58,6 +61,8 @@ pub struct Outside {
     pub now: u64,
     events: BTreeMap<u64, Vec<(Place, Event)>>,
     pub places: HashMap<PeerKey, Vec<Place>>,
+    /// What each client's link has shown of itself.
+    callers: HashMap<PeerKey, Caller>,
     pub tap: Option<Tap>,
     digest: DefaultHasher,
 }
@@ -101,6 +106,14 @@ pub struct Sim {
 }
 
 impl Outside {
+    /// Who a peer's links would say is calling. This goes by genesis, so a key that was enrolled later stays a stranger.
+    pub fn origin(&self, link: PeerKey) -> Origin {
+        let caller = self.callers.get(&link).copied().unwrap_or(Caller::stranger(link));
+        let known =
+            caller.as_member(self.genesis.pool()).or_else(|| caller.as_enrolled(self.genesis.registry()));
+        Origin { caller: known.unwrap_or(caller), ..Origin::of(link) }
+    }
+
     pub fn after(&mut self, ms: u64, place: Place, event: Event) {
         self.events.entry(self.now + ms).or_default().push((place, event));
     }
@@ -243,6 +256,7 @@ impl Sim {
             began: Instant::now(),
             now: 0,
             events: BTreeMap::new(),
+            callers: HashMap::new(),
             tap: None,
             digest: DefaultHasher::new(),
             genesis,
@@ -328,6 +342,9 @@ impl Sim {
             client::Config { patience, contacts, own_peer, ..client::Config::new(outside.genesis.clone()) };
         let (client, inbox) =
             client::Client::over(config, line, outside.rng.random()).expect("it has no file");
+        let pass = Pass::sign(outside.genesis.id(), &self.plan.writer(office), from.1);
+        let caller = Caller::stranger(from.1).with_pass(outside.genesis.id(), &pass);
+        outside.callers.insert(from.1, caller.expect("the pass is for this link"));
         outside.places.insert(from.1, vec![from.0]);
         world.clients.insert(from.0, (from.1, inbox));
         client

@@ -1,0 +1,223 @@
+//! A payload that its leader has not sealed yet, and how its room is shared.
+//!
+//! Batchers share the leader's time for checking signatures, by their stake. Brokers share the payload, whichever
+//! batchers their transactions came through.
+
+use std::collections::{BTreeMap, HashMap};
+
+use proofs::codec::List;
+use proofs::pool::{MemberId, Pool};
+use proofs::transaction::{SignedTransaction, TransactionId};
+use proofs::{BrokerId, Hash, Round};
+
+use super::LIGHT_WEIGHT_MAX;
+use super::account::{Account, Author};
+use super::cap::Limits;
+use crate::ledger::{BLOCK_WEIGHT_MAX, State, weight};
+use crate::wire::{PARTS_MAX, Taken};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    /// One order of each root key, and one copy of each approved resolution.
+    Governance,
+    Ordinary,
+}
+
+/// A transaction's batcher, the number of its part, and its index in that part.
+pub type Source = (MemberId, u8, usize);
+
+/// A well-signed transaction.
+pub struct Candidate {
+    transaction: SignedTransaction,
+    /// There is none for one that is in the log already, or a batcher could spend a broker's share on its history.
+    account: Option<Account>,
+}
+
+impl Candidate {
+    pub fn new(tip: &State, transaction: SignedTransaction) -> Self {
+        let account = (!tip.has_decided(&transaction)).then(|| Account::of(tip, &transaction));
+        Self { transaction, account }
+    }
+}
+
+/// What one batcher has sent.
+#[derive(Default)]
+struct Offer {
+    /// What has been let in, checked or not: of light transactions, and of heavy ones.
+    weights: [usize; 2],
+    /// By number. Each has the indexes of its transactions that have been checked.
+    parts: BTreeMap<u8, Vec<(usize, TransactionId)>>,
+    /// The weight of each broker's light transactions that this batcher was the first to send.
+    brokers: HashMap<Option<BrokerId>, usize>,
+}
+
+pub struct Draft {
+    offers: BTreeMap<MemberId, Offer>,
+    /// What the payload has, and without a transaction what the log has already.
+    taken: HashMap<TransactionId, Option<SignedTransaction>>,
+    light: fair::Queue<Class, Option<BrokerId>, Author, TransactionId>,
+    heavy: BTreeMap<Option<BrokerId>, Vec<(TransactionId, usize)>>,
+}
+
+impl Default for Draft {
+    fn default() -> Self {
+        let (offers, taken, heavy) = Default::default();
+        Self { offers, taken, light: fair::Queue::new(BLOCK_WEIGHT_MAX), heavy }
+    }
+}
+
+/// The most of `cap` that a sender with `stake` can have, if each of the `others` has what it wants, or else as much for
+/// its own stake. That is weighted max-min fairness.
+fn share(stake: usize, others: impl Iterator<Item = (usize, usize)>, cap: usize) -> usize {
+    let mut others = Vec::from_iter(others);
+    others.sort_unstable_by(|(one, one_stake), (other, stake)| (one * stake).cmp(&(other * one_stake)));
+    let (mut left, mut stakes) = (cap, stake + others.iter().map(|(_, stake)| stake).sum::<usize>());
+    for (wanted, stake) in others {
+        if wanted * stakes > left * stake {
+            break;
+        }
+        (left, stakes) = (left - wanted, stakes - stake);
+    }
+    left * stake / stakes
+}
+
+impl Draft {
+    pub fn is_empty(&self) -> bool {
+        self.light.is_empty() && self.heavy.is_empty()
+    }
+
+    /// Whether the part is one that `batcher` may send, and has not sent before.
+    pub fn open_part(&mut self, batcher: MemberId, number: u8) -> bool {
+        let parts = &mut self.offers.entry(batcher).or_default().parts;
+        let is_new = usize::from(number) < PARTS_MAX && !parts.contains_key(&number);
+        parts.extend(is_new.then(|| (number, Vec::new())));
+        is_new
+    }
+
+    fn share_of(&self, pool: &Pool, batcher: MemberId, is_heavy: bool, cap: usize) -> usize {
+        let others = self.offers.iter().filter(|(other, _)| **other != batcher);
+        let others =
+            others.map(|(id, offer)| (offer.weights[usize::from(is_heavy)], pool.batcher_stake(*id)));
+        share(pool.batcher_stake(batcher), others.filter(|(wanted, _)| *wanted > 0), cap)
+    }
+
+    /// Returns a test of whether the next transaction of a part, which has this weight, is worth checking. Those up to
+    /// the one that fills its batcher's share are.
+    pub fn admitter(&mut self, pool: &Pool, batcher: MemberId, cap: usize) -> impl FnMut(usize) -> bool {
+        let shares = [false, true].map(|is_heavy| self.share_of(pool, batcher, is_heavy, cap));
+        let used = &mut self.offers.entry(batcher).or_default().weights;
+        move |weight| {
+            let kind = usize::from(weight > LIGHT_WEIGHT_MAX);
+            let fits = used[kind] < shares[kind];
+            used[kind] += if fits { weight } else { 0 };
+            fits
+        }
+    }
+
+    pub fn add(&mut self, (batcher, number, index): Source, Candidate { transaction, account }: Candidate) {
+        let (id, weight, offer) =
+            (transaction.id(), weight(&transaction), self.offers.entry(batcher).or_default());
+        offer.parts.entry(number).or_default().push((index, id));
+        // A client may have sent it through two batchers.
+        if self.taken.contains_key(&id) {
+            return;
+        }
+        self.taken.insert(id, account.map(|_| transaction));
+        let Some(account @ Account { broker, author }) = account else { return };
+        if weight > LIGHT_WEIGHT_MAX {
+            return self.heavy.entry(broker).or_default().push((id, weight));
+        }
+        *offer.brokers.entry(broker).or_default() += weight;
+        let governs =
+            account.is_governance() && self.light.weight_of(&(Class::Governance, broker, author)) == 0;
+        let class = if governs { Class::Governance } else { Class::Ordinary };
+        for evicted in self.light.push((class, broker, author), id, weight) {
+            self.taken.remove(&evicted.item);
+        }
+    }
+
+    /// Cuts the payload down to its limits. Returns the broker that is near the most that one may have, with that weight.
+    ///
+    /// Heavy transactions have the room that light ones leave, one from each broker in an order drawn by `lot`. The
+    /// first of them is taken even if there is none, so that the largest transaction gets into a busy log.
+    fn trim(&mut self, limits: Limits, lot: u64) -> Option<(BrokerId, usize)> {
+        let mut heavy = Vec::new();
+        for (broker, all) in std::mem::take(&mut self.heavy) {
+            let turn = Hash::of("heavy turn", &(lot, broker));
+            heavy.extend(
+                all.into_iter().enumerate().map(|(nth, (id, weight))| (nth, turn, broker, id, weight)),
+            );
+        }
+        heavy.sort_unstable();
+        let first_heavy = heavy.first().map_or(0, |(.., weight)| *weight);
+
+        let light = &mut self.light;
+        let heaviest = light.heaviest_of_class(&Class::Ordinary).and_then(|(_, broker, _)| broker);
+        let own = light.weight_of_broker(&Class::Ordinary, &heaviest);
+        let strangers = heaviest.map_or(0, |_| light.weight_of_broker(&Class::Ordinary, &None));
+        let broker_max = limits.one_broker.max(light.weight_of_class(&Class::Ordinary) - own - strangers);
+        let mut evicted = Vec::new();
+        while light.weight_of_broker(&Class::Ordinary, &heaviest) > broker_max {
+            evicted.extend(light.evict_of_class(&Class::Ordinary));
+        }
+        evicted.extend(light.resize(limits.payload.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy))));
+        evicted.iter().for_each(|each| _ = self.taken.remove(&each.item));
+
+        let (mut total, mut weights) = (light.weight(), BTreeMap::<_, usize>::new());
+        for (place, (.., broker, id, weight)) in heavy.into_iter().enumerate() {
+            let own =
+                weights.entry(broker).or_insert_with(|| light.weight_of_broker(&Class::Ordinary, &broker));
+            let fits =
+                total + weight <= limits.payload && *own + weight <= limits.one_broker.max(total - *own);
+            if fits || place == 0 && total + weight <= BLOCK_WEIGHT_MAX {
+                (total, *own) = (total + weight, *own + weight);
+            } else {
+                self.taken.remove(&id);
+            }
+        }
+        heaviest.filter(|_| 2 * own > broker_max).map(|broker| (broker, broker_max.min(limits.payload)))
+    }
+
+    /// Returns what to tell each batcher.
+    pub fn seal(&mut self, pool: &Pool, round: Round, limits: Limits, lot: u64) -> Vec<(MemberId, Taken)> {
+        let (throttled, none) = (self.trim(limits, lot), Offer::default());
+        let offered =
+            |offer: &Offer| throttled.and_then(|(broker, _)| offer.brokers.get(&Some(broker)).copied());
+        let offered_by_all: usize = self.offers.values().filter_map(offered).sum();
+        let answer = |&batcher: &MemberId| {
+            let offer = self.offers.get(&batcher).unwrap_or(&none);
+            let numbers = 0..offer.parts.keys().next_back().map_or(0, |last| last + 1);
+            let parts = numbers.map(|number| self.flags(offer.parts.get(&number).map_or(&[], |part| part)));
+            // If the batchers sent too much, each is to cut back in proportion. If not, each may use all that is left.
+            let own = offered(offer).unwrap_or(0);
+            let quota = |most: usize| {
+                most.checked_sub(offered_by_all)
+                    .map_or_else(|| own * most / offered_by_all, |left| own + left)
+            };
+            let taken = Taken {
+                epoch: pool.epoch(),
+                round,
+                parts: List::new(parts.collect()).expect("only so many parts are let in"),
+                share: self.share_of(pool, batcher, false, limits.payload) as u32,
+                throttled: throttled.map(|(broker, most)| (broker, quota(most) as u32)),
+            };
+            (batcher, taken)
+        };
+        pool.batchers().iter().map(answer).collect()
+    }
+
+    fn flags<const MAX: usize>(&self, checked: &[(usize, TransactionId)]) -> List<bool, MAX> {
+        let mut flags = vec![false; checked.iter().map(|(index, _)| index + 1).max().unwrap_or(0)];
+        checked.iter().for_each(|(index, id)| flags[*index] = self.taken.contains_key(id));
+        List::new(flags).expect("there is one for each of a part's transactions at most")
+    }
+
+    /// The sealed payload's transactions, in the order of their parts, where those of one client lie together.
+    pub fn into_transactions(mut self) -> Vec<SignedTransaction> {
+        let checked = self.offers.values().flat_map(|offer| offer.parts.values()).flatten();
+        checked.filter_map(|(_, id)| self.taken.remove(id).flatten()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

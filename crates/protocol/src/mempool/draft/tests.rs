@@ -1,0 +1,129 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fixtures::Log;
+use proofs::codec::{decode, encode};
+use proofs::registry::Order;
+
+use super::*;
+
+fn bookings(log: &Log, broker: u32, count: usize) -> Vec<SignedTransaction> {
+    (0..count).map(|_| log.sign(broker, "dock/a=1")).collect()
+}
+
+/// The fixtures' own state is of another build of this crate.
+fn tip_of(log: &Log) -> Arc<State> {
+    (1..=log.tip.id.height.0).fold(Arc::new(State::genesis(&log.genesis)), |state, height| {
+        state.apply(log.genesis.pool(), &decode(&encode(&log.block(height).step)).unwrap()).unwrap().state
+    })
+}
+
+/// Returns how many of a part's transactions are let in.
+fn offer(
+    draft: &mut Draft,
+    log: &Log,
+    (batcher, number): (u16, u8),
+    part: Vec<SignedTransaction>,
+    cap: usize,
+) -> usize {
+    let tip = tip_of(log);
+    let is_new = draft.open_part(MemberId(batcher), number);
+    let mut admits = draft.admitter(log.genesis.pool(), MemberId(batcher), cap);
+    let admitted = Vec::from_iter(part.into_iter().filter(move |each| is_new && admits(weight(each))));
+    for (index, each) in admitted.iter().enumerate() {
+        draft.add((MemberId(batcher), number, index), Candidate::new(&tip, each.clone()));
+    }
+    admitted.len()
+}
+
+/// What each batcher is told, and the payload.
+fn seal(
+    mut draft: Draft,
+    log: &Log,
+    [payload, one_broker]: [usize; 2],
+    lot: u64,
+) -> (Vec<Taken>, Vec<SignedTransaction>) {
+    let told = draft.seal(log.genesis.pool(), Round(1), Limits { payload, one_broker }, lot);
+    (told.into_iter().map(|(_, taken)| taken).collect(), draft.into_transactions())
+}
+
+fn taken(told: &Taken, part: usize) -> usize {
+    told.parts[part].iter().filter(|is_taken| **is_taken).count()
+}
+
+#[test]
+fn a_share_is_what_the_modest_leave_divided_among_the_rest_by_stake() {
+    let share_beside = |wanted: &[usize]| share(1, wanted.iter().map(|wanted| (*wanted, 1)), 100);
+    assert_eq!([&[][..], &[10], &[10, 500], &[60; 3]].map(share_beside), [100, 90, 45, 25]);
+    assert_eq!(share(30, [(500, 1); 20].into_iter(), 100), 60);
+}
+
+#[test]
+fn a_flood_from_one_batcher_costs_the_leader_one_cap_and_crowds_out_no_other() {
+    let (log, mut draft) = (Log::default(), Draft::default());
+    let cap = 100 * weight(&log.sign(0, "dock/a=1"));
+    let mut offer =
+        |at, number, count| offer(&mut draft, &log, (at, number), bookings(&log, at.into(), count), cap);
+    assert_eq!([offer(0, 0, 1000), offer(0, 1, 1000), offer(1, 0, 30), offer(1, 0, 30)], [100, 0, 30, 0]);
+    let (told, payload) = seal(draft, &log, [cap; 2], 0);
+    assert_eq!([taken(&told[0], 0), taken(&told[1], 0), payload.len()], [70, 30, 100]);
+}
+
+#[test]
+fn a_broker_that_floods_every_batcher_has_one_share_and_its_batchers_are_told_to_throttle_it() {
+    let (log, mut draft) = (Log::default(), Draft::default());
+    let each = weight(&log.sign(0, "dock/a=1"));
+    for batcher in 0..4 {
+        offer(&mut draft, &log, (batcher, 0), bookings(&log, 0, 100), BLOCK_WEIGHT_MAX);
+        offer(&mut draft, &log, (batcher, 1), bookings(&log, 1, 10), BLOCK_WEIGHT_MAX);
+    }
+    offer(&mut draft, &log, (0, 2), vec![log.order(0, Order::Revoke(proofs::PeerId(0)))], BLOCK_WEIGHT_MAX);
+    let (told, payload) = seal(draft, &log, [BLOCK_WEIGHT_MAX, 20 * each], 0);
+    assert!(
+        told.iter()
+            .all(|told| taken(told, 1) == 10 && told.throttled == Some((BrokerId(0), 10 * each as u32)))
+    );
+    assert_eq!((taken(&told[0], 2), payload.len()), (1, 81));
+}
+
+#[test]
+fn copies_and_replays_spend_nothing_of_a_brokers_share() {
+    let (mut log, mut draft) = (Log::default(), Draft::default());
+    let (old, new) = (bookings(&log, 0, 3), bookings(&log, 0, 3));
+    old.iter().for_each(|each| _ = log.submit(each.clone()));
+    for (batcher, part) in (0..).zip([&old, &new, &new]) {
+        offer(&mut draft, &log, (batcher, 0), part.clone(), BLOCK_WEIGHT_MAX);
+    }
+    let (told, payload) = seal(draft, &log, [3 * weight(&new[0]); 2], 0);
+    assert!(payload.iter().map(|each| each.id()).eq(new.iter().map(|each| each.id())));
+    assert_eq!([taken(&told[1], 0), taken(&told[2], 0)], [3, 3]);
+}
+
+#[test]
+fn heavy_transactions_take_turns_in_a_full_payload_and_take_nothing_from_light_ones() {
+    let (log, mut winners) = (Log::default(), BTreeSet::new());
+    for lot in 0..12 {
+        let mut draft = Draft::default();
+        for broker in 0..3 {
+            let heavy = log.sign(broker.into(), &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12));
+            offer(&mut draft, &log, (broker, 0), vec![heavy], BLOCK_WEIGHT_MAX);
+            offer(&mut draft, &log, (broker, 1), bookings(&log, broker.into(), 50), BLOCK_WEIGHT_MAX);
+        }
+        let (told, _) = seal(draft, &log, [90 * weight(&log.sign(0, "dock/a=1")); 2], lot);
+        assert!(told[..3].iter().all(|told| taken(told, 1) == 30));
+        let taken = Vec::from_iter((0..3).filter(|broker| taken(&told[*broker], 0) == 1));
+        assert_eq!(taken.len(), 1);
+        winners.extend(taken);
+    }
+    assert_eq!(winners.len(), 3);
+}
+
+#[test]
+fn a_payload_is_filled_though_no_share_has_room_for_a_transaction() {
+    let (log, mut draft) = (Log::default(), Draft::default());
+    let cap = 5 * weight(&log.sign(0, "dock/a=1")) / 2;
+    for batcher in 0..4 {
+        assert_eq!(offer(&mut draft, &log, (batcher, 0), bookings(&log, batcher.into(), 1), cap), 1);
+    }
+    assert_eq!(seal(draft, &log, [cap; 2], 0).1.len(), 2);
+}

@@ -1,0 +1,279 @@
+//! A proxy: a member that passes its clients' transactions to a batcher, and brings their receipts back.
+//!
+//! So clients spread over the whole pool, while only a few dozen members follow every round, get every block's outcomes
+//! and talk to the leader. A proxy is an ordinary client of its batcher, and checks each receipt before passing it on.
+//!
+//! A proxy never sends anything twice by itself, so it multiplies no load. It leaves a batcher only for what no client can
+//! make an honest batcher do. Otherwise a flood could steer every proxy to an accomplice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use proofs::caller::{Class, Payer};
+use proofs::codec::{List, encoded_len};
+use proofs::outcome::OutcomeProof;
+use proofs::pool::Pool;
+use proofs::transaction::{BadTransaction, SignedTransaction, Transaction, TransactionId};
+use proofs::{BrokerId, Epoch, Height, PeerKey, SealedHeader};
+use smallvec::SmallVec;
+
+use super::backlog::MISSES_MAX;
+use super::clients::{Client, Waiting};
+use super::ingress::carrying_weight;
+use super::{BEHIND_BLOCKS_MAX, Host, PART_WEIGHT, QUEUE_WEIGHT};
+use crate::runtime::{Chain, Context};
+use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Submission, TurnedBack};
+
+/// From its submission, a transaction is usually certified within this many blocks.
+const PIPELINE_BLOCKS: u64 = 4;
+/// By then an honest batcher has sent a receipt or a refusal.
+const ANSWER_BLOCKS: u64 = MISSES_MAX + PIPELINE_BLOCKS;
+/// Receipts wait for our own chain to reach their block, since a client needs that block tied to its own.
+const EARLY_RECEIPTS_MAX: usize = 16;
+const RECEIPTS_BYTES_MAX: usize = MESSAGE_TRANSACTIONS_MAX << 10;
+
+/// The pools whose batchers take transactions: the present one and, once a transaction may miss its last payload, the
+/// next. The one who sends it may be a block or two ahead of us.
+pub fn open_pools(chain: &Chain) -> impl Iterator<Item = &Arc<Pool>> {
+    pools_within(chain, PIPELINE_BLOCKS + 2)
+}
+
+fn pools_within(chain: &Chain, blocks: u64) -> impl Iterator<Item = &Arc<Pool>> {
+    let (epoch, settings) = (chain.epoch(), chain.stored.federation.settings);
+    let next = (settings.closing(epoch).since(chain.tip().height) < blocks).then(|| epoch.next());
+    let pools = [epoch].into_iter().chain(next).filter_map(|epoch| chain.pool(epoch));
+    pools.filter(|pool| pool.check_known().is_ok())
+}
+
+/// Strangers count as one more broker.
+type Sender = ((), (Class, Option<BrokerId>), PeerKey);
+
+fn sender((class, broker, key): &Payer) -> Sender {
+    ((), (*class, *broker), *key)
+}
+
+struct Forwarded {
+    sender: Sender,
+    /// Our tip when it was last sent, or its read height if that is later.
+    since: Height,
+    /// The batchers that owe an answer: one, or two at an epoch's edge.
+    holders: SmallVec<[PeerKey; 2]>,
+}
+
+pub struct Proxy {
+    /// A refused transaction keeps its room until its time is up, so a flood passes at a few megabytes in as many blocks.
+    room: fair::Queue<(), (Class, Option<BrokerId>), PeerKey, TransactionId>,
+    /// The same transactions as in `room`.
+    forwarded: BTreeMap<TransactionId, Forwarded>,
+    waiting: Waiting,
+    batchers: BTreeMap<Epoch, PeerKey>,
+    /// The next message for each batcher, and its bytes.
+    unsent: BTreeMap<PeerKey, (Vec<Submission>, usize)>,
+    early: VecDeque<(PeerKey, SealedHeader, OutcomeProof)>,
+    swept: Height,
+}
+
+impl Default for Proxy {
+    fn default() -> Self {
+        let (forwarded, waiting, batchers, unsent, early) = Default::default();
+        Self {
+            room: fair::Queue::new(usize::MAX),
+            forwarded,
+            waiting,
+            batchers,
+            unsent,
+            early,
+            swept: Height(0),
+        }
+    }
+}
+
+fn draw_batcher(cx: &mut Context<impl Host>, pool: &Pool) -> PeerKey {
+    if pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me)) {
+        return cx.me.key;
+    }
+    let all = pool.batchers_by_stake();
+    let present = &all[..all.partition_point(|id| pool.member(*id).is_present)];
+    pool.key(*cx.pick(if present.is_empty() { all } else { present }).expect("a pool has batchers"))
+}
+
+fn submit(cx: &mut Context<impl Host>, batcher: PeerKey, submissions: Vec<Submission>) {
+    let transactions = List::new(submissions).expect("a full message is sent at once");
+    cx.out.send(batcher, Message::Submit { known: cx.chain.tip().height, transactions });
+}
+
+impl Proxy {
+    /// Whether no client waits for a receipt, for which our chain would have to be up to date.
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn has_room(&self, payer: &Payer, transaction: &Transaction) -> bool {
+        self.room.has_room(&sender(payer), carrying_weight(transaction), QUEUE_WEIGHT)
+    }
+
+    /// Passes a transaction on, at the next [`Self::flush`].
+    pub fn take(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        (payer, client): (Payer, Client),
+        signed: &SignedTransaction,
+        no_room_for: fn(Class) -> TurnedBack,
+    ) -> Result<(), TurnedBack> {
+        let (id, tip) = (signed.id(), cx.chain.tip().height);
+        if signed.read_height() > tip.plus(BEHIND_BLOCKS_MAX) {
+            return Err(TurnedBack::NotGathering);
+        }
+        let earlier = self.forwarded.get(&id);
+        // One copy in each block is enough, however often a client repeats itself.
+        if earlier.is_some_and(|earlier| earlier.since >= tip) {
+            return self.waiting.has(&id).then(|| self.waiting.add(id, client)).ok_or(no_room_for(payer.0));
+        }
+        let (is_repeat, sender) = (earlier.is_some(), earlier.map_or(sender(&payer), |it| it.sender));
+        if !is_repeat {
+            let evicted = self.room.displace(sender, id, carrying_weight(signed), QUEUE_WEIGHT);
+            let evicted = evicted.ok_or(no_room_for(payer.0))?;
+            evicted.iter().for_each(|each| _ = self.forwarded.remove(&each.item));
+            self.waiting.turn_back(cx, evicted.iter().map(|each| (each.item, no_room_for(each.sender.1.0))));
+        }
+        let mut holders = SmallVec::<[PeerKey; 2]>::new();
+        for pool in SmallVec::<[_; 2]>::from_iter(pools_within(cx.chain, PIPELINE_BLOCKS).cloned()) {
+            // A batcher that stays on keeps what it has.
+            if !holders.iter().any(|key| pool.find(key).is_some_and(|id| pool.is_batcher(id))) {
+                // A repeat goes to any batcher, since our own may be refusing this one client.
+                holders.push(match is_repeat {
+                    true => draw_batcher(cx, &pool),
+                    false => *self.batchers.entry(pool.epoch()).or_insert_with(|| draw_batcher(cx, &pool)),
+                });
+            }
+        }
+        holders.iter().for_each(|batcher| self.post(cx, *batcher, signed));
+        self.forwarded.insert(id, Forwarded { sender, since: tip.max(signed.read_height()), holders });
+        self.waiting.add(id, client);
+        Ok(())
+    }
+
+    fn post(&mut self, cx: &mut Context<impl Host>, batcher: PeerKey, signed: &SignedTransaction) {
+        let (submissions, bytes) = self.unsent.entry(batcher).or_default();
+        // To prove that it was doomed, the client would need a link to a batcher. A certified conflict is cheaper.
+        submissions.push(Submission { transaction: signed.transaction().clone(), insist: true });
+        *bytes += signed.encoded_len();
+        if (*bytes >= PART_WEIGHT || submissions.len() == MESSAGE_TRANSACTIONS_MAX)
+            && let Some((submissions, _)) = self.unsent.remove(&batcher)
+        {
+            submit(cx, batcher, submissions);
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context<impl Host>) {
+        for (batcher, (submissions, _)) in std::mem::take(&mut self.unsent) {
+            submit(cx, batcher, submissions);
+        }
+    }
+
+    fn leave(&mut self, batcher: &PeerKey) {
+        self.batchers.retain(|_, each| each != batcher);
+    }
+
+    fn forget(&mut self, id: &TransactionId) -> Option<Forwarded> {
+        let forwarded = self.forwarded.remove(id)?;
+        self.room.remove_first(&forwarded.sender, |each| each == id).expect("it has room");
+        Some(forwarded)
+    }
+
+    pub fn hear_receipts(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        sealed: &SealedHeader,
+        proof: &OutcomeProof,
+    ) {
+        let is_owed = |id| self.forwarded.get(id).is_some_and(|each| each.holders.contains(&from));
+        if proof.found.iter().any(|outcome| is_owed(&outcome.id)) && encoded_len(proof) <= RECEIPTS_BYTES_MAX
+        {
+            cx.chain.hear_header(cx.now.tick, from, sealed.clone(), cx.out);
+            self.early.push_back((from, sealed.clone(), proof.clone()));
+            self.early.drain(..self.early.len().saturating_sub(EARLY_RECEIPTS_MAX));
+        }
+    }
+
+    fn pass_on(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        sealed: SealedHeader,
+        proof: &OutcomeProof,
+    ) {
+        // With our own copy of the header, receipts cost no pairing that the chain would not.
+        let (height, epoch) = (sealed.leaf.header.height, sealed.leaf.header.epoch);
+        let own = cx.chain.recent.get(height).filter(|header| header.is_sealed()).cloned();
+        let header = own.or_else(|| sealed.verify(cx.chain.pool(epoch)?).ok());
+        let decided = proof.found.iter().map(|outcome| outcome.id);
+        let Some((Ok(outcomes), header)) = header.map(|header| (proof.open(&header), header)) else {
+            self.leave(&from);
+            return self.hear_refusals(cx, from, decided.map(|id| (id, TurnedBack::NotGathering)));
+        };
+        decided.clone().for_each(|id| _ = self.forget(&id));
+        self.waiting.send_receipts(cx, &header, decided, |ids| outcomes.prove(ids));
+    }
+
+    pub fn hear_refusals(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        refusals: impl IntoIterator<Item = (TransactionId, TurnedBack)>,
+    ) {
+        use TurnedBack::{Busy, Crowded, Doomed, Invalid, NotGathering};
+        let mut passed_on = Vec::new();
+        for (id, why) in refusals {
+            let Some(forwarded) = self.forwarded.get_mut(&id).filter(|each| each.holders.contains(&from))
+            else {
+                continue;
+            };
+            forwarded.holders.retain(|holder| *holder != from);
+            let (why, is_at_fault) = match why {
+                Busy { .. } | Crowded | Invalid(BadTransaction::NotUpgraded) => (why, false),
+                NotGathering => (why, forwarded.since <= cx.chain.tip().height),
+                // We checked the transaction, and insisted on it. Our client would take us for the liar.
+                Invalid(_) | Doomed { .. } => (NotGathering, true),
+            };
+            passed_on.extend(forwarded.holders.is_empty().then_some((id, why)));
+            if is_at_fault {
+                self.leave(&from);
+            }
+        }
+        self.waiting.turn_back(cx, passed_on);
+    }
+
+    pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
+        self.leave(&peer);
+        if !self.is_idle() && cx.chain.is_batcher(&peer) {
+            let all = Vec::from_iter(self.forwarded.keys().map(|id| (*id, TurnedBack::NotGathering)));
+            self.hear_refusals(cx, peer, all);
+        }
+    }
+
+    /// Passes receipts on. Gives up on what is overdue, and on the batchers that have said nothing of it. Time is counted
+    /// in blocks, so a stall changes nothing.
+    pub fn advance(&mut self, cx: &mut Context<impl Host>) {
+        let (tip, quiet) = (cx.chain.tip().height, u64::from(cx.chain.tip().quiet));
+        for (from, sealed, proof) in std::mem::take(&mut self.early) {
+            match sealed.leaf.header.height <= tip {
+                true => self.pass_on(cx, from, sealed, &proof),
+                false => self.early.push_back((from, sealed, proof)),
+            }
+        }
+        if std::mem::replace(&mut self.swept, tip) == tip {
+            return;
+        }
+        self.batchers.retain(|epoch, _| *epoch >= cx.chain.epoch());
+        // An idle log's blocks are slow, and its leaders are waiting for work.
+        let blocks = if quiet >= PIPELINE_BLOCKS { PIPELINE_BLOCKS } else { ANSWER_BLOCKS };
+        let overdue = self.forwarded.iter().filter(|(_, each)| tip.since(each.since) >= blocks);
+        let overdue = Vec::from_iter(overdue.map(|(id, _)| (*id, TurnedBack::NotGathering)));
+        for (id, _) in &overdue {
+            self.forget(id).iter().flat_map(|each| &each.holders).for_each(|silent| self.leave(silent));
+        }
+        self.waiting.turn_back(cx, overdue);
+    }
+}
