@@ -57,6 +57,9 @@ pub struct Backlog {
     rooms: [Room; 3],
     /// What at least two of them say.
     throttled: Option<(BrokerId, usize)>,
+    /// Half of the room that light transactions had before the last payload. A flood slows payloads before it is throttled,
+    /// and that must not at once take away the room of those beside it.
+    light_room_min: usize,
     /// How much of each class's quota has been sent for the open payload.
     used: [usize; 5],
     /// Who has had a place in [`Class::Governance`] since the last payload.
@@ -74,6 +77,7 @@ impl Default for Backlog {
             queue: fair::Queue::new(usize::MAX).with_shares(share, |_| 1),
             rooms: [Room { share: BLOCK_WEIGHT_MAX, throttled: None }; 3],
             throttled: None,
+            light_room_min: 0,
             used: [0; 5],
             governors: HashSet::new(),
             payloads: 0,
@@ -128,7 +132,11 @@ impl Backlog {
     }
 
     fn room(&self, class: Class) -> usize {
-        let least = if class == Class::Heavy { QUEUE_WEIGHT } else { LIGHT_WEIGHT_MAX };
+        let least = match class {
+            Class::Heavy => QUEUE_WEIGHT,
+            Class::Light => LIGHT_WEIGHT_MAX.max(self.light_room_min),
+            _ => LIGHT_WEIGHT_MAX,
+        };
         (QUEUED_PAYLOADS as usize * self.quota(class)).clamp(least, QUEUE_WEIGHT)
     }
 
@@ -184,6 +192,7 @@ impl Backlog {
 
     /// Another payload has been sealed, or has been given up. Returns what has now missed too many.
     pub fn count_payload(&mut self, room: Room) -> Vec<Pending> {
+        self.light_room_min = self.room(Class::Light) / 2;
         (self.rooms, self.payloads) = ([self.rooms[1], self.rooms[2], room], self.payloads + 1);
         let named = self.rooms.map(|room| room.throttled);
         let agreed = [(0, 1), (0, 2), (1, 2)].into_iter().filter_map(|(one, other)| {

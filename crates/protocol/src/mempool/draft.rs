@@ -127,10 +127,10 @@ impl Draft {
         if weight > LIGHT_WEIGHT_MAX {
             return self.heavy.entry(broker).or_default().push((id, weight));
         }
-        *offer.brokers.entry(broker).or_default() += weight;
         let governs =
             account.is_governance() && self.light.weight_of(&(Class::Governance, broker, author)) == 0;
         let class = if governs { Class::Governance } else { Class::Ordinary };
+        *offer.brokers.entry(broker).or_default() += if governs { 0 } else { weight };
         for evicted in self.light.push((class, broker, author), id, weight) {
             self.taken.remove(&evicted.item);
         }

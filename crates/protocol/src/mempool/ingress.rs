@@ -190,7 +190,7 @@ mod tests {
         let (heavy, light) = (heavy(&log), log.sign(1, "dock/a=1"));
         for link in (3..=255).map(stranger) {
             (0..2).for_each(|_| _ = admit(&mut ingress, link, &heavy));
-            (0..500).for_each(|_| _ = admit(&mut ingress, link, &light));
+            (0..600).for_each(|_| _ = admit(&mut ingress, link, &light));
         }
         assert!(!admit(&mut ingress, stranger(1), &heavy) && admit(&mut ingress, stranger(1), &light));
         assert!(admit(&mut ingress, stranger(0), &log.order(0, Order::Revoke(proofs::PeerId(0)))));

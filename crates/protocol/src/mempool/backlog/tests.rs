@@ -73,7 +73,8 @@ fn flooded(log: &Log) -> Backlog {
     let (mut backlog, steps) = (Backlog::default(), format!("@b0/a={}", "x".repeat(16_000)));
     while take(&mut backlog, log, Some(0), heavy(log)) {}
     while take(&mut backlog, log, Some(0), log.sign(0, &steps)) {}
-    Backlog { rooms: with_share(32 << 10).rooms, ..backlog }
+    (0..3).for_each(|_| _ = backlog.count_payload(Room { share: 32 << 10, throttled: None }));
+    backlog
 }
 
 #[test]
