@@ -64,6 +64,10 @@ impl Standing {
         self.blamed_until.load(Relaxed).saturating_sub(self.ms(now))
     }
 
+    pub fn is_blamed(&self) -> bool {
+        self.left_ms(Instant::now()) > 0
+    }
+
     fn ms(&self, now: Instant) -> u64 {
         now.duration_since(self.born).as_millis() as u64
     }

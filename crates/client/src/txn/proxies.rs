@@ -55,6 +55,7 @@ pub enum Failure {
 struct Slot {
     remote: Arc<Remote>,
     failure: Option<(Failure, Instant)>,
+    busy_at: Option<Instant>,
     used_at: Option<Instant>,
     /// Who takes its place in that epoch, once that has been drawn.
     successor: Option<(Epoch, Arc<Remote>)>,
@@ -62,7 +63,7 @@ struct Slot {
 
 impl Slot {
     fn new(remote: Arc<Remote>) -> Self {
-        Self { remote, failure: None, used_at: None, successor: None }
+        Self { remote, failure: None, busy_at: None, used_at: None, successor: None }
     }
 
     fn failure(&self) -> Option<Failure> {
@@ -126,6 +127,12 @@ impl Proxies {
     pub fn tend(&self, remotes: &Remotes, pool: &Arc<Pool>, next: Option<&Pool>) -> Chores {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         state.follow(remotes, pool);
+        // A new client's first questions may have shown already that none of its proxies answers.
+        let is_new = state.dial_at.is_none();
+        if is_new && state.slots.iter().all(|slot| slot.remote.standing.is_blamed()) {
+            state.slots.iter_mut().for_each(|slot| slot.failure = Some((Failure::Unhelpful, now)));
+            state.replace_worst(remotes, false);
+        }
         let is_due = state.dial_at.take_if(|at| *at <= now).is_some();
         state.dial_at.get_or_insert_with(|| now + state.random.random_range(DIAL_GAP));
         if !is_due {
@@ -149,6 +156,7 @@ impl Proxies {
                 (slot.failure(), slot.remote.transactions.count() * bytes / BYTES_IN_HAND);
             (
                 failure.filter(|failure| *failure >= Failure::Silent),
+                slot.remote.standing.is_blamed(),
                 in_hand + 2 * usize::from(failure.is_some()),
             )
         };
@@ -173,6 +181,7 @@ impl Proxies {
         let slots = &mut self.0.lock().slots;
         if let Some(place) = slots.iter().position(|slot| slot.remote.key == *proxy) {
             slots[place].failure = Some((failure, Instant::now()));
+            slots[place].busy_at = (failure == Failure::Busy).then(Instant::now).or(slots[place].busy_at);
             slots[place..].rotate_left(1);
         }
     }
@@ -207,8 +216,7 @@ impl Proxies {
     /// Whether more say that they are busy than are likely to be lying.
     pub fn is_busy(&self) -> bool {
         let slots = &self.0.lock().slots;
-        let is_busy =
-            |slot: &&Slot| matches!(slot.failure, Some((Failure::Busy, at)) if at.elapsed() < LATELY);
+        let is_busy = |slot: &&Slot| slot.busy_at.is_some_and(|at| at.elapsed() < LATELY);
         let busy = slots.iter().filter(is_busy).count();
         busy >= PROXIES.min(slots.len()) && 3 * busy > slots.len()
     }

@@ -17,6 +17,8 @@ use crate::runtime::Tick;
 pub const QUEUED_PAYLOADS: u64 = 3;
 /// A transaction that has missed this many payloads is turned back.
 pub const MISSES_MAX: u64 = 8;
+/// A broker stays throttled for this many payloads that do not name it, or a flood would pass whole after each pause.
+const THROTTLED_PAYLOADS: u64 = 8;
 /// Keys that are not enrolled share this much of each payload, so that they can still get a certified denial.
 const STRANGERS_WEIGHT: usize = 128 << 10;
 /// Enough for a few bookings.
@@ -55,10 +57,11 @@ pub struct Backlog {
     queue: fair::Queue<Class, Option<BrokerId>, Author, Pending>,
     /// Of the last three leaders, any of whom may have lied.
     rooms: [Room; 3],
-    /// What at least two of them say.
+    /// What at least two of them say, or lately said, and how many payloads had been sealed when they last did.
     throttled: Option<(BrokerId, usize)>,
-    /// Half of the room that light transactions had before the last payload. A flood slows payloads before it is throttled,
-    /// and that must not at once take away the room of those beside it.
+    throttled_at: u64,
+    /// Beside a flood, half of the room that light transactions had before the last payload. A flood slows payloads
+    /// before it is throttled, and that must not at once take away the room of those beside it.
     light_room_min: usize,
     /// How much of each class's quota has been sent for the open payload.
     used: [usize; 5],
@@ -77,6 +80,7 @@ impl Default for Backlog {
             queue: fair::Queue::new(usize::MAX).with_shares(share, |_| 1),
             rooms: [Room { share: BLOCK_WEIGHT_MAX, throttled: None }; 3],
             throttled: None,
+            throttled_at: 0,
             light_room_min: 0,
             used: [0; 5],
             governors: HashSet::new(),
@@ -96,10 +100,14 @@ impl Backlog {
         Some(self.queue.oldest_of_class(&Class::Light)?.arrived)
     }
 
+    fn heaviest_light(&self) -> usize {
+        let heaviest = self.queue.heaviest_of_class(&Class::Light);
+        heaviest.map_or(0, |(class, broker, _)| self.queue.weight_of_broker(&class, &broker))
+    }
+
     /// The light weight that waits beside a broker that has most of it, and is not throttled yet.
     pub fn beside_a_flood(&self) -> usize {
-        let heaviest = self.queue.heaviest_of_class(&Class::Light);
-        let flood = heaviest.map_or(0, |(class, broker, _)| self.queue.weight_of_broker(&class, &broker));
+        let flood = self.heaviest_light();
         Some(self.queue.weight_of_class(&Class::Light) - flood).filter(|rest| *rest < flood).unwrap_or(0)
     }
 
@@ -144,7 +152,7 @@ impl Backlog {
     pub fn has_room(&self, account: Account, weight: usize, unchecked: usize) -> bool {
         let sender @ (class, ..) = self.sender(account, weight);
         // Other classes are sent on as they come, so what is unchecked says little of their queues.
-        (class != Class::Throttled || unchecked < self.room(class))
+        (class != Class::Throttled || self.queue.weight_of(&sender) + unchecked < self.room(class))
             && self.queue.has_room(&sender, weight, self.room(class))
     }
 
@@ -192,14 +200,21 @@ impl Backlog {
 
     /// Another payload has been sealed, or has been given up. Returns what has now missed too many.
     pub fn count_payload(&mut self, room: Room) -> Vec<Pending> {
-        self.light_room_min = self.room(Class::Light) / 2;
+        let is_flooded = 2 * self.heaviest_light() > self.queue.weight_of_class(&Class::Light);
+        self.light_room_min = if is_flooded { self.room(Class::Light) / 2 } else { 0 };
         (self.rooms, self.payloads) = ([self.rooms[1], self.rooms[2], room], self.payloads + 1);
         let named = self.rooms.map(|room| room.throttled);
         let agreed = [(0, 1), (0, 2), (1, 2)].into_iter().filter_map(|(one, other)| {
             let (one, other) = named[one].zip(named[other])?;
             (one.0 == other.0).then_some(one.max(other))
         });
-        self.throttled = agreed.min();
+        if let Some(agreed) = agreed.min() {
+            (self.throttled, self.throttled_at) = (Some(agreed), self.payloads);
+        } else {
+            // Two lying leaders can bring this about, so the quota is one that few brokers would notice.
+            let lately = self.throttled.filter(|_| self.payloads - self.throttled_at <= THROTTLED_PAYLOADS);
+            self.throttled = lately.map(|(broker, quota)| (broker, quota.max(LIGHT_WEIGHT_MAX)));
+        }
         self.governors.clear();
         // One stranger's transaction may outweigh the quota, as a spent invitation does. Later payloads make up for it.
         let (quota, strangers) = (self.quota(Class::Stranger), Class::Stranger as usize);

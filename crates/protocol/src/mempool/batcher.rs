@@ -141,8 +141,8 @@ impl Batcher {
             let mut is_taken = taken.parts.get(number).into_iter().flat_map(|part| part.iter());
             left.extend(part.extract_if(.., |_| is_taken.next() != Some(&true)));
         }
-        let earned =
-            RESTART_WEIGHT.max(sent.parts.iter().flatten().map(|it| it.weight).sum::<usize>() * 3 / 2);
+        let weight: usize = sent.parts.iter().flatten().map(|each| each.weight).sum();
+        let earned = RESTART_WEIGHT.max(weight * 3 / 2);
         // To offer a heavy transaction to one leader after another would cost them far more than it cost its client.
         // But it takes longer to check, and so misses a payload or two whenever leaders are busy.
         let has_had_its_tries =

@@ -46,6 +46,9 @@ pub struct Cap {
     blocks: VecDeque<Timed>,
     /// How long a round takes with nothing in it.
     empty_round: Duration,
+    /// From when a block was due until it was notarized: for the last, and about the least of late. Unlike the time between
+    /// blocks, that shows a load before the load fills the gap between them.
+    voting: Option<(Duration, Duration)>,
 }
 
 struct Timed {
@@ -71,6 +74,7 @@ impl Default for Cap {
             last,
             parent,
             blocks,
+            voting: None,
             empty_round: BLOCK_GAP,
         }
     }
@@ -91,6 +95,12 @@ impl Cap {
             .iter()
             .find(|block| !block.is_excused)
             .is_some_and(|block| block.took > self.empty_round * 3 / 2)
+    }
+
+    /// Takes in that a block has been notarized, this long after it was due.
+    pub fn note_voting(&mut self, took: Duration) {
+        let least = self.voting.map_or(took, |(_, least)| took.min(least + BLOCK_GAP / 200));
+        self.voting = Some((took, least));
     }
 
     /// Takes in that the certified log has just reached `tip`.
@@ -117,8 +127,10 @@ impl Cap {
         let agreed = self.estimates().chain(repeat(0)).take(BLOCKS_TO_RISE).min();
         self.weight = weight.max(agreed.unwrap_or(0)).clamp(WEIGHT_MIN, BLOCK_WEIGHT_MAX);
 
+        let is_slowed = took > self.empty_round * 5 / 4
+            || self.voting.is_some_and(|(last, least)| last > least + BLOCK_GAP / 8);
         // A light block says nothing of what one broker's flood costs.
-        let one_broker = match (2 * tip.weight as usize >= self.one_broker, took > self.empty_round * 5 / 4) {
+        let one_broker = match (2 * tip.weight as usize >= self.one_broker, is_slowed) {
             (true, true) if is_excused => self.one_broker,
             (true, true) => self.one_broker / 2,
             (true, false) => self.one_broker * 9 / 8,

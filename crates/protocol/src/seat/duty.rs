@@ -358,7 +358,10 @@ impl Duty {
             self.note_skip(held)
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
             // A round that waited for its seats to start says nothing of how long rounds take.
-            self.note_block(cx, &mut held.pacemaker)
+            self.note_block(cx, &mut held.pacemaker);
+            if self.schedule.timing.is_busy && self.schedule.is_on_duty() {
+                held.cap.note_voting(cx.now.tick.since(self.schedule.timing.due));
+            }
         }
         self.log_end(cx, was_skipped);
         (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);

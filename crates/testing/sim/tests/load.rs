@@ -320,3 +320,20 @@ fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load() {
 fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load_of_literal_bookings() {
     assert_within_five_seconds(&beside_a_flood(Load { literal: true, ..spells(&[(CAPACITY / 4, 3)]) })[1..]);
 }
+
+#[test]
+fn beside_one_brokers_flood_the_others_p99_is_under_twice_the_usual() {
+    let load = Load { literal: true, ..small(&[CAPACITY / 4; 3]) };
+    let usual = worst_p99_ms(&measure(&load)[1..]);
+    beside_a_flood(load)[1..].iter().for_each(|flooded| assert_p99(flooded, ..2 * usual));
+}
+
+/// Of 100 members 36 are no batchers, and each epoch has other ones.
+#[test]
+fn bookings_pass_through_proxies_within_a_second_across_the_ends_of_epochs() {
+    let mut load = Load { pool: 100, clients: 40, epoch_blocks: 30, literal: true, ..small(&[2000; 3]) };
+    load.limits.machines = 50;
+    let all = measure(&load);
+    assert!(all.iter().map(|each| each.blocks).sum::<u64>() > 60);
+    all.iter().for_each(|each| assert_p99(each, ..1000));
+}
