@@ -20,3 +20,5 @@ replaces a test that held the old rule.
 **What is left.** A rival can still put a broker in doubt, which holds it to 64 KB for each check, and with many borrowed links can fill its queue and the strangers', by forging or not.
 A link that has forged is let in again by the next transaction that it copies, and to bar it would not help, since links are free (`links_that_borrow_a_brokers_account_do_not_crowd_out_its_own`).
 The whole cure is for a link to show a pass before it submits.
+
+What this left open has since been [fixed](../../decisions/one-fair-queue.md).

@@ -46,3 +46,5 @@ In a pool of over 64, every other turn now goes by stake. The rest still go by c
 **The test.** `hundreds_of_silent_voters_with_a_fifth_of_the_stake_do_not_keep_a_peer_behind`, which failed before.
 
 **The cost.** In a large pool, large members are asked more, and a turn through all members takes twice as long. In a small one, 60 silent voters still cost up to 24 s.
+
+What this left open has since been [fixed](../../decisions/proxies.md).

@@ -32,3 +32,5 @@ part's first transactions it took, so no message changes, and nor does any const
 
 **Left as it is.** A leader is fair among batchers and not among brokers, so a broker that floods every batcher has a share of each. Beside this flood a booking still takes about 1.5 s at the median.
 The margin is thin on a few seeds, so a new story can still miss the limit, though far less often.
+
+What this left open has since been [fixed](../../decisions/one-fair-queue.md).

@@ -1,0 +1,42 @@
+# Submitting through three members
+
+Figures are arithmetic unless they are called simulated or counted. The peak is 200,000 clients that each book once in 5 s, a pool of 1,000, and blocks of 8,000. A message costs a small machine about 80 µs at each end.
+
+## The problem
+
+Only 64 batchers took transactions. Each would have 3,125 clients' links, of the 4,096 that a peer takes, and all of them would move at each epoch's edge. A client whose receipt was late tried one batcher after another, so a stall made handshakes.
+
+## The options
+
+| | every member sends to the leader | **members pass on to 64 batchers** |
+| --- | --- | --- |
+| A leader's messages in a round | 2,000 if each member sends one part: 160 ms of a core. Sent as they come, up to 9,000 | 464 at most: 37 ms |
+| Who needs a block's outcomes, of 320 KB | All 1,000. That is 235 MB more a block, or 29 KB a booking, where all deltas have a budget of 40 | The batchers |
+| Who must follow every round | All 1,000: each gets three more certificates, and does one more pairing, in each | The batchers |
+| Extra hops | None, but one part a round waits 100 ms on average | Two, for 94% of bookings |
+| Extra bytes a booking | | About 1.2 KB |
+| A first try meets a liar, with a tenth lying | 10% | 19% for an epoch's first twelve blocks, and then 10% |
+
+@@DIRECT@@
+
+A proxy handles 40 bookings a second. Each costs four messages and a lone signature, about 0.4 ms, so with a pairing for each block and three handshakes a second it spends some 2.5% of a core. That was not measured on real peers.
+Counted by `no_member_of_a_thousand_has_1500_links_of_200_000_clients`, the busiest of 982 members is chosen by 1,247 clients. Links go by stake, at 600 for each place in a crew, so a member with three places has 1,800.
+
+## The details that mattered
+
+- **No new message.** A proxy is an ordinary client of its batcher, and cuts each client's proof out of the one that it is sent. What a member sends is never passed on, so there are no loops.
+- **A proxy checks receipts.** Passing them on unchecked would save a pairing, but a lying batcher could then have honest proxies blamed for ever.
+- **Only silence or a lie moves a proxy to another batcher.** Our first rule also moved it on refusals. A flood could then have driven each proxy on until it reached an accomplice. A client's repeat goes to a fresh draw instead.
+- **Keeping every member that stays is not safe.** A liar with one large peer is in every pool, would gain its share of each epoch's movers and lose none, and so would end with a slot of every client. A member is kept
+  with the odds of its new stake to its old, and movers go only to stake that is new. That is the maximal coupling of the two draws.
+- **More proxies are earned by receipts,** and not by what is in hand, which grows in a stall.
+- **A proxy insists.** To prove a transaction doomed, a client must search outcomes, which takes a link to a batcher. A certified conflict takes none.
+- **Batchers count by stake.** The set is again the roster's first 64, but a draw among them, and a leader's time for checking, go by places in crews. That replaces the rule for [slight batchers](../bugs/mempool/many-small-batchers.md).
+  Liars can still be most of them by count, which now decides only a client's majorities for "not enrolled" and "forgotten". No roster's encoding changes.
+
+## What is left
+
+- A search for a transaction whose window has closed still goes to a batcher.
+- A proxy does not prefer a near batcher. Among four sites that would often save both hops.
+- A batcher that refuses everything keeps its proxies for the epoch. Their clients lose a round trip, and move on.
+- In a lasting overload every proxy refuses, so each client replaces one about every 12 s. That is 17 handshakes a second at each member.
