@@ -50,4 +50,4 @@ Seeds 3 and 4 then gave 706 to 777.
 
 - Brokers that flood together, of whom none has half of a payload, count as an overload. Others keep their shares, but wait for longer rounds.
 - A throttled broker's honest keys share its quota, and so may wait for one more payload.
-- @@FULL@@
+- A lying leader's own payload passes no queue. With two of 16 that fill theirs (`--liars 13 --lies FullPayload`, seeds 2 and 3), others' p99 was 1.5 to 2.5 s. Only a rule of the seats' can [end that](../bugs/mempool/full-payloads.md).

@@ -17,7 +17,8 @@ Only 64 batchers took transactions. Each would have 3,125 clients' links, of the
 | Extra bytes a booking | | About 1.2 KB |
 | A first try meets a liar, with a tenth lying | 10% | 19% for an epoch's first twelve blocks, and then 10% |
 
-@@DIRECT@@
+The first lost by that arithmetic, and was not built. The hops were simulated, with 160 members of which 96 are no batchers (`harborline-sim 1 --load --pool 160 --machines 80 --seconds 4 --literal --clients 40 --rates 2000,2000`).
+Against clients that dial batchers, the median rose from 329 ms to 348, and the p99 from 515 to 533. With epochs of 30 blocks and 100 members the p99 was about 505 ms either way.
 
 A proxy handles 40 bookings a second. Each costs four messages and a lone signature, about 0.4 ms, so with a pairing for each block and three handshakes a second it spends some 2.5% of a core. That was not measured on real peers.
 Counted by `no_member_of_a_thousand_has_1500_links_of_200_000_clients`, the busiest of 982 members is chosen by 1,247 clients. Links go by stake, at 600 for each place in a crew, so a member with three places has 1,800.

@@ -59,13 +59,13 @@ pub struct Ingress {
     queue: fair::Queue<Class, Option<BrokerId>, PeerKey, Unchecked>,
     /// By lane.
     is_checking: [bool; 2],
-    check_at: Tick,
+    check_at: [Tick; 2],
 }
 
 impl Default for Ingress {
     fn default() -> Self {
         let queue = fair::Queue::new(UNCHECKED_WEIGHT_MAX);
-        Self { queue, is_checking: [false; 2], check_at: Tick::default() }
+        Self { queue, is_checking: [false; 2], check_at: Default::default() }
     }
 }
 
@@ -103,12 +103,14 @@ impl Ingress {
 
     /// Starts checking signatures. They are cheaper many at a time, so jobs that are not full start `gap` apart.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, gap: Duration) {
-        let check_at = self.check_at;
         for lane in [Lane::Enrolled, Lane::Strangers] {
             let waiting = self.weight_in(lane);
             let is_full = lane == Lane::Enrolled && waiting >= lane.job_weight();
-            if waiting > 0 && !self.is_checking[lane as usize] && (is_full || cx.is_time(check_at)) {
-                (self.is_checking[lane as usize], self.check_at) = (true, cx.now.tick + gap);
+            if waiting > 0
+                && !self.is_checking[lane as usize]
+                && (is_full || cx.is_time(self.check_at[lane as usize]))
+            {
+                (self.is_checking[lane as usize], self.check_at[lane as usize]) = (true, cx.now.tick + gap);
                 check(cx, self.take_job(lane));
             }
         }

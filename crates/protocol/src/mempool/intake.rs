@@ -17,7 +17,7 @@ use crate::runtime::{Context, Effect, Origin, Tick, ms};
 use crate::wire::{Submission, TurnedBack};
 
 /// A batcher starts checks at most this often for each batcher that the pool has. Each check makes one part, so a
-/// leader hears from all the batchers together 2,000 times a second at most.
+/// leader hears from all the batchers together 2,000 times a second at most, and as often again for strangers.
 const CHECK_GAP_A_BATCHER: Duration = Duration::from_micros(500);
 const CHECK_GAP_MIN: Duration = ms(8);
 
