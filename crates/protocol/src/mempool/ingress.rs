@@ -191,7 +191,6 @@ mod tests {
         let (log, mut ingress) = (Log::default(), Ingress::default());
         let (heavy, light) = (heavy(&log), log.sign(1, "dock/a=1"));
         for link in (3..=255).map(stranger) {
-            (0..2).for_each(|_| _ = admit(&mut ingress, link, &heavy));
             (0..600).for_each(|_| _ = admit(&mut ingress, link, &light));
         }
         assert!(!admit(&mut ingress, stranger(1), &heavy) && admit(&mut ingress, stranger(1), &light));

@@ -95,6 +95,8 @@ fn a_queue_that_a_flood_has_slowed_neither_refuses_nor_holds_back_another_broker
     assert!(take(&mut backlog, &log, Some(1), log.sign(1, "dock/a=1")));
     backlog.payloads += QUEUED_PAYLOADS;
     assert!((0..500).all(|_| take(&mut backlog, &log, Some(1), log.sign(1, "dock/a=1"))));
+    // The last eviction may have freed more than was needed, and the flood gets back no more than that.
+    take(&mut backlog, &log, Some(0), log.sign(0, &format!("@b0/a={}", "x".repeat(16_000))));
     assert!(!take(&mut backlog, &log, Some(0), log.sign(0, "dock/a=1")));
     assert_eq!(backlog.beside_a_flood(), 501 * weight(&log.sign(1, "dock/a=1")));
 }
