@@ -148,7 +148,7 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
         item: T,
         weight: usize,
         room: usize,
-    ) -> Option<Vec<Entry<(C, B, K), T>>> {
+    ) -> Option<Evicted<C, B, K, T>> {
         self.has_room(&sender, weight, room).then_some(())?;
         let (mut evicted, mut freed) = (Vec::new(), 0);
         while freed < weight
@@ -256,6 +256,7 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
     }
 }
 
+type Evicted<C, B, K, T> = Vec<Entry<(C, B, K), T>>;
 type Path<C, B, K> = (C, (B, (K, ())));
 
 fn path<C, B, K>((class, broker, key): (C, B, K)) -> Path<C, B, K> {
