@@ -57,6 +57,10 @@ pub struct Config {
     pub options: Options,
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most inputs are messages, so a box would only add an allocation"
+)]
 pub enum Input {
     Heard(Origin, Message),
     LinkDown(PeerKey),
