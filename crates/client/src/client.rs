@@ -18,9 +18,12 @@ use crate::fresh::Freshness;
 use crate::fresh::renewal::Recency;
 use crate::light::archive::Archive;
 use crate::light::expelled::Memberships;
+use crate::light::host::Host;
 use crate::light::registry::Known;
 use crate::light::stored::Stored;
+use crate::light::tip::Canvass;
 use crate::light::trust::Trust;
+use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
 use crate::read::rebuild::Rebuilt;
 use crate::read::scan::ScanCache;
@@ -45,6 +48,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// The operator's own peer, whose word alone seconds a landmark. It should be the first of the contacts too.
     pub own_peer: Option<Contact>,
+    /// A peer in this same process, from which the client takes headers, pools and the registry.
+    pub host: Option<Arc<dyn Host>>,
     /// A closing header to start from, which an invitation vouched for.
     pub pin: Option<CertifiedHeader>,
     /// The enrolled key to read as, since peers answer no one else. By default, the first given to [`Client::broker`].
@@ -69,8 +74,7 @@ pub struct Core {
     pub tip_doubted: Notify,
     /// Held while a certificate is checked, so that those who were sent the same one wait for the result.
     pub checking: tokio::sync::Mutex<()>,
-    /// When every peer was last asked for its newest header.
-    pub canvassed: tokio::sync::Mutex<Option<Instant>>,
+    pub canvassed: tokio::sync::Mutex<Option<Canvass>>,
     /// How far ahead of our clock the tip was dated when it came, in milliseconds.
     pub lead_ms: AtomicU64,
     /// Why it has stopped for good: a fork, or a protocol version that it does not know.
@@ -81,6 +85,7 @@ pub struct Core {
     pub remotes: Remotes,
     pub rooms: Rooms,
     pub keepers: Keepers,
+    pub forwarding: Forwarding,
     pub scans: ScanCache,
     pub memberships: Memberships,
     pub archive: Archive,
@@ -109,6 +114,7 @@ impl Config {
             patience: Duration::from_secs(60),
             contacts: Vec::new(),
             own_peer: None,
+            host: None,
             pin: None,
             reader: None,
         }
@@ -169,6 +175,7 @@ impl Client {
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            forwarding: Forwarding::default(),
             scans: ScanCache::default(),
             memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),

@@ -43,6 +43,7 @@ pub use errand::Errand;
 pub use error::{Ending, Error, FirstUse, Trouble};
 pub use fresh::lease::Lease;
 pub use legible::check_bookable;
+pub use light::host::{Host, HostView};
 pub use light::place::{BadPlace, Place};
 pub use links::entropy;
 pub use proofs::read::{KeyRange, Watched};

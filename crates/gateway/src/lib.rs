@@ -17,6 +17,7 @@ mod grant;
 mod guard;
 pub mod health;
 pub mod history;
+mod host;
 pub mod https;
 pub mod json;
 mod metrics;
@@ -119,6 +120,7 @@ impl Gateway {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
         let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
+        let config = client::Config { host: Some(Arc::new(host::OwnPeer(peer.clone()))), ..config };
         Self {
             peer,
             name,

@@ -268,7 +268,7 @@ pub async fn key(
     let keys = std::slice::from_ref(&key);
     let get = async |client: &Client, at| match at {
         At::AtLeast(height) => client.get(keys, height).await,
-        At::Exactly(height) => client.get_at(keys, height).await,
+        At::Exactly(height) | At::Preferably(height) => client.get_at(keys, height).await,
     };
     let read = gateway.read(fresh, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;

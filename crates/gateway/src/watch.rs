@@ -108,7 +108,9 @@ async fn held_at(
     let height = match watched {
         Watched::Key(key) => {
             let read = match at {
-                At::Exactly(height) => client.get_at(std::slice::from_ref(key), height).await?,
+                At::Exactly(height) | At::Preferably(height) => {
+                    client.get_at(std::slice::from_ref(key), height).await?
+                }
                 At::AtLeast(height) => client.get(std::slice::from_ref(key), height).await?,
             };
             read.rows[0].row().cloned().into_iter().for_each(keep);

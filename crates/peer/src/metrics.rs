@@ -93,7 +93,7 @@ impl Kind {
             | Message::Answer { answer: Answer::Share(_) | Answer::Inherited(..), .. } => Self::Pieces,
             Message::Ask { question: Question::Registry(_) | Question::Roster(_), .. }
             | Message::Answer { answer: Answer::Registry(..) | Answer::Roster(_), .. } => Self::Registry,
-            Message::Ask { question: Question::Keeper(_), .. }
+            Message::Ask { question: Question::Keeper(_) | Question::Forward(_), .. }
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)
             | Message::Ask { question: Question::Archive(_) | Question::Handover(_), .. }

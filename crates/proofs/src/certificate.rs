@@ -116,8 +116,11 @@ impl Aggregate {
             let keys = signers.into_iter().map(|signer| &pool.member(signer).voting).collect();
             Ok((*signature, keys, statement.digest(pool.federation().id)))
         };
-        let claims = all.iter().map(claim).collect::<Result<Vec<_>, _>>()?;
+        let digests = all.iter().map(|each| (each, Hash::of("verified certificate", each)));
+        let unseen = Vec::from_iter(digests.filter(|(_, digest)| !pool.verified.has(digest)));
+        let claims = unseen.iter().map(|(each, _)| claim(each)).collect::<Result<Vec<_>, _>>()?;
         BadProof::unless(BlsSignature::are_by(&claims), "the seats named did not sign this")?;
+        unseen.into_iter().for_each(|(_, digest)| pool.verified.add(digest));
         Ok(all.iter().copied().map(Certificate).collect())
     }
 }

@@ -46,6 +46,7 @@ pub mod transaction;
 pub mod tree;
 pub mod trie;
 mod twig;
+mod verified;
 pub mod version;
 
 pub use certified::{CertifiedHeader, Descendant, SealedHeader};

@@ -15,6 +15,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
 use crate::seats::{SEATS, Seats, spread};
+use crate::verified::Verified;
 use crate::version::{Outdated, extended};
 use crate::{
     BadProof, BrokerId, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey, Protocol,
@@ -77,6 +78,7 @@ pub struct Pool {
     digest: Hash,
     ids: HashMap<PeerKey, MemberId>,
     batchers: Vec<MemberId>,
+    pub(crate) verified: Verified,
 }
 
 impl Member {
@@ -245,7 +247,8 @@ impl Pool {
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
-        Arc::new(Self { federation, digest: roster.digest(), batchers: roster.batchers(), roster, ids })
+        let (digest, verified) = (roster.digest(), Verified::default());
+        Arc::new(Self { federation, digest, batchers: roster.batchers(), roster, ids, verified })
     }
 
     pub fn federation(&self) -> Federation {

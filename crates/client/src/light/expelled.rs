@@ -49,6 +49,11 @@ impl Memberships {
             staked.map(|(id, _)| (id, Membership::Staked(first.brokers, first.height))).collect(),
         ))
     }
+
+    /// `registry` is the one at `header`, and shows `broker`'s account.
+    pub fn note(&self, broker: BrokerId, registry: &Registry, header: &Header) {
+        self.0.lock().insert(broker, Membership::of(broker, registry, header));
+    }
 }
 
 impl Client {
@@ -59,10 +64,8 @@ impl Client {
         if let Some(is_expelled) = known {
             return Ok(is_expelled);
         }
-        let ask = || core.registry_and_header(Topic::Broker(broker), deadline);
+        let ask = || core.registry_and_header(Topic::Account(broker), deadline);
         let (registry, later) = Box::pin(persist(deadline, ask)).await?;
-        let membership = Membership::of(broker, &registry, &later);
-        core.memberships.0.lock().insert(broker, membership);
-        Ok(matches!(membership, Membership::Expelled))
+        Ok(matches!(Membership::of(broker, &registry, &later), Membership::Expelled))
     }
 }

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::FusedFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use proofs::committee::Committee;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
@@ -20,22 +19,19 @@ use protocol::archive::Part;
 use protocol::wire::{Advance, Answer, Cannot, Question};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::{Core, RESPITE, persist, until};
+use crate::client::Core;
 use crate::light::leap::NOT_HELD;
 use crate::light::trust::{Tie, joins};
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::{Remote, Reply};
-use crate::rpc::score::{Blame, Order};
 use crate::{Client, Error, Trouble};
 
-/// Even an idle log has a newer block than this, unless it has stalled.
-const FRESH: Duration = Duration::from_secs(2);
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
 const RECENT: Duration = Duration::from_millis(500);
 /// The pool may have changed beyond recognition since a header this old.
 const AWAY: Duration = Duration::from_secs(20);
-const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
-const CANVASS_GAP: Duration = Duration::from_secs(1);
+/// The pause before the next contact is asked the way.
+const CONTACT_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.
 pub const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -111,13 +107,6 @@ impl Core {
         self.config.genesis.federation().settings
     }
 
-    pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
-        let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
-        persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
-        self.canvass(&self.batchers()).await;
-        Ok(self.tip())
-    }
-
     /// Like [`Self::ask_any`], among the pool. A client that has been away first asks its contacts who that is.
     pub async fn ask_members<T, F>(
         &self,
@@ -138,7 +127,7 @@ impl Core {
                 let mut turn = 0;
                 while Arc::ptr_eq(&members, &self.batchers()) {
                     if way.is_terminated() {
-                        sleep(CANVASS_GAP).await;
+                        sleep(CONTACT_GAP).await;
                         turn += 1;
                         way.set(self.ask_the_way(turn, deadline).fuse());
                     }
@@ -155,7 +144,9 @@ impl Core {
 
     /// An old header is a good answer, so each `turn` begins with another contact.
     async fn ask_the_way(&self, turn: usize, deadline: Instant) {
-        if !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
+        // The host is the first of the contacts.
+        let has_heard = self.follow_host() && turn == 0;
+        if !has_heard && !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
             let (later, first) = self.config.contacts.split_at(turn % self.config.contacts.len());
             let contacts = self.strangers(&[first, later].concat());
             let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
@@ -164,6 +155,7 @@ impl Core {
     }
 
     pub async fn recent(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
+        self.follow_host();
         let tip = self.tip();
         if self.age(&tip) <= RECENT { Ok(tip) } else { Box::pin(self.latest(deadline)).await }
     }
@@ -227,7 +219,7 @@ impl Core {
         self.pool_or_archive(self.settings().closing(epoch), deadline, from_pool, from_archive).await
     }
 
-    async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
+    pub async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
         let advance = self.ask(from, Question::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
         let header = self.certify(from, advance.header.leaf.header.height, Some(advance)).await?;
         // A peer that stands still at an epoch's end may be too old for the next, which only that epoch's roster shows.
@@ -235,35 +227,6 @@ impl Core {
             _ = Box::pin(self.walk_to(from, header.epoch.next())).await;
         }
         Ok(header)
-    }
-
-    /// If the tip is old, asks all of `peers` for a newer one: the log may have stalled, or only one peer.
-    async fn canvass(&self, peers: &Order) {
-        let is_fresh = || self.age(&self.tip()) <= FRESH;
-        if is_fresh() {
-            return;
-        }
-        let mut last = self.canvassed.lock().await;
-        if last.is_none_or(|last| last.elapsed() > CANVASS_GAP) {
-            let mut tips: FuturesUnordered<_> = peers.all().iter().map(|peer| self.tip_of(peer)).collect();
-            _ = timeout(CANVASS_TIME_MAX, async { while !is_fresh() && tips.next().await.is_some() {} })
-                .await;
-            *last = Some(Instant::now());
-        }
-    }
-
-    /// Whether `from` answered with a header that others among `peers` left behind a good while ago.
-    pub async fn is_outdated(&self, header: &CertifiedHeader, from: &Remote, peers: &Order) -> bool {
-        if self.age(header) <= FRESH {
-            return false;
-        }
-        let began = Instant::now();
-        self.canvass(peers).await;
-        let outdated = self.tip().time.since(header.time) > FRESH / 2;
-        if outdated {
-            from.standing.blame(Blame::STALE, began);
-        }
-        outdated
     }
 
     /// The header at `height`, which `from` has proved something against.
@@ -405,6 +368,9 @@ impl Core {
     /// landmark. Where the brokers changed too fast for any to bridge, one is found again further on.
     async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
         let (settings, mut look_from, mut is_pruned) = (self.settings(), Height(0), false);
+        if self.trust.read().pool(epoch).is_none() {
+            self.follow_host();
+        }
         loop {
             if let Some(pool) = self.trust.read().pool(epoch) {
                 return Ok(pool.clone());
@@ -457,9 +423,14 @@ impl Core {
         let Answer::Roster(roster) = answer else { return Err(Trouble::OFF_THE_POINT) };
         let pool = Pool::verify(self.config.genesis.federation(), *roster, naming)?;
         BadProof::unless(pool.epoch() == epoch, "the roster is of another epoch")?;
-        self.trust.write().keep_pool(pool.clone());
-        self.halt_if_outdated();
+        self.keep_pool(pool.clone());
         Ok(pool)
+    }
+
+    /// `pool` must be one that this client's log names.
+    pub fn keep_pool(&self, pool: Arc<Pool>) {
+        self.trust.write().keep_pool(pool);
+        self.halt_if_outdated();
     }
 
     /// Stops the client for good if the block after its tip is of a protocol version that it does not know.
@@ -488,27 +459,6 @@ impl Core {
         let is_tied = tie == Tie::Holds || self.fetch_tie(from, sealed.leaf.id()).await?.is_some();
         BadProof::unless(is_tied, "its header is not on this log")?;
         Ok(CertifiedHeader::trust(sealed))
-    }
-
-    pub async fn keep_up(self: Arc<Self>) {
-        loop {
-            self.tip_doubted.notified().await;
-            _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
-            sleep(RESPITE).await;
-        }
-    }
-
-    /// Fetches each pool as soon as the log names it, so that no booking waits for that.
-    pub async fn keep_pools(self: Arc<Self>) {
-        let mut seen = self.height();
-        loop {
-            let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > seen)).await;
-            seen = tip.height;
-            let next = tip.epoch.next();
-            if tip.next_pool.is_some() && self.trust.read().pool(next).is_none() && self.age(&tip) <= FRESH {
-                _ = self.pool(next, Instant::now() + STEP_TIME_MAX).await;
-            }
-        }
     }
 }
 

@@ -96,7 +96,7 @@ impl Client {
 
     async fn meet(&self, broker: BrokerId) -> Result<(Name, PeerKey), Error> {
         if self.known_broker(broker).is_none() {
-            Box::pin(self.known_registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
+            Box::pin(self.known_registry(Topic::Account(broker))).await?;
         }
         self.known_broker(broker).ok_or(Error::BadRequest("there is no such broker"))
     }
@@ -239,6 +239,9 @@ impl Core {
             }
             found => found,
         }?;
+        if let Topic::Account(broker) = topic {
+            self.memberships.note(broker, &registry, &header);
+        }
         let mut namespaces = self.known.namespaces.write();
         if namespaces.len() < registry.namespaces().len() {
             *namespaces = registry.namespaces().to_vec();

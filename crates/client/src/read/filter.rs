@@ -81,7 +81,7 @@ impl Client {
             At::AtLeast(height) => {
                 self.admit(folder, height, |at, deadline| core.scan_once(scan, at, deadline)).await?
             }
-            At::Exactly(_) => core.scan_once(scan, at, core.deadline()).await?,
+            At::Exactly(_) | At::Preferably(_) => core.scan_once(scan, at, core.deadline()).await?,
         };
         let mut ranges = Vec::new();
         let (rest, rows) = (proven.add_to(&mut ranges), ranges.remove(0).rows);

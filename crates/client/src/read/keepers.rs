@@ -1,7 +1,7 @@
 //! Who keeps each shard, as far as this client knows.
 //!
-//! It goes on with the keepers that it has until one of them is gone, has given the shard up, or is slow, or all fail. It then
-//! fetches the list again, proved, and those who are still waiting turn to the new one.
+//! It goes on with the keepers that it has until one of them is gone or has given the shard up, or all fail or stay silent.
+//! It then takes the list from its host, or fetches it again, proved. Those who are still waiting turn to the new one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -23,8 +23,13 @@ use crate::rpc::remote::Remote;
 use crate::rpc::score::Order;
 use crate::{Error, Trouble};
 
-/// A list is fetched at most this often, and eight times less often while it keeps turning out the same.
+/// A list is fetched at most this often. The gap doubles each time that the list turns out the same: so many times when no
+/// keeper answers, and more when only some fail, which one liar can bring about.
 const REFRESH_GAP: Duration = Duration::from_millis(500);
+const ALL_FAILED_DOUBLINGS_MAX: u32 = 3;
+const ONE_FAILED_DOUBLINGS_MAX: u32 = 8;
+/// Keepers that have all given no answer for this long count as failed.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESHES_MAX: usize = 32;
 /// Clients spread over this many of a shard's keepers, and turn to the others only when those fail them. A keeper
@@ -44,7 +49,7 @@ struct Listed {
     /// Held while the first list is fetched, so that those who wait for it do not each ask.
     fetching: tokio::sync::Mutex<()>,
     runs: Mutex<KnownRuns>,
-    /// Until when it is not to be fetched again, and how many fetches running have changed nothing.
+    /// When it was last fetched, and how many fetches running have changed nothing.
     rest: Mutex<(Option<Instant>, u32)>,
 }
 
@@ -73,8 +78,9 @@ impl Keepers {
         }
     }
 
-    fn doubt(&self, shard: Shard) {
-        if self.listed(shard).rest.lock().0.is_none_or(|until| until <= Instant::now()) {
+    fn doubt(&self, shard: Shard, doublings_max: u32) {
+        let (fetched, sames) = *self.listed(shard).rest.lock();
+        if fetched.is_none_or(|at| at.elapsed() >= REFRESH_GAP * (1 << sames.min(doublings_max))) {
             self.doubted.lock().insert(shard);
             self.has_doubts.notify_one();
         }
@@ -84,7 +90,7 @@ impl Keepers {
 impl Core {
     /// The founders are the first guess, if the genesis file was read whole and they still are most of the batchers.
     /// A guess that is all wrong would have every waiting read dial them all.
-    fn keepers_of(&self, shard: Shard) -> Arc<Order> {
+    pub fn keepers_of(&self, shard: Shard) -> Arc<Order> {
         let order = &self.keepers.listed(shard).order;
         let known = order.read().clone();
         known.unwrap_or_else(|| {
@@ -95,30 +101,33 @@ impl Core {
         })
     }
 
-    /// Like [`Self::ask_with_grace`], among whoever keeps `shard`. Also returns who those turned out to be.
+    /// Like [`Self::ask_with_grace`], among whoever keeps `shard`.
     pub async fn ask_any_keeper<T, F>(
         &self,
         shard: Shard,
         (pace, grace): (Pace, Duration),
         deadline: Instant,
         ask: impl Fn(Arc<Remote>) -> F,
-    ) -> Result<(T, Arc<Order>), Error>
+    ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Trouble>>,
     {
         let (listed, ask) = (self.keepers.listed(shard), &ask);
-        let patience = REFRESH_GAP + if let Pace::Parked(longest) = pace { longest } else { Duration::ZERO };
+        let silence = SILENCE_MAX.min(self.config.patience / 4).max(REFRESH_GAP);
+        let patience = silence + if let Pace::Parked(longest) = pace { longest } else { Duration::ZERO };
         let ask = |from| async move {
             let is_gone =
                 |trouble: &Trouble| matches!(trouble, Trouble::Link(_) | Trouble::Cannot(Cannot::NotHeld));
-            ask(from).await.inspect_err(|trouble| _ = is_gone(trouble).then(|| self.keepers.doubt(shard)))
+            ask(from).await.inspect_err(|trouble| {
+                _ = is_gone(trouble).then(|| self.keepers.doubt(shard, ONE_FAILED_DOUBLINGS_MAX))
+            })
         };
         loop {
             let keepers = self.keepers_of(shard);
             let newer = || (!Arc::ptr_eq(&self.keepers_of(shard), &keepers)).then_some(());
             let replaced = async {
                 while timeout(patience, until(&listed.replaced, newer)).await.is_err() {
-                    self.keepers.doubt(shard);
+                    self.keepers.doubt(shard, ALL_FAILED_DOUBLINGS_MAX);
                 }
             };
             if keepers.all().is_empty() {
@@ -133,7 +142,7 @@ impl Core {
                 biased;
                 answer = self.ask_with_grace(&keepers, (pace, grace), deadline, ask) => {
                     // Keepers that lie never say that they have been replaced.
-                    return Ok((answer.inspect_err(|_| self.keepers.doubt(shard))?, keepers.clone()));
+                    return answer.inspect_err(|_| self.keepers.doubt(shard, ALL_FAILED_DOUBLINGS_MAX));
                 }
                 () = replaced => {}
             }
@@ -141,7 +150,12 @@ impl Core {
     }
 
     async fn refresh_keepers(&self, shard: Shard, deadline: Instant) -> Result<(), Error> {
-        let registry = self.registry(Topic::Keepers(shard), deadline).await?;
+        // A host that is cut off has an old registry, so one that has brought nothing new is not relied on again.
+        let is_hopeful = self.keepers.listed(shard).rest.lock().1 == 0;
+        let registry = match self.host_registry().filter(|_| is_hopeful) {
+            Some(registry) => registry,
+            None => self.registry(Topic::Keepers(shard), deadline).await?.into(),
+        };
         let mut contacts: Vec<Contact> = registry.keepers(shard).collect();
         // If the front fails, the last to be drawn are the least likely to be in league with it.
         let tenure =
@@ -157,8 +171,7 @@ impl Core {
             listed.replaced.notify_waiters();
         }
         let rest = &mut *listed.rest.lock();
-        let sames = if is_same { (rest.1 + 1).min(3) } else { 0 };
-        *rest = (Some(Instant::now() + REFRESH_GAP * (1 << sames)), sames);
+        *rest = (Some(Instant::now()), if is_same { rest.1.saturating_add(1) } else { 0 });
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
 pub mod filter;
+pub mod forward;
 pub mod history;
 pub mod keepers;
 pub mod rebuild;
@@ -21,6 +22,7 @@ use proofs::row::Row;
 use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
 use protocol::wire;
 use protocol::wire::Cannot;
+use protocol::wire::forward::{Forward, is_forwardable};
 pub use protocol::wire::keeper::At;
 use protocol::wire::keeper::{Answer, Question};
 use tokio::time::Instant;
@@ -28,6 +30,7 @@ use tokio::time::Instant;
 use crate::client::{Core, persist};
 use crate::rpc::ask::{EXCUSES_MAX, GRACE, Pace};
 use crate::rpc::remote::Remote;
+use crate::rpc::score::Blame;
 use crate::{Client, Error, Trouble};
 
 #[derive(Clone, Debug)]
@@ -92,7 +95,7 @@ impl Client {
                 })
                 .await?
             }
-            At::Exactly(height) => {
+            At::Exactly(height) | At::Preferably(height) => {
                 let (core, deadline) = (&self.core, self.core.deadline());
                 let page = core.page(folder, after, at, limit, deadline);
                 core.or_rewound(page, || core.rewind_page(folder, after, height, limit, deadline)).await?
@@ -273,19 +276,28 @@ impl Core {
             // A watch has another way.
             (Pace::Parked(_), _) => GRACE,
             // Some keeper holds the present, however slow that one is.
-            (_, At::AtLeast(_)) => self.config.patience,
+            (_, At::AtLeast(_) | At::Preferably(_)) => self.config.patience,
             (_, At::Exactly(_)) => EXCUSES_MAX,
         };
+        // A client that has been idle would otherwise go by a pool that is long gone.
+        if matches!(at, At::AtLeast(_)) {
+            self.follow_host();
+        }
         let (mut at, mut is_second_try) = (at, false);
         loop {
-            let ask = |from: Arc<Remote>| async move {
-                let reply = self.ask(&from, wire::Question::Keeper(question(at))).await?;
+            let ask = |from: Arc<Remote>, rank: Option<u8>| async move {
+                let (asked, question) = (Instant::now(), question(at));
+                let question = match rank {
+                    Some(rank) => wire::Question::Forward(Forward { rank, question }),
+                    None => wire::Question::Keeper(question),
+                };
+                let reply = self.ask(&from, question).await?;
                 let wire::Answer::Keeper(answer) = reply.answer else {
                     return Err(Trouble::OFF_THE_POINT);
                 };
                 let height = height_of(&answer).ok_or(Trouble::OFF_THE_POINT)?;
                 match at {
-                    At::AtLeast(least) if height < least => {
+                    At::AtLeast(least) | At::Preferably(least) if height < least => {
                         return Err(Trouble::Cannot(Cannot::Behind(height)));
                     }
                     At::Exactly(wanted) if height != wanted => return Err(Trouble::OFF_THE_POINT),
@@ -293,17 +305,23 @@ impl Core {
                 }
                 let (header, answer) =
                     self.certify_holding((answer, reply.size), &from, height, reply.advance).await?;
-                Ok((check(answer, header.table)?, header, from))
+                Ok((check(answer, header.table)?, header, rank.is_none().then_some((from, asked))))
             };
-            let ((proven, header, from), keepers) =
-                self.ask_any_keeper(shard, (pace, grace), deadline, ask).await?;
-            match at {
-                At::Exactly(_) => return Ok((header, proven)),
-                _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, &keepers)).await => {
-                    (at, is_second_try) = (At::AtLeast(self.height()), true);
-                }
-                _ => return Ok((header, proven)),
+            let directly = self.ask_any_keeper(shard, (pace, grace), deadline, |keeper| ask(keeper, None));
+            let members = self.forwarders(shard);
+            let (proven, header, keeper) = if members.is_empty() || !is_forwardable(&question(at)) {
+                directly.await?
+            } else {
+                let patience = deadline.saturating_duration_since(Instant::now()) / 2;
+                let ask = |member, rank| ask(member, Some(rank));
+                let answer = Box::pin(self.forwarding.read(members, patience, ask, directly)).await?;
+                self.unhalted().map(|()| answer)?
+            };
+            if !matches!(at, At::AtLeast(_)) || is_second_try || !Box::pin(self.is_outdated(&header)).await {
+                return Ok((header, proven));
             }
+            keeper.map(|(keeper, asked)| keeper.standing.blame(Blame::STALE, asked));
+            (at, is_second_try) = (At::AtLeast(self.height()), true);
         }
     }
 }

@@ -65,7 +65,7 @@ impl Core {
         at: At,
         deadline: Instant,
     ) -> Result<(CertifiedHeader, Vec<Scanned>), Error> {
-        let is_usable = |(height, _): &(Height, _)| !matches!(at, At::Exactly(wanted) if wanted < *height);
+        let is_usable = |(height, _): &(Height, _)| !matches!(at, At::Exactly(wanted) | At::Preferably(wanted) if wanted < *height);
         let known = Vec::from_iter(ranges.iter().map(|range| self.scans.get(range).filter(is_usable)));
         let heights = || known.iter().map(|known| known.as_ref().map(|(height, _)| *height));
         let at = match at {

@@ -111,6 +111,6 @@ impl Core {
                 _ => Err(Trouble::OFF_THE_POINT),
             }
         };
-        Ok(self.ask_any_keeper(shard, (Pace::Slow, EXCUSES_MAX), deadline, ask).await?.0)
+        self.ask_any_keeper(shard, (Pace::Slow, EXCUSES_MAX), deadline, ask).await
     }
 }

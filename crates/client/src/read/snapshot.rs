@@ -116,6 +116,7 @@ impl Snapshot {
                 self.core().scan_showing(scan.clone(), at, deadline, |proof| proofs.push(*proof)).await?;
             Ok((header, proofs))
         };
+        self.insist_on_height();
         for _ in 0..2 {
             if let (proofs, None) = self.ask(scan.ranges()[0].0.folder().hash(), prove).await? {
                 return Ok(proofs);
@@ -151,6 +152,7 @@ impl Snapshot {
         {
             return Ok(all);
         }
+        self.insist_on_height();
         let ((later, _), mut all) = (self.ask(ranges[0].folder().hash(), scan).await?, Vec::new());
         for (range, rows) in ranges.iter().zip(&later) {
             all.push(match as_of(range, rows, height) {
@@ -179,7 +181,7 @@ impl Snapshot {
         loop {
             let (answered, answer) = match &self.0 {
                 Reader::Within(tx) => {
-                    let (header, answer) = ask(tx.at(), tx.reader().1).await?;
+                    let (header, answer) = ask(tx.at_or_later(), tx.reader().1).await?;
                     tx.fix(header.clone());
                     (header.height, answer)
                 }
@@ -206,6 +208,12 @@ impl Snapshot {
             if answered >= height {
                 return Ok((answer, (answered > height).then_some(height)));
             }
+        }
+    }
+
+    fn insist_on_height(&self) {
+        if let Reader::Within(tx) = &self.0 {
+            tx.insist_on_height();
         }
     }
 

@@ -22,6 +22,11 @@ pub trait Transport: Send + Sync + 'static {
     /// The client has no more use for `peer`, so its address and its link should take no room.
     fn forget(&self, _peer: &PeerKey) {}
 
+    /// Whether a message to `peer` needs no new link.
+    fn is_up(&self, _peer: &PeerKey) -> bool {
+        true
+    }
+
     /// What has gone over this transport's links so far.
     fn counters(&self) -> links::Counters {
         links::Counters::default()
@@ -119,6 +124,10 @@ impl Transport for Network {
 
     fn forget(&self, peer: &PeerKey) {
         self.links.forget(peer);
+    }
+
+    fn is_up(&self, peer: &PeerKey) -> bool {
+        self.links.is_up(peer)
     }
 
     fn counters(&self) -> links::Counters {

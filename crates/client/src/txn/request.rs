@@ -196,6 +196,9 @@ impl<'a> Request<'a> {
         let (mut refused, mut refusals) = (None, 0);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
+            if self.needs_lease && losses == 0 {
+                tx.read_at_checked_tip();
+            }
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ use crate::{At, Attempt, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
+/// An idle host checks a header about every 3 s. A tip of this age leaves two-thirds of the window.
+const CHECKED_TIP_AGE_MAX: Duration = Duration::from_secs(4);
 /// An offer has a choice for each subset of so many keys.
 const RESTLESS_MAX: usize = CHOICES_MAX.ilog2() as usize;
 
@@ -49,6 +52,8 @@ struct Shared {
 struct Draft {
     /// Fixed by the first read.
     header: Option<CertifiedHeader>,
+    /// Whether that header was chosen before any read, so that a keeper may not hold its height.
+    is_presumed: bool,
     /// Set when the caller did the reading, at a height of its own.
     named_height: Option<Height>,
     read_at: Option<Instant>,
@@ -196,9 +201,33 @@ impl Tx {
     }
 
     pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
+        core.follow_host();
         let (started, began, lease) = (Instant::now(), core.clocks(), core.lease());
         let floor = core.height().max(min_height).max(lease.map_or(Height(0), |lease| lease.height));
         Self(Arc::new(Shared { floor, began, lease, core, started, deadline, draft: Mutex::default() }))
+    }
+
+    /// Reads at the client's tip, if a host keeps that recent. No read then needs a certificate checked, and all are of one
+    /// height. It suits claims, which the seats fit around whatever has been taken since.
+    pub(crate) fn read_at_checked_tip(&self) {
+        let (core, tip) = (&self.0.core, self.0.core.tip());
+        if core.config.host.is_some() && tip.height >= self.0.floor && core.age(&tip) <= CHECKED_TIP_AGE_MAX {
+            let draft = &mut *self.0.draft.lock();
+            (draft.header, draft.is_presumed) = (Some(tip), true);
+        }
+    }
+
+    /// Like [`Self::at`], for a reader that can make use of an answer of a greater height.
+    pub(crate) fn at_or_later(&self) -> At {
+        match self.at() {
+            At::Exactly(height) if self.0.draft.lock().is_presumed => At::Preferably(height),
+            at => at,
+        }
+    }
+
+    /// An answer of a greater height has not shown what this transaction's height held.
+    pub(crate) fn insist_on_height(&self) {
+        self.0.draft.lock().is_presumed = false;
     }
 
     pub(crate) fn write(&self, key: Key, value: Option<Value>) {
@@ -225,7 +254,17 @@ impl Tx {
                     proofs.push((rows.iter().map(|row| row.key().clone()).collect(), proof));
                 }
             };
-            let read = self.0.core.read_showing(&keys, self.at(), self.0.deadline, show).await?;
+            let read = self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show).await?;
+            if let At::Preferably(height) = self.at_or_later()
+                && height < read.header.height
+            {
+                let earlier = read.rows.iter().map(|row| row.unchanged_since(height));
+                match earlier.collect::<Option<Vec<_>>>() {
+                    Some(rows) => self.0.draft.lock().rows.extend(keys.iter().cloned().zip(rows)),
+                    None => self.insist_on_height(),
+                }
+                continue;
+            }
             self.keep(read.header, |draft| {
                 draft.rows.extend(keys.iter().cloned().zip(read.rows));
                 draft.proofs.extend(proofs);

@@ -24,6 +24,8 @@ pub enum Topic {
     Archivists(Shard),
     /// Every broker with its account, which is all of the registry that a restore takes over.
     Accounts,
+    /// A broker and its account, without its peers.
+    Account(BrokerId),
 }
 
 /// A claim about some rows.
@@ -60,6 +62,7 @@ impl Registry {
                 (wanted.brokers, wanted.accounts) = (vec![broker.0], vec![broker.0]);
                 wanted.peers.extend(self.peers_of(broker).map(|(id, _)| id));
             }
+            Topic::Account(broker) => (wanted.brokers, wanted.accounts) = (vec![broker.0], vec![broker.0]),
             Topic::Vault(vault) => wanted.vault = Some(vault.0.into()),
             Topic::Archivists(vault) => {
                 wanted.vault = Some(vault.0.into());
@@ -105,7 +108,8 @@ impl Excerpt {
         let (wanted, rows) = (registry.wanted(topic), &registry.rows);
         let has_all_peers = |id: &u32| {
             let count = registry.account(BrokerId(*id)).map_or(0, |account| account.peers);
-            topic == Topic::Accounts || registry.peers_of(BrokerId(*id)).count() == count as usize
+            matches!(topic, Topic::Accounts | Topic::Account(_))
+                || registry.peers_of(BrokerId(*id)).count() == count as usize
         };
         let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))

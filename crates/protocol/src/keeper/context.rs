@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::codec::List;
+use proofs::codec::{List, encoded_len};
 use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
@@ -186,6 +186,9 @@ impl Context {
                 None => None,
             };
         let answer = wire::Answer::Keeper(answer);
+        if request.id.is_forwarded() && encoded_len(&(&advance, &answer)) > wire::forward::ANSWER_BYTES_MAX {
+            return self.refuse(request, Cannot::TooLarge);
+        }
         self.effects.push(Effect::Send(request.from, Message::Answer { id: request.id, advance, answer }));
     }
 

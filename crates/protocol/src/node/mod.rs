@@ -4,6 +4,7 @@
 //! order in which messages, disks and jobs happen to finish.
 
 mod answer;
+mod forward;
 mod herald;
 mod joiner;
 mod mend;
@@ -18,8 +19,10 @@ use std::sync::Arc;
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Presence, Registry};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
 
+use self::forward::Forwarder;
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
@@ -141,6 +144,8 @@ pub struct Status {
     pub fresh_height: Option<Height>,
     /// The pool that makes the next block or, until that is known, the one that made the last.
     pub pool: Arc<Pool>,
+    /// The pool of the epoch after the tip's, once this peer has it.
+    pub next_pool: Option<Arc<Pool>>,
     /// How far it has got in checking and mending its shelf and its part of the archive, unless it has finished.
     pub mending: Option<Height>,
     pub seat: SeatStatus,
@@ -173,6 +178,7 @@ struct Roles {
     joiner: Joiner,
     place: Place,
     herald: Herald,
+    forwarder: Forwarder,
     archivist: Archivist,
     pruner: Pruner,
     /// The last epoch whose pool the keeper was told of.
@@ -221,6 +227,7 @@ impl Node {
                 joiner: Joiner::default(),
                 place: Place::default(),
                 herald: Herald::default(),
+                forwarder: Forwarder::default(),
                 archivist: Archivist::default(),
                 pruner: Pruner::new(genesis.federation().settings.origin),
                 keeper_epoch: Epoch(0),
@@ -245,6 +252,7 @@ impl Node {
             moved_at: self.chain.moved_at,
             fresh_height: self.roles.seat.fresh_height(),
             pool: self.chain.latest_pool().clone(),
+            next_pool: self.chain.pool(self.chain.tip().epoch.next()).cloned(),
             mending: (self.roles.rebuilder.mending().next().or(self.roles.mender.progress())).or(self
                 .roles
                 .archivist
@@ -286,10 +294,24 @@ impl Node {
 impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
+            Input::Heard(origin, Message::Ask { id, known, question: Question::Forward(read) }) => {
+                // A member of the last pool goes on for a while, since its clients may not have seen the epoch end.
+                let state = self.seat.fresh_state(cx.chain.tip().height.minus(WINDOW_BLOCKS));
+                let keepers = (state.map(|state| &*state.registry), cx.federation().settings.shards);
+                let (to, message) =
+                    self.forwarder.hear_read(cx.now.tick, keepers, (origin.caller, id, known), read);
+                cx.out.send(to, message);
+            }
+            Input::Heard(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
+                let reply = self.forwarder.hear_answer(cx.now.tick, (origin.link(), id), advance, answer);
+                reply.into_iter().for_each(|(client, answer)| cx.out.send(client, answer));
+            }
             Input::Heard(origin, message) => self.hear(cx, origin.link(), message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);
+                let refusals = self.forwarder.link_down(cx.now.tick, peer);
+                refusals.into_iter().for_each(|(client, refusal)| cx.out.send(client, refusal));
             }
             Input::Synced(id) => self.seat.synced(cx, id),
             Input::Done(Done(Finished::Seat(done))) => self.seat.done(cx, done),
@@ -445,6 +467,10 @@ impl Roles {
             }
         }
         self.rebuilder.advance(cx);
+        while let Some((client, refusal)) = self.forwarder.expire(cx.now.tick) {
+            cx.out.send(client, refusal);
+        }
+        self.forwarder.wake_at().map(|tick| cx.wake_by(tick));
         if self.unopened.is_empty() {
             let poll_at = cx.chain.poll(cx.now.tick, cx.out);
             cx.wake_by(poll_at);

@@ -12,6 +12,7 @@ use proofs::registry::{Bundle, Excerpt, Topic};
 use proofs::transaction::TransactionId;
 use proofs::{BlockId, Contact, Epoch, Height, Leaf, SealedHeader, Shard, Shards};
 
+use super::forward::Forward;
 use super::{archive, keeper};
 use crate::storage::archive::Pieces;
 
@@ -19,6 +20,19 @@ pub const ANSWERED_HEADERS_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AskId(pub u64);
+
+impl AskId {
+    const FIRST_FORWARDED: u64 = 1 << 60;
+
+    /// The id under which a member passes a client's read on to a keeper.
+    pub fn forwarded(serial: u64) -> Self {
+        Self(Self::FIRST_FORWARDED + serial)
+    }
+
+    pub fn is_forwarded(self) -> bool {
+        (Self::FIRST_FORWARDED..2 * Self::FIRST_FORWARDED).contains(&self.0)
+    }
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Question {
@@ -62,6 +76,8 @@ pub enum Question {
     /// All of a block that a recovery handed on.
     Inherited(BlockId),
     Handover(archive::Handover),
+    /// Members of the pool pass this on to a keeper, and pass back its answer.
+    Forward(Forward),
 }
 
 impl Question {
@@ -73,7 +89,7 @@ impl Question {
             Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
             // A revoked peer needs old headers to prove the pieces that it hands over.
             Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
-            Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
+            Keeper(_) | Forward(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }
@@ -124,6 +140,8 @@ pub enum Cannot {
     Busy,
     #[error("it answers only enrolled keys")]
     NotEnrolled,
+    #[error("that is too large to be forwarded")]
+    TooLarge,
 }
 
 /// A header, and what moves a client to it.

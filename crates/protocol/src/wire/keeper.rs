@@ -22,6 +22,8 @@ pub enum At {
     AtLeast(Height),
     /// This one, which must be within 64 of the tip.
     Exactly(Height),
+    /// This one if the keeper holds it, and otherwise its newest. The reader has checked this height's certificate.
+    Preferably(Height),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@
 
 pub mod archive;
 mod ask;
+pub mod forward;
 pub mod keeper;
 mod mempool;
 mod seat;

@@ -276,6 +276,13 @@ pub fn samples() -> Vec<Message> {
         Question::Consistency { old: Height(0), new: Height(1) },
         Question::Registry(Topic::Keepers(Shard(0))),
         Question::Next,
+        Question::Forward(protocol::wire::forward::Forward {
+            rank: 1,
+            question: protocol::wire::keeper::Question::History {
+                key: KEY.parse().unwrap(),
+                at: protocol::wire::keeper::At::Preferably(Height(1)),
+            },
+        }),
         Question::Landmark { from: Height(0) },
         Question::Share(first),
         Question::Registry(Topic::Archivists(Shard(0))),

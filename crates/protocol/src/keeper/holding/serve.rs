@@ -126,7 +126,7 @@ impl Holding {
             Err(Unanswered::NotYet) if may_wait => {
                 if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } =
                     request.question
-                    && let At::AtLeast(height) | At::Exactly(height) = at
+                    && let At::AtLeast(height) | At::Exactly(height) | At::Preferably(height) = at
                     && !self.entries.contains_key(&height)
                 {
                     context.is_awaited(height);
@@ -155,7 +155,9 @@ impl Holding {
             | Question::List { at, .. }
             | Question::Scan { at, .. }
             | Question::History { at, .. } => match at {
-                At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
+                At::Exactly(height) | At::Preferably(height) => {
+                    Some(self.entries.get(height)?.entry.folded.height)
+                }
                 At::AtLeast(_) => None,
             },
             Question::Changes { from: after, .. } | Question::Runs { after, .. } => Some(*after),
@@ -167,7 +169,12 @@ impl Holding {
         let unserved = if self.is_about_to_serve(context) { Unanswered::NotYet } else { Unanswered::NotHeld };
         let served = self.served(context.tip()).ok_or(unserved)?;
         let height = match at {
-            At::AtLeast(least) => served.max(least),
+            At::Preferably(height)
+                if self.entries.get(&height).and_then(|it| self.snapshot(it)).is_some() =>
+            {
+                height
+            }
+            At::AtLeast(least) | At::Preferably(least) => served.max(least),
             At::Exactly(height) => height,
         };
         let lacking = if height > served { Unanswered::NotYet } else { Unanswered::NotHeld };

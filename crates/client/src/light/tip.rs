@@ -1,0 +1,120 @@
+//! Looking for a newer tip, and for the next pool.
+//!
+//! A stall and an epoch's edge reach every client at the same moment. So a client asks only the few members that it has
+//! links to, asks ever less often while the tip stands still, and fetches the next pool at a height of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use proofs::{CertifiedHeader, Height};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+use crate::client::{Core, RESPITE, persist, until};
+use crate::light::follow::STEP_TIME_MAX;
+use crate::rpc::ask::Pace;
+use crate::rpc::remote::Remote;
+use crate::rpc::score::Load;
+
+/// Even an idle log has a newer block than this, unless it has stalled.
+const FRESH: Duration = Duration::from_secs(2);
+const WARM_MEMBERS: usize = 3;
+const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
+/// The gap between two canvasses doubles, within these bounds, while they find nothing.
+const CANVASS_GAP_MIN: Duration = Duration::from_secs(1);
+const POLL_GAP_MAX: Duration = Duration::from_secs(8);
+/// Every client that is in use has the next pool this many blocks before the epoch ends.
+const POOL_MARGIN_BLOCKS: u64 = 64;
+
+/// The last time that members were asked for their newest headers.
+pub struct Canvass {
+    ended: Instant,
+    height: Height,
+    gap: Duration,
+    count: usize,
+}
+
+impl Core {
+    /// The members that this client keeps links to, best first.
+    pub fn warm_members(&self) -> Vec<Arc<Remote>> {
+        let (members, mut passed) = (self.batchers(), Vec::new());
+        let next = || members.pick(Load::Questions, &passed).inspect(|member| passed.push(member.key));
+        std::iter::from_fn(next).take(WARM_MEMBERS).collect()
+    }
+
+    pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
+        let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
+        persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
+        self.canvass().await;
+        Ok(self.tip())
+    }
+
+    /// If the tip is old, asks a few members for a newer one: the log may have stalled, or only one peer.
+    ///
+    /// All the warm members may be behind. A host finds that out by itself, and any other client asks one more in turn.
+    async fn canvass(&self) {
+        let is_fresh = || self.age(&self.tip()) <= FRESH;
+        if is_fresh() {
+            return;
+        }
+        let mut last = self.canvassed.lock().await;
+        let is_with_host = self.follow_host();
+        let fruitless = last.as_ref().filter(|last| last.height == self.height());
+        let gap = fruitless.map_or(CANVASS_GAP_MIN, |last| last.gap);
+        if is_fresh() || last.as_ref().is_some_and(|last| last.ended.elapsed() <= gap) {
+            return;
+        }
+        let gap = fruitless.map_or(gap, |_| POLL_GAP_MAX.min(2 * gap));
+        let (mut asked, members) = (self.warm_members(), self.batchers());
+        let count = last.as_ref().map_or(0, |last| last.count + 1);
+        let is_cold = |member: &&Arc<Remote>| asked.iter().all(|warm| warm.key != member.key);
+        let cold = Vec::from_iter(members.all().iter().filter(is_cold));
+        asked.extend(cold.get(count % cold.len().max(1)).filter(|_| !is_with_host).map(|&one| one.clone()));
+        let mut tips = FuturesUnordered::from_iter(asked.iter().map(|member| self.tip_of(member)));
+        _ = timeout(CANVASS_TIME_MAX, async { while !is_fresh() && tips.next().await.is_some() {} }).await;
+        *last = Some(Canvass { ended: Instant::now(), height: self.height(), gap, count });
+    }
+
+    /// Whether the members left `header` behind a good while ago.
+    pub async fn is_outdated(&self, header: &CertifiedHeader) -> bool {
+        if self.age(header) <= FRESH {
+            return false;
+        }
+        self.canvass().await;
+        self.tip().time.since(header.time) > FRESH / 2
+    }
+
+    pub async fn keep_up(self: Arc<Self>) {
+        let (mut gap, mut seen) = (Duration::ZERO, None);
+        loop {
+            self.tip_doubted.notified().await;
+            _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
+            let height = self.height();
+            let is_still = seen.replace(height) == Some(height) && self.age(&self.tip()) > FRESH;
+            gap = if is_still { (2 * gap).clamp(CANVASS_GAP_MIN, POLL_GAP_MAX / 2) } else { Duration::ZERO };
+            sleep(RESPITE).await;
+            _ = timeout(gap, until(&self.tip_moved, || (self.height() > height).then_some(()))).await;
+        }
+    }
+
+    /// Fetches each pool before its epoch begins, so that no booking waits for that. A host has it sooner.
+    pub async fn keep_pools(self: Arc<Self>) {
+        let (settings, mut seen) = (self.settings(), self.height());
+        let spread = (settings.epoch_blocks / 2).saturating_sub(POOL_MARGIN_BLOCKS);
+        let delay = match self.config.host {
+            None if spread > 0 => (u128::from_le_bytes(self.nonce()) % u128::from(spread)) as u64,
+            _ => spread,
+        };
+        loop {
+            let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > seen)).await;
+            seen = tip.height;
+            let lacks_next = || self.trust.read().pool(tip.epoch.next()).is_none();
+            let is_due = tip.next_pool.is_some() && tip.height >= settings.drawing(tip.epoch).plus(delay);
+            if is_due && lacks_next() && self.age(&tip) <= FRESH {
+                _ = self.pool(tip.epoch.next(), Instant::now() + STEP_TIME_MAX).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Whether a read goes straight to a keeper, or through one of the members that this client has links to.
+//!
+//! A new link costs about as much as ten forwarded reads, and also needs the shard's list of keepers. So a shard that is
+//! seldom read is read through members, and a busy one directly. Members can only delay a read: when all of them have
+//! failed, the keepers are asked directly. See journal/decisions/forwarded-reads.md.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use proofs::{PeerKey, Shard};
+use protocol::wire::Cannot;
+use protocol::wire::forward::RANKS;
+use tokio::time::Instant;
+
+use crate::client::Core;
+use crate::rpc::ask::next_by;
+use crate::rpc::remote::Remote;
+use crate::rpc::score::{Blame, Load, Usual};
+use crate::{Error, Trouble};
+
+/// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.
+const ONE_SHARD: Rate = Rate { gap: Duration::from_secs(2), burst: 16 };
+const ALL_SHARDS: Rate = Rate { gap: Duration::from_millis(5), burst: 256 };
+/// A client that has no list of a shard's keepers takes a pool of this size to mean that the federation is small.
+const SMALL_POOL_MAX: usize = 64;
+/// Bounds on the wait before the next member is asked too.
+const HEDGE_GAP_MIN: Duration = Duration::from_millis(100);
+const HEDGE_GAP_MAX: Duration = Duration::from_secs(1);
+/// Members that are only slow get this long, so that an overload does not set every client dialling keepers.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+
+struct Rate {
+    gap: Duration,
+    burst: u32,
+}
+
+impl Rate {
+    /// Adds a read to a leaky bucket that is empty at `empty_at`, and says whether the bucket holds more than a burst.
+    fn is_exceeded(&self, empty_at: &mut Instant, now: Instant) -> bool {
+        *empty_at = (now.max(*empty_at) + self.gap).min(now + 2 * self.burst * self.gap);
+        *empty_at > now + self.burst * self.gap
+    }
+}
+
+pub struct Forwarding {
+    /// The leaky bucket of each shard, and of all together.
+    buckets: Mutex<BTreeMap<Option<Shard>, Instant>>,
+    /// The member that last brought a good answer. A bad one may be the keeper's fault, so no member is blamed for it.
+    preferred: Mutex<Option<PeerKey>>,
+    answer_time: Usual,
+}
+
+impl Default for Forwarding {
+    fn default() -> Self {
+        let (buckets, preferred) = Default::default();
+        Self { buckets, preferred, answer_time: Usual::new(2 * HEDGE_GAP_MIN) }
+    }
+}
+
+impl Forwarding {
+    /// Counts a read of `shard`, and says whether there are enough to pay for a link.
+    fn is_busy(&self, shard: Shard) -> bool {
+        let (buckets, now) = (&mut *self.buckets.lock(), Instant::now());
+        ONE_SHARD.is_exceeded(buckets.entry(Some(shard)).or_insert(now), now)
+            || ALL_SHARDS.is_exceeded(buckets.entry(None).or_insert(now), now)
+    }
+
+    /// Has each of `members` in turn `ask` a keeper of another rank. If none has succeeded within `patience`, or all have
+    /// failed, it reads `directly` as well.
+    pub async fn read<T, F: Future<Output = Result<T, Trouble>>>(
+        &self,
+        mut members: Vec<Arc<Remote>>,
+        patience: Duration,
+        ask: impl Fn(Arc<Remote>, u8) -> F,
+        directly: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let preferred = *self.preferred.lock();
+        members.sort_by_key(|member| Some(member.key) != preferred);
+        let (mut untried, mut running) = (members.into_iter().zip(0..RANKS as u8), FuturesUnordered::new());
+        let gap = self.answer_time.limit().clamp(HEDGE_GAP_MIN, HEDGE_GAP_MAX);
+        let give_up_at = Instant::now() + patience.min(SILENCE_MAX);
+        while Instant::now() < give_up_at {
+            let asked = Instant::now();
+            let wake = match untried.next() {
+                Some((member, rank)) => {
+                    let answer = ask(member.clone(), rank);
+                    running.push(async move { (member, asked, answer.await) });
+                    give_up_at.min(asked + gap)
+                }
+                None if running.is_empty() => break,
+                None => give_up_at,
+            };
+            match next_by(&mut running, wake).await {
+                Some((member, asked, Ok(answer))) => {
+                    self.answer_time.note(asked.elapsed());
+                    *self.preferred.lock() = Some(member.key);
+                    return Ok(answer);
+                }
+                Some((_, _, Err(Trouble::Cannot(Cannot::TooLarge)))) => break,
+                Some((member, asked, Err(trouble @ Trouble::Link(_)))) => {
+                    member.standing.blame(Blame::of(&trouble), asked);
+                }
+                Some((_, _, Err(_))) | None => {}
+            }
+        }
+        let mut late = pin!(running.filter_map(|(_, _, answer)| std::future::ready(answer.ok())));
+        tokio::select! {
+            biased;
+            Some(answer) = late.next() => Ok(answer),
+            answer = directly => answer,
+        }
+    }
+}
+
+impl Core {
+    /// The members that a read of `shard` should go through. There are none if it should go straight to a keeper.
+    pub fn forwarders(&self, shard: Shard) -> Vec<Arc<Remote>> {
+        let keepers = self.keepers_of(shard);
+        let needs_no_link = match keepers.pick(Load::Questions, &[]) {
+            Some(best) => self.transport.is_up(&best.key),
+            None => self.newest_pool().members().len() <= SMALL_POOL_MAX,
+        };
+        if needs_no_link || self.forwarding.is_busy(shard) {
+            return Vec::new();
+        }
+        let members = self.warm_members();
+        // That is so only where nearly every peer keeps every shard, and the same few links serve for all.
+        let keeps = |member: &Arc<Remote>| keepers.all().iter().any(|keeper| keeper.key == member.key);
+        if members.iter().all(keeps) { Vec::new() } else { members }
+    }
+}
