@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use harborline_client::{Booking, Broker, Client, Config, Inbox, Transport, Won};
+use harborline_client::{Booking, Broker, Client, Config, Host, HostView, Inbox, Transport, Won};
 use parking_lot::Mutex;
 use proofs::bls::VotingSecret;
 use proofs::genesis::Founding;
 use proofs::registry::{self, Card, Namespace, Order, Peer, Registry, Sharing, Voter};
 use proofs::settings::Settings;
-use proofs::{BrokerId, Contact, Genesis, Hash, Height, Key, PeerKey, SecretKey, Shards, Time, Value, codec};
+use proofs::{
+    BrokerId, Contact, Genesis, Hash, Height, Key, Leaf, PeerKey, SecretKey, Shards, Time, Value, codec,
+};
 use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
 use protocol::runtime::{Now, Origin, Tick};
 use protocol::{Effect, Effects, Message, Node, node, runtime};
@@ -35,7 +38,28 @@ pub struct Federation {
     /// How far every clock has been put forward.
     pub skipped: Arc<Mutex<Duration>>,
     born: Instant,
+    /// Peer 0, as a client in its process would see it.
+    pub host: Arc<TestHost>,
     mailboxes: Arc<Mutex<BTreeMap<PeerKey, mpsc::UnboundedSender<Post>>>>,
+}
+
+#[derive(Debug, Default)]
+pub struct TestHost {
+    status: Mutex<Option<node::Status>>,
+    leaves: Mutex<BTreeMap<Height, Leaf>>,
+    /// While this is set, the host shows nothing new, like a peer that checks a header only now and then.
+    pub is_frozen: AtomicBool,
+}
+
+impl Host for TestHost {
+    fn view(&self) -> HostView {
+        let node::Status { tip, pool, next_pool, registry, .. } = self.status.lock().clone().unwrap();
+        HostView { tip, pools: [pool].into_iter().chain(next_pool).collect(), registry }
+    }
+
+    fn leaf(&self, height: Height) -> Option<Leaf> {
+        self.leaves.lock().get(&height).cloned()
+    }
 }
 
 /// A client's links.
@@ -45,6 +69,8 @@ pub struct Wire {
     pub federation: Arc<Mutex<Federation>>,
     /// What it has sent to any but the peers, none of which arrives.
     pub strays: Arc<Mutex<Vec<(Contact, Message)>>>,
+    /// Whether the client is told that each peer needs a new link.
+    pub is_cold: Arc<AtomicBool>,
     tamper: Arc<Mutex<Tamper>>,
     sent_back: mpsc::UnboundedSender<Post>,
 }
@@ -137,14 +163,25 @@ impl Federation {
         Self::of(Genesis::new(Founding { registry, ..founding }).unwrap()).await
     }
 
+    /// Each shard is kept by only two of the peers.
+    pub async fn with_few_keepers() -> Self {
+        let founding = genesis(1000, &freight::NAMESPACES, 0).founding().clone();
+        let (old, settings) = (&founding.registry, Settings { keepers_per_shard: 2, ..founding.settings });
+        let brokers = old.brokers().map(|(_, broker)| broker.clone()).collect();
+        let peers = old.peers().map(|(_, peer)| peer.clone()).collect();
+        let registry =
+            Registry::found(brokers, peers, old.namespaces().to_vec(), settings.shards, 2).unwrap();
+        Self::of(Genesis::new(Founding { registry: registry.into(), settings, ..founding }).unwrap()).await
+    }
+
     pub async fn with_ghosts(count: u32) -> Self {
         Self::of(genesis(1000, &["held"], count)).await
     }
 
     async fn of(genesis: Genesis) -> Self {
-        let (fast_by, skipped, mailboxes) = Default::default();
+        let (fast_by, skipped, host, mailboxes) = Default::default();
         let federation =
-            Self { genesis: Arc::new(genesis), fast_by, skipped, born: Instant::now(), mailboxes };
+            Self { genesis: Arc::new(genesis), fast_by, skipped, born: Instant::now(), host, mailboxes };
         for number in 0..PEERS {
             tokio::spawn(federation.clone().run_peer(number, federation.mailbox(peer_key(number)).1));
         }
@@ -217,6 +254,12 @@ impl Federation {
         loop {
             let mut inputs = Vec::new();
             for effect in effects.drain() {
+                if let (0, Effect::Keeper(keeper::Input::Certified(header))) = (number, &effect) {
+                    self.host.leaves.lock().insert(header.height, header.leaf().clone());
+                    if !self.host.is_frozen.load(Relaxed) {
+                        *self.host.status.lock() = Some(node.status());
+                    }
+                }
                 match effect {
                     Effect::Send(to, message) => to.into_iter().for_each(|to| self.post(key, to, &message)),
                     Effect::Disk(write) => store.apply(write).unwrap(),
@@ -276,6 +319,7 @@ impl Federation {
             key: PeerKey(seed),
             federation: Arc::new(Mutex::new(self.clone())),
             strays: Arc::default(),
+            is_cold: Arc::default(),
             tamper,
             sent_back,
         };
@@ -321,6 +365,19 @@ impl Wire {
         *self.tamper.lock() = Box::new(tamper);
     }
 
+    /// Collects the questions that the client asks from now on.
+    pub fn questions(&self) -> Arc<Mutex<Vec<protocol::wire::Question>>> {
+        let questions = Arc::<Mutex<Vec<_>>>::default();
+        let noted = questions.clone();
+        self.tamper(move |_, message| {
+            if let Message::Ask { question, .. } = &message {
+                noted.lock().push(question.clone());
+            }
+            vec![message]
+        });
+        questions
+    }
+
     /// From now on the client's links lead to `other`.
     pub fn move_to(&self, other: &Federation) {
         other.mailboxes.lock().insert(self.key, self.sent_back.clone());
@@ -352,6 +409,10 @@ impl Transport for Wire {
                 reply => _ = self.sent_back.send((Instant::now() + DELAY, to.key, reply)),
             }
         }
+    }
+
+    fn is_up(&self, _: &PeerKey) -> bool {
+        !self.is_cold.load(Relaxed)
     }
 
     fn time(&self) -> Time {

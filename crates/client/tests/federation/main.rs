@@ -3,8 +3,10 @@
 mod answers;
 mod batchers;
 mod doors;
+mod forwarding;
 mod harness;
 mod hindrances;
+mod hosted;
 mod joining;
 mod lagging;
 mod lateness;
