@@ -22,9 +22,10 @@ use crate::rpc::score::Load;
 const FRESH: Duration = Duration::from_secs(2);
 const WARM_MEMBERS: usize = 3;
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
-/// The gap between two canvasses doubles, within these bounds, while they find nothing.
-const CANVASS_GAP_MIN: Duration = Duration::from_secs(1);
-const POLL_GAP_MAX: Duration = Duration::from_secs(8);
+/// While the tip stands still, the gap between two polls doubles from the first of these to the second.
+const POLL_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
+/// A host that has the same tip polls for both. Its client only guards against a host that is stuck.
+const HOSTED_POLL_GAPS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(32)];
 /// Every client that is in use has the next pool this many blocks before the epoch ends.
 const POOL_MARGIN_BLOCKS: u64 = 64;
 
@@ -39,7 +40,7 @@ pub struct Canvass {
 impl Core {
     /// The members that this client keeps links to, best first.
     pub fn warm_members(&self) -> Vec<Arc<Remote>> {
-        let (members, mut passed) = (self.batchers(), Vec::new());
+        let (members, mut passed) = (self.members(), Vec::new());
         let next = || members.pick(Load::Questions, &passed).inspect(|member| passed.push(member.key));
         std::iter::from_fn(next).take(WARM_MEMBERS).collect()
     }
@@ -62,12 +63,15 @@ impl Core {
         let mut last = self.canvassed.lock().await;
         let is_with_host = self.follow_host();
         let fruitless = last.as_ref().filter(|last| last.height == self.height());
-        let gap = fruitless.map_or(CANVASS_GAP_MIN, |last| last.gap);
-        if is_fresh() || last.as_ref().is_some_and(|last| last.ended.elapsed() <= gap) {
+        let [gap_min, gap_max] = if is_with_host { HOSTED_POLL_GAPS } else { POLL_GAPS };
+        let gap = fruitless.map_or(gap_min, |last| last.gap);
+        if self.age(&self.tip()) <= FRESH.max(gap_min)
+            || last.as_ref().is_some_and(|last| last.ended.elapsed() <= gap)
+        {
             return;
         }
-        let gap = fruitless.map_or(gap, |_| POLL_GAP_MAX.min(2 * gap));
-        let (mut asked, members) = (self.warm_members(), self.batchers());
+        let gap = fruitless.map_or(gap, |_| gap_max.min(2 * gap));
+        let (mut asked, members) = (self.warm_members(), self.members());
         let count = last.as_ref().map_or(0, |last| last.count + 1);
         let is_cold = |member: &&Arc<Remote>| asked.iter().all(|warm| warm.key != member.key);
         let cold = Vec::from_iter(members.all().iter().filter(is_cold));
@@ -86,16 +90,21 @@ impl Core {
         self.tip().time.since(header.time) > FRESH / 2
     }
 
+    /// Overdue transactions wait for this, so it polls twice as often as a canvass does.
     pub async fn keep_up(self: Arc<Self>) {
-        let (mut gap, mut seen) = (Duration::ZERO, None);
+        let (mut gap, mut polled) = (Duration::ZERO, None::<(Height, Instant)>);
         loop {
             self.tip_doubted.notified().await;
-            _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
-            let height = self.height();
-            let is_still = seen.replace(height) == Some(height) && self.age(&self.tip()) > FRESH;
-            gap = if is_still { (2 * gap).clamp(CANVASS_GAP_MIN, POLL_GAP_MAX / 2) } else { Duration::ZERO };
+            let [gap_min, gap_max] = if self.follow_host() { HOSTED_POLL_GAPS } else { POLL_GAPS };
+            if polled.is_none_or(|(height, at)| height < self.height() || at.elapsed() >= gap / 2) {
+                _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
+                let tip = self.tip();
+                let is_still =
+                    polled.is_some_and(|(height, _)| height == tip.height) && self.age(&tip) > FRESH;
+                gap = if is_still { (2 * gap).clamp(gap_min, gap_max) } else { Duration::ZERO };
+                polled = Some((tip.height, Instant::now()));
+            }
             sleep(RESPITE).await;
-            _ = timeout(gap, until(&self.tip_moved, || (self.height() > height).then_some(()))).await;
         }
     }
 

@@ -26,7 +26,7 @@ use crate::{Error, Trouble};
 /// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.
 const ONE_SHARD: Rate = Rate { gap: Duration::from_secs(2), burst: 16 };
 const ALL_SHARDS: Rate = Rate { gap: Duration::from_millis(5), burst: 256 };
-/// A client that has no list of a shard's keepers takes a pool of this size to mean that the federation is small.
+/// A client with no host and no list of keepers takes a pool of this size to mean that the federation is small.
 const SMALL_POOL_MAX: usize = 64;
 /// Bounds on the wait before the next member is asked too.
 const HEDGE_GAP_MIN: Duration = Duration::from_millis(100);
@@ -123,7 +123,7 @@ impl Core {
         let keepers = self.keepers_of(shard);
         let needs_no_link = match keepers.pick(Load::Questions, &[]) {
             Some(best) => self.transport.is_up(&best.key),
-            None => self.newest_pool().members().len() <= SMALL_POOL_MAX,
+            None => self.config.host.is_none() && self.newest_pool().members().len() <= SMALL_POOL_MAX,
         };
         if needs_no_link || self.forwarding.is_busy(shard) {
             return Vec::new();

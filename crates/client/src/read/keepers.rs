@@ -88,7 +88,8 @@ impl Keepers {
 }
 
 impl Core {
-    /// The founders are the first guess, if the genesis file was read whole and they still are most of the batchers.
+    /// A host's registry gives the first list.
+    /// Without one the founders are the first guess, if the genesis file was read whole and they still are most of the batchers.
     /// A guess that is all wrong would have every waiting read dial them all.
     pub fn keepers_of(&self, shard: Shard) -> Arc<Order> {
         let order = &self.keepers.listed(shard).order;
@@ -96,7 +97,9 @@ impl Core {
         known.unwrap_or_else(|| {
             let (first, batchers) = (self.config.genesis.registry(), self.batchers());
             let founders = batchers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
-            let guess = first.keepers(shard).filter(|_| 2 * founders > batchers.all().len());
+            let hosts = self.host_registry();
+            let registry = hosts.as_deref().or((2 * founders > batchers.all().len()).then_some(first));
+            let guess = registry.into_iter().flat_map(|registry| registry.keepers(shard));
             order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, FRONT))).clone()
         })
     }
