@@ -14,6 +14,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
 use crate::seats::{SEATS, Seats, spread};
+use crate::verified::Verified;
 use crate::version::{Outdated, extended};
 use crate::{
     BadProof, BrokerId, Contact, Epoch, Federation, Hash, Header, Height, PeerId, PeerKey, Protocol,
@@ -72,6 +73,7 @@ pub struct Pool {
     stakes: Vec<u16>,
     batchers: Vec<MemberId>,
     batchers_by_stake: Vec<MemberId>,
+    pub(crate) verified: Verified,
 }
 
 impl Member {
@@ -249,6 +251,7 @@ impl Pool {
             stakes,
             batchers,
             batchers_by_stake,
+            verified: Verified::default(),
         })
     }
 
