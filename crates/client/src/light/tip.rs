@@ -16,7 +16,6 @@ use crate::client::{Core, RESPITE, persist, until};
 use crate::light::follow::STEP_TIME_MAX;
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::Load;
 
 /// Even an idle log has a newer block than this, unless it has stalled.
 const FRESH: Duration = Duration::from_secs(2);
@@ -39,8 +38,8 @@ pub struct Canvass {
 impl Core {
     /// The members that this client keeps links to, best first.
     pub fn warm_members(&self) -> Vec<Arc<Remote>> {
-        let (members, mut passed) = (self.batchers(), Vec::new());
-        let next = || members.pick(Load::Questions, &passed).inspect(|member| passed.push(member.key));
+        let (members, mut passed) = (self.members(), Vec::new());
+        let next = || members.pick(&passed).inspect(|member| passed.push(member.key));
         std::iter::from_fn(next).take(WARM_MEMBERS).collect()
     }
 
@@ -67,7 +66,7 @@ impl Core {
             return;
         }
         let gap = fruitless.map_or(gap, |_| POLL_GAP_MAX.min(2 * gap));
-        let (mut asked, members) = (self.warm_members(), self.batchers());
+        let (mut asked, members) = (self.warm_members(), self.members());
         let count = last.as_ref().map_or(0, |last| last.count + 1);
         let is_cold = |member: &&Arc<Remote>| asked.iter().all(|warm| warm.key != member.key);
         let cold = Vec::from_iter(members.all().iter().filter(is_cold));
