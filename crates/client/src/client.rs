@@ -13,7 +13,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::flow::admission::Admission;
+use crate::flow::budget::RetryBudget;
+use crate::flow::estimator::Estimator;
 use crate::fresh::Freshness;
 use crate::fresh::renewal::Recency;
 use crate::light::archive::Archive;
@@ -27,10 +28,10 @@ use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
 use crate::read::rebuild::Rebuilt;
 use crate::read::scan::ScanCache;
-use crate::rpc::ask::HEDGES_MAX;
+use crate::rpc::allowances::Allowances;
 use crate::rpc::reader::Reader;
 use crate::rpc::remote::Rooms;
-use crate::rpc::score::{Remotes, Usual};
+use crate::rpc::score::Remotes;
 use crate::rpc::transport::Network;
 use crate::txn::proxies::Proxies;
 use crate::txn::submit::Outbox;
@@ -97,12 +98,10 @@ pub struct Core {
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
     pub rebuilt: Rebuilt,
-    /// Bounds the questions that are with a second peer because the first is late, which in overload all are.
-    pub hedges: Semaphore,
-    pub answer_time: Usual,
-    pub receipt_time: Usual,
-    pub writes: Admission,
-    pub reads: Admission,
+    pub allowances: Allowances,
+    pub retries: Mutex<RetryBudget>,
+    /// It depends on the log, and hardly on the proxy.
+    pub receipt_time: Mutex<Estimator>,
     random: Mutex<ChaCha12Rng>,
     /// Whether nonces come from `random` too, so that a simulation can be replayed.
     is_seeded: bool,
@@ -187,11 +186,9 @@ impl Client {
             proxies: Proxies::new(config.genesis.pool().clone(), random.random()),
             searches: Semaphore::new(32),
             rebuilt: Rebuilt::default(),
-            hedges: Semaphore::new(HEDGES_MAX),
-            answer_time: Usual::new(Duration::from_millis(50)),
-            receipt_time: Usual::new(Duration::from_millis(500)),
-            writes: Admission::of_writes(),
-            reads: Admission::of_reads(),
+            allowances: Allowances::new(config.genesis.federation().settings.shards),
+            retries: Mutex::new(RetryBudget::new(Instant::now())),
+            receipt_time: Mutex::new(Estimator::new(Duration::from_millis(500))),
             random: Mutex::new(random),
             is_seeded: seed.is_some(),
             config,
@@ -245,7 +242,12 @@ impl Core {
     }
 
     pub fn up_to(&self, longest: Duration) -> Duration {
-        longest.mul_f64(self.random.lock().random())
+        longest.mul_f64(self.draw())
+    }
+
+    /// A random number from 0 to 1.
+    pub fn draw(&self) -> f64 {
+        self.random.lock().random()
     }
 
     pub fn unhalted(&self) -> Result<(), Error> {

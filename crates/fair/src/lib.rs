@@ -222,6 +222,19 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
         Some(&self.keys(class, broker)?.get(key)?.oldest()?.item)
     }
 
+    /// The oldest item of `sender`'s class, and the part of that item's wait, from 0 to 1, that a new item of `sender`'s can
+    /// expect. Senders take turns, so each waits in proportion to what it has queued.
+    pub fn wait_of(&self, sender @ (class, broker, _): &(C, B, K)) -> Option<(&T, f64)> {
+        let (oldest, heaviest) = (self.classes.get(class)?.oldest()?, self.heaviest_of_class(class)?);
+        let part = |own: f64, most: usize| (own / most.max(1) as f64).min(1.0);
+        let sibling = self.keys(class, broker).and_then(Node::heaviest);
+        let sibling = sibling.map_or(0, |(key, ())| self.weight_of(&(*class, *broker, key)));
+        let ahead =
+            self.weight_of_broker(class, broker) as f64 * part(self.weight_of(sender) as f64, sibling);
+        let usual = (self.weight() / self.len).min(oldest.weight) as f64;
+        Some((&oldest.item, part(ahead + usual, self.weight_of_broker(class, &heaviest.1))))
+    }
+
     fn keys(&self, class: &C, broker: &B) -> Option<&Level<K, Fifo<T>>> {
         self.classes.get(class)?.get(broker)
     }

@@ -18,9 +18,10 @@ use protocol::wire::forward::RANKS;
 use tokio::time::Instant;
 
 use crate::client::Core;
+use crate::flow::budget::{Retry, RetryBudget};
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame, Usual};
+use crate::rpc::score::Blame;
 use crate::{Error, Trouble};
 
 /// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.
@@ -47,19 +48,12 @@ impl Rate {
     }
 }
 
+#[derive(Default)]
 pub struct Forwarding {
     /// The leaky bucket of each shard, and of all together.
     buckets: Mutex<BTreeMap<Option<Shard>, Instant>>,
     /// The member that last brought a good answer. A bad one may be the keeper's fault, so no member is blamed for it.
     preferred: Mutex<Option<PeerKey>>,
-    answer_time: Usual,
-}
-
-impl Default for Forwarding {
-    fn default() -> Self {
-        let (buckets, preferred) = Default::default();
-        Self { buckets, preferred, answer_time: Usual::new(2 * HEDGE_GAP_MIN) }
-    }
 }
 
 impl Forwarding {
@@ -75,19 +69,22 @@ impl Forwarding {
     pub async fn read<T, F: Future<Output = Result<T, Trouble>>>(
         &self,
         mut members: Vec<Arc<Remote>>,
-        patience: Duration,
+        (patience, retries): (Duration, &Mutex<RetryBudget>),
         ask: impl Fn(Arc<Remote>, u8) -> F,
         directly: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let preferred = *self.preferred.lock();
         members.sort_by_key(|member| Some(member.key) != preferred);
         let (mut untried, mut running) = (members.into_iter().zip(0..RANKS as u8), FuturesUnordered::new());
-        let gap = self.answer_time.limit().clamp(HEDGE_GAP_MIN, HEDGE_GAP_MAX);
         let give_up_at = Instant::now() + patience.min(SILENCE_MAX);
         while Instant::now() < give_up_at {
             let asked = Instant::now();
-            let wake = match untried.next() {
+            let is_hedge = !running.is_empty() && untried.len() > 0;
+            let is_held = is_hedge && !retries.lock().spend(asked, Retry::Question);
+            let wake = match if is_held { None } else { untried.next() } {
+                None if is_held => give_up_at.min(asked + HEDGE_GAP_MAX / 2),
                 Some((member, rank)) => {
+                    let gap = member.answer_time.lock().timeout().clamp(HEDGE_GAP_MIN, HEDGE_GAP_MAX);
                     let answer = ask(member.clone(), rank);
                     running.push(async move { (member, asked, answer.await) });
                     give_up_at.min(asked + gap)
@@ -97,7 +94,8 @@ impl Forwarding {
             };
             match next_by(&mut running, wake).await {
                 Some((member, asked, Ok(answer))) => {
-                    self.answer_time.note(asked.elapsed());
+                    member.answer_time.lock().note(Instant::now(), asked.elapsed());
+                    retries.lock().note_success();
                     *self.preferred.lock() = Some(member.key);
                     return Ok(answer);
                 }

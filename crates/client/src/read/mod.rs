@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use proofs::codec::List;
 use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
 use proofs::row::Row;
-use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
+use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, Shard};
 use protocol::wire;
 use protocol::wire::Cannot;
 use protocol::wire::forward::{Forward, is_forwardable};
@@ -28,6 +28,7 @@ use protocol::wire::keeper::{Answer, Question};
 use tokio::time::Instant;
 
 use crate::client::{Core, persist};
+use crate::rpc::allowances::ReadKind;
 use crate::rpc::ask::{EXCUSES_MAX, GRACE, Pace};
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
@@ -114,12 +115,9 @@ impl Client {
         F: Future<Output = Result<T, Error>>,
     {
         let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
-        // Reads are no broker's. Shards take turns instead, so that those of a silent one cannot crowd out the rest.
-        let mut queue = PeerKey([0; 32]);
-        queue.0[..2].copy_from_slice(&self.core.shard(&folder).0.to_be_bytes());
-        let mut permit = self.core.reads.enter(queue).await?;
+        let _permit = self.core.admit_read(&folder, ReadKind::Plain).await?;
         let deadline = self.core.deadline();
-        permit.read(Box::pin(persist(deadline, || read(at, deadline)))).await
+        Box::pin(persist(deadline, || read(at, deadline))).await
     }
 }
 
@@ -314,7 +312,8 @@ impl Core {
             } else {
                 let patience = deadline.saturating_duration_since(Instant::now()) / 2;
                 let ask = |member, rank| ask(member, Some(rank));
-                let answer = Box::pin(self.forwarding.read(members, patience, ask, directly)).await?;
+                let answer =
+                    Box::pin(self.forwarding.read(members, (patience, &self.retries), ask, directly)).await?;
                 self.unhalted().map(|()| answer)?
             };
             if !matches!(at, At::AtLeast(_)) || is_second_try || !Box::pin(self.is_outdated(&header)).await {

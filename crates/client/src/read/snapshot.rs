@@ -181,6 +181,7 @@ impl Snapshot {
         loop {
             let (answered, answer) = match &self.0 {
                 Reader::Within(tx) => {
+                    let _permit = tx.admit_read(&folder).await?;
                     let (header, answer) = ask(tx.at_or_later(), tx.reader().1).await?;
                     tx.fix(header.clone());
                     (header.height, answer)

@@ -10,14 +10,13 @@ use protocol::wire::Cannot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::client::Core;
+use crate::flow::budget::Retry;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::{Blame, Order};
 use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
 const GAP_MAX: Duration = Duration::from_secs(1);
-/// How many questions may be with a second peer at once.
-pub const HEDGES_MAX: usize = 128;
 /// After this, a question is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
@@ -36,6 +35,18 @@ pub enum Pace {
     Slow,
     /// The peer may keep the question this long, waiting for something to say.
     Parked(Duration),
+}
+
+impl Pace {
+    /// How long `remote` gets before another peer is asked too.
+    fn hedge_gap(self, remote: &Remote) -> Duration {
+        match self {
+            // The upper bound is all the delay that a peer can cause by answering ever more slowly.
+            Self::Prompt => remote.answer_time.lock().timeout().clamp(GAP_MAX / 20, GAP_MAX / 3),
+            Self::Slow => GAP_MAX / 2,
+            Self::Parked(_) => GAP_MAX,
+        }
+    }
 }
 
 /// The next of `running` to finish, or nothing if `wake` comes first.
@@ -73,25 +84,20 @@ impl Core {
         F: Future<Output = Result<T, Trouble>>,
     {
         let mut running = FuturesUnordered::new();
-        // The upper bound is all the delay that a peer can cause by answering ever more slowly.
-        let (mut gap, parked) = match pace {
-            Pace::Prompt => (self.answer_time.limit().clamp(GAP_MAX / 20, GAP_MAX / 3), Duration::ZERO),
-            Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
-            Pace::Parked(longest) => (GAP_MAX, longest),
-        };
+        let parked = if let Pace::Parked(longest) = pace { longest } else { Duration::ZERO };
         let (began, mut survey) = (Instant::now(), Survey { parked, grace, ..Survey::default() });
-        let (mut pause, mut hedge) = (Duration::from_millis(5), None);
+        let (mut pause, mut backoff) = (Duration::from_millis(5), 1.0);
         loop {
             self.unhalted()?;
             let now = Instant::now();
             let wait = if let Some(remote) = peers.pick(&survey.passed) {
                 survey.begin(remote.clone(), now);
-                let answer = ask(remote.clone());
+                let (answer, gap) =
+                    (ask(remote.clone()), pace.hedge_gap(&remote).mul_f64(backoff).min(GAP_MAX));
+                backoff *= if gap < GAP_MAX { 1.5 } else { 1.0 };
                 running.push(async move { (remote, now, answer.await) });
                 // Once one peer has kept the question too long, the others do not each get as long to themselves.
-                let wait = gap + parked.saturating_sub(now - began);
-                gap = (gap * 3 / 2).min(GAP_MAX);
-                wait
+                gap + parked.saturating_sub(now - began)
             } else if survey.is_shut_out(peers) && now - began >= ENROLMENT_LAG {
                 return Err(Error::NotEnrolled);
             } else if survey.is_hopeless(peers, now - began) {
@@ -99,28 +105,17 @@ impl Core {
             } else {
                 survey.go_round_again(now);
                 pause = (2 * pause).min(GAP_MAX / 2);
-                pause
+                let is_unearned = survey.are_all_busy() && !self.retries.lock().spend(now, Retry::Question);
+                if is_unearned { GAP_MAX } else { pause }
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
-            if done.is_none() && !running.is_empty() && hedge.is_none() {
-                // A client that is holding operations back asks twice for only one at a time. That is enough to find out
-                // a peer that is slow on purpose, and would otherwise keep the client's windows shut.
-                let is_full = self.writes.is_full() || self.reads.is_full();
-                let has_room = !is_full || self.hedges.available_permits() == HEDGES_MAX;
-                hedge = self.hedges.try_acquire().ok().filter(|_| has_room);
-                if hedge.is_none() {
-                    done = next_by(&mut running, deadline.min(now + SILENCE)).await;
-                }
+            while done.is_none() && Instant::now() < deadline && !self.may_hedge(peers, &survey, began) {
+                done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX / 4)).await;
             }
             match done {
                 Some((from, asked, Ok(answer))) => {
                     if pace == Pace::Prompt {
-                        let took = asked.elapsed();
-                        self.answer_time.note(took);
-                        let is_far = from.standing.distance.lock().explains(took);
-                        [&self.writes, &self.reads]
-                            .into_iter()
-                            .for_each(|each| each.note_answer(took, is_far));
+                        self.note_answer(&from, asked);
                     }
                     for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
                         outrun.standing.blame(Blame::SLOW, *earlier);
@@ -138,6 +133,18 @@ impl Core {
                 return Err(self.give_up(survey));
             }
         }
+    }
+
+    /// Whether a question may go to one more peer while others still have it. In an overload all are late, so mere lateness
+    /// must be paid for from the retry budget. Silence, and a peer that has been found out, need not.
+    fn may_hedge(&self, peers: &Order, survey: &Survey, began: Instant) -> bool {
+        let (Some((last, asked)), Some(next)) = (survey.waiting.last(), peers.pick(&survey.passed)) else {
+            return true;
+        };
+        asked.elapsed() >= SILENCE.max((*asked - began).min(2 * SILENCE))
+            || !survey.parked.is_zero()
+            || last.standing.is_blamed() && !next.standing.is_blamed()
+            || self.retries.lock().spend(Instant::now(), Retry::Question)
     }
 
     /// Names the most telling trouble.

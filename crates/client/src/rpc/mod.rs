@@ -1,5 +1,6 @@
 //! Messages to and from peers, and the choice of which peer to ask.
 
+pub mod allowances;
 pub mod ask;
 pub mod memory;
 pub mod reader;

@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
-use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, TurnedBack};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, Service, TurnedBack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
+use crate::flow::estimator::Estimator;
+use crate::flow::grant::Grant;
 use crate::rpc::memory::{Kept, Room};
 use crate::rpc::score::Standing;
 
@@ -43,6 +46,9 @@ pub struct Remote {
     pub key: PeerKey,
     pub address: RwLock<(Address, Source)>,
     pub standing: Standing,
+    pub answer_time: Mutex<Estimator>,
+    /// By service.
+    grants: [Mutex<Grant>; 2],
     pub questions: Owed<AskId, Kept<Reply>>,
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
@@ -137,6 +143,8 @@ impl Remote {
             key: contact.key,
             address: RwLock::new((contact.address, Source::Hearsay)),
             standing: Standing::new(),
+            answer_time: Mutex::new(Estimator::new(Duration::from_millis(150))),
+            grants: Default::default(),
             questions: Owed::new(),
             transactions: Owed::new(),
             catching_up: Default::default(),
@@ -147,6 +155,10 @@ impl Remote {
 
     pub fn contact(&self) -> Contact {
         Contact { key: self.key, address: self.address.read().0.clone() }
+    }
+
+    pub fn grant(&self, service: Service) -> MutexGuard<'_, Grant> {
+        self.grants[service as usize].lock()
     }
 
     pub fn room_for_receipts(&self, size: usize) -> Option<OwnedSemaphorePermit> {
@@ -175,6 +187,14 @@ impl Remote {
 }
 
 impl Core {
+    /// `from` has given a good answer to a question that needs no wait, and was `asked` at that time.
+    pub fn note_answer(&self, from: &Remote, asked: Instant) {
+        let now = Instant::now();
+        from.answer_time.lock().note(now, now - asked);
+        from.grant(Service::Reads).note_success(now);
+        self.retries.lock().note_success();
+    }
+
     /// Waits for as long as the link lasts.
     pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
         self.ask_as_of(self.height(), remote, question).await

@@ -9,11 +9,11 @@ use links::Fault;
 use parking_lot::{Mutex, RwLock};
 use proofs::pool::Pool;
 use proofs::{Contact, Epoch, Hash, PeerKey};
+use protocol::wire::Service;
 use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
-use crate::flow::lag::Distance;
 use crate::rpc::remote::{Remote, Source};
 
 /// A peer with this many of our questions in hand shares the work with the next.
@@ -51,17 +51,20 @@ pub struct Standing {
     born: Instant,
     blamed_until: AtomicU64,
     blamed_at: Mutex<Option<Instant>>,
-    pub distance: Mutex<Distance>,
 }
 
 impl Standing {
     pub fn new() -> Self {
-        let (blamed_until, blamed_at, distance) = Default::default();
-        Self { born: Instant::now(), blamed_until, blamed_at, distance }
+        let (blamed_until, blamed_at) = Default::default();
+        Self { born: Instant::now(), blamed_until, blamed_at }
     }
 
     fn left_ms(&self, now: Instant) -> u64 {
         self.blamed_until.load(Relaxed).saturating_sub(self.ms(now))
+    }
+
+    pub fn is_blamed(&self) -> bool {
+        self.left_ms(Instant::now()) > 0
     }
 
     fn ms(&self, now: Instant) -> u64 {
@@ -102,8 +105,9 @@ impl Order {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
+            let in_hand = remote.questions.count();
             // More connections mean more and smaller messages, so a busy client still keeps to a few.
-            (blame, place / 4, remote.questions.count() / QUESTIONS_IN_HAND)
+            (blame, remote.grant(Service::Reads).excess(now, in_hand), place / 4, in_hand / QUESTIONS_IN_HAND)
         };
         let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
@@ -229,45 +233,5 @@ impl Core {
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());
         order
-    }
-}
-
-/// How long something has lately been taking, and by how much that varies.
-pub struct Usual(Mutex<Lately>);
-
-struct Lately {
-    mean: f64,
-    spread: f64,
-    /// How many samples they stand for. That fades with time, since a busy client gets hundreds from one block.
-    weight: f64,
-    noted: Instant,
-}
-
-impl Usual {
-    const WEIGHT_MIN: f64 = 16.0;
-    const FADES_IN: Duration = Duration::from_secs(4);
-
-    pub fn new(guess: Duration) -> Self {
-        Self(Mutex::new(Lately {
-            mean: guess.as_secs_f64(),
-            spread: 0.0,
-            weight: 0.0,
-            noted: Instant::now(),
-        }))
-    }
-
-    /// What it seldom takes longer than.
-    pub fn limit(&self) -> Duration {
-        let Lately { mean, spread, .. } = *self.0.lock();
-        Duration::from_secs_f64(mean + (mean / 2.0).max(3.0 * spread))
-    }
-
-    pub fn note(&self, taken: Duration) {
-        let Lately { mean, spread, weight, noted } = &mut *self.0.lock();
-        let passed = std::mem::replace(noted, Instant::now()).elapsed().div_duration_f64(Self::FADES_IN);
-        *weight = (*weight * (1.0 - passed) + 1.0).max(Self::WEIGHT_MIN);
-        let error = taken.as_secs_f64().min(8.0 * *mean + 1e-3) - *mean;
-        *mean += error / *weight;
-        *spread += (error.abs() - *spread) / *weight;
     }
 }

@@ -68,6 +68,7 @@ impl Inbox {
                 remote.answered(id, Reply { advance, answer, size }, &core.rooms)
             }
             Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
+            Message::Allowance(service, allowance) => core.hear_allowance(&remote, service, allowance),
             Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
             _ => {}
         }

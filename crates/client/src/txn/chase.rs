@@ -32,6 +32,8 @@ use crate::txn::submit::{RESEND_MAX, RESEND_MIN};
 use crate::{Fate, Trouble};
 
 const BUSY_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Fewer proxies that say "busy" may all be lying.
+const BUSY_REFUSALS: u32 = 3;
 /// A batcher's claim gets this long to be proved.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 /// Even an idle log has a newer block than this, unless it has stalled.
@@ -56,8 +58,9 @@ enum Stage {
     /// The latest copy is overdue. The next needs a log that has moved since, unless it is the hedge, and room in the budget
     /// for resends. The timer says when to look again.
     Overdue(Sent),
-    /// The federation is busy, and the next copy waits for [`News::Room`].
-    Aside,
+    /// The latest copy met full queues when the log was at this height. The next needs a later block, and a proxy whose
+    /// allowance has room. The timer says when to look again.
+    Aside(Height),
     /// A batcher says that the transaction is doomed, and the next copy waits for [`News::Proved`].
     Proving,
 }
@@ -66,8 +69,6 @@ enum News {
     Word(Sent, Result<Word, Trouble>),
     Searched(Option<Fate>),
     Proved(Option<Fate>),
-    /// The limiter has room for the transaction again.
-    Room,
 }
 
 /// One transaction on its way.
@@ -152,7 +153,17 @@ impl Chase<'_> {
                 self.resend(sent.clone())
             }
             Stage::Overdue(sent) => self.resend(sent.clone()),
-            Stage::Aside | Stage::Proving => self.timer = self.deadline,
+            Stage::Aside(height) if self.core.height() > *height && self.core.proxies.has_room() => {
+                self.tried.clear();
+                self.send()
+            }
+            Stage::Aside(height) => {
+                if self.core.height() == *height {
+                    self.core.doubt_tip();
+                }
+                self.timer = Instant::now() + self.pause(BUSY_PAUSE_MAX / 2);
+            }
+            Stage::Proving => self.timer = self.deadline,
         }
     }
 
@@ -233,7 +244,7 @@ impl Chase<'_> {
             }
             News::Searched(Some(fate)) | News::Proved(Some(fate)) => return Some((fate, Instant::now())),
             News::Searched(None) => self.is_searching = false,
-            News::Proved(None) | News::Room => self.enter(Stage::Due, Duration::ZERO),
+            News::Proved(None) => self.enter(Stage::Due, Duration::ZERO),
         }
         None
     }
@@ -246,7 +257,7 @@ impl Chase<'_> {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 let is_prompt = is_latest && matches!(self.stage, Stage::Awaiting(_));
                 core.proxies.note_receipt(is_prompt.then_some(&from.key), self.signed.encoded_len());
-                core.note_receipt(sent.at);
+                core.note_receipt(from, sent.at);
                 return Some((Fate::Included(receipt), arrived));
             }
             Ok(Word::Receipt(late, _)) => {
@@ -295,14 +306,9 @@ impl Chase<'_> {
             }
             Some(TurnedBack::Busy { retry_after_ms }) => {
                 let pause = self.pause(Duration::from_millis(retry_after_ms.into()));
-                self.enter(Stage::Due, pause);
-                // A proof of freshness has no doubt to settle. It is the only one, so the limiter has no say in it.
-                if core.proxies.is_busy() && !doubt.is_out() {
-                    self.news.push(core.writes.step_back(pause).map(|()| News::Room).boxed());
-                    self.stage = Stage::Aside;
-                }
+                let is_aside = self.refusals >= BUSY_REFUSALS;
+                self.enter(if is_aside { Stage::Aside(core.height()) } else { Stage::Due }, pause);
             }
-            // Were the window cut for this, strangers could make a client refuse its own broker's bookings.
             Some(TurnedBack::Crowded) => self.enter(Stage::Due, self.pause(BUSY_PAUSE_MAX / 2)),
             // The pool may have changed without us.
             Some(TurnedBack::NotGathering) | None => {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use proofs::pool::{MemberId, Pool};
 use proofs::{Contact, Epoch, PeerKey};
+use protocol::wire::Service;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::time::Instant;
@@ -149,6 +150,7 @@ impl Proxies {
                 (slot.failure(), slot.remote.transactions.count() * bytes / BYTES_IN_HAND);
             (
                 failure.filter(|failure| *failure >= Failure::Silent),
+                slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count()),
                 in_hand + 2 * usize::from(failure.is_some()),
             )
         };
@@ -204,13 +206,18 @@ impl Proxies {
         }
     }
 
-    /// Whether more say that they are busy than are likely to be lying.
-    pub fn is_busy(&self) -> bool {
-        let slots = &self.0.lock().slots;
-        let is_busy =
-            |slot: &&Slot| matches!(slot.failure, Some((Failure::Busy, at)) if at.elapsed() < LATELY);
-        let busy = slots.iter().filter(is_busy).count();
-        busy >= PROXIES.min(slots.len()) && 3 * busy > slots.len()
+    /// Each proxy, and whether it has been answering.
+    pub fn all(&self) -> Vec<(Arc<Remote>, bool)> {
+        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent);
+        self.0.lock().slots.iter().map(|slot| (slot.remote.clone(), works(slot))).collect()
+    }
+
+    /// Whether any proxy has fewer of our transactions than it allows.
+    pub fn has_room(&self) -> bool {
+        self.0.lock().slots.iter().any(|Slot { remote, .. }| {
+            let window = remote.grant(Service::Writes).window(Instant::now());
+            window.is_none_or(|window| (remote.transactions.count() as f64) < window)
+        })
     }
 }
 

@@ -183,19 +183,23 @@ impl<'a> Request<'a> {
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
-        // A request does not hold the limiter's room, or spend its own patience, while it waits for this proof.
+        let _permit = core.admit_write(self.broker.key).await?;
+        // A request does not spend its own patience while it waits for this proof.
         if self.must_be_fresh {
             self.prove_fresh(core.deadline()).await?;
         }
         if self.needs_lease && !self.broker.client.keep_lease() {
             self.is_fresh |= Box::pin(core.obtain_lease(core.deadline())).await?;
         }
-        let mut permit = core.writes.enter(self.broker.key).await?;
         let deadline = core.deadline() + self.think;
         let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
-        let (mut refused, mut refusals) = (None, 0);
+        let (mut refused, mut refusals, mut is_first) = (None, 0, true);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
+            let needs_admission = std::mem::take(&mut is_first);
+            if needs_admission {
+                tx.require_admission();
+            }
             if self.needs_lease && losses == 0 {
                 tx.read_at_checked_tip();
             }
@@ -211,8 +215,10 @@ impl<'a> Request<'a> {
             let (earlier, staleness) = ((losses >= BACKOFFS_MAX).then_some(&occupied), self.staleness());
             let body = |tx| body(tx, refused.clone());
             // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let prepared =
-                permit.read(Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness))).await;
+            let prepared = Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness)).await;
+            if needs_admission && matches!(prepared, Err(Error::Overloaded { .. })) {
+                return Err(OVERLOADED);
+            }
             self.must_be_fresh |= tx.needs_fresh_reads();
             let Some(prepared) = prepared.transpose() else {
                 self.prove_fresh(deadline).await?;

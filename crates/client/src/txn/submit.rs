@@ -9,11 +9,12 @@ use proofs::PeerKey;
 use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::SignedTransaction;
-use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Question, Submission};
+use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Question, Service, Submission};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::client::Core;
+use crate::flow::budget::Retry;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
 use crate::txn::proxies::Chores;
@@ -24,56 +25,15 @@ const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 /// A block's gap and a quick round.
 pub const RESEND_MIN: Duration = Duration::from_millis(350);
 pub const RESEND_MAX: Duration = Duration::from_secs(3);
-/// How often a client resends a late transaction with nothing to show that it was lost.
-const PROBE_GAP: Duration = RESEND_MIN;
-/// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
-/// proxy had.
-const RECEIPTS_A_RESEND: u32 = 8;
-const SAVED_RESENDS_MAX: u32 = 128;
 
 /// Transactions that wait to share a message. Each has a caller that was admitted, which bounds them.
 #[derive(Default)]
 pub struct Outbox {
     parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
     filled: Notify,
-    resends: Mutex<Resends>,
-    tip_doubted_at: Mutex<Option<Instant>>,
-}
-
-#[derive(Default)]
-struct Resends {
     /// When the newest transaction to have got a receipt was sent.
-    overtaker: Option<Instant>,
-    probed: Option<Instant>,
-    /// Whether a receipt has come since then. The log is then moving, however late answers have been.
-    has_moved: bool,
-    /// Those that have not paid for a resend yet.
-    receipts: u32,
-}
-
-impl Resends {
-    fn note_receipt(&mut self, sent: Instant) {
-        self.overtaker = self.overtaker.max(Some(sent));
-        self.has_moved = true;
-        self.receipts = (self.receipts + 1).min(SAVED_RESENDS_MAX * RECEIPTS_A_RESEND);
-    }
-
-    /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
-    /// a few are, fewer still if the batchers are busy or late answers ask for a `gap`, and the rest once something sent
-    /// well after them has got through.
-    fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool, gap: Duration) -> bool {
-        let gap = if self.has_moved { PROBE_GAP } else { gap.clamp(PROBE_GAP, RESEND_MAX) };
-        if self.overtaker > Some(sent + 2 * patience) {
-            true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= gap) {
-            (self.probed, self.has_moved) = (Some(Instant::now()), false);
-            true
-        } else if is_busy {
-            false
-        } else {
-            self.receipts.checked_sub(RECEIPTS_A_RESEND).map(|left| self.receipts = left).is_some()
-        }
-    }
+    overtaker: Mutex<Option<Instant>>,
+    tip_doubted_at: Mutex<Option<Instant>>,
 }
 
 struct Parcel {
@@ -83,14 +43,20 @@ struct Parcel {
 }
 
 impl Core {
+    /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So a resend is paid
+    /// for from the retry budget, unless a transaction that was sent well after has got through.
     pub fn may_resend(&self, sent: Instant, timeout: Duration) -> bool {
-        let (is_busy, gap) = (self.proxies.is_busy(), self.writes.repeat_gap());
-        self.outbox.resends.lock().allow(sent, timeout, is_busy, gap)
+        *self.outbox.overtaker.lock() > Some(sent + 2 * timeout)
+            || self.retries.lock().spend(Instant::now(), Retry::Transaction)
     }
 
-    pub fn note_receipt(&self, sent: Instant) {
-        self.receipt_time.note(sent.elapsed());
-        self.outbox.resends.lock().note_receipt(sent);
+    pub fn note_receipt(&self, from: &Remote, sent: Instant) {
+        let now = Instant::now();
+        self.receipt_time.lock().note(now, now - sent);
+        self.retries.lock().note_success();
+        from.grant(Service::Writes).note_success(now);
+        let overtaker = &mut *self.outbox.overtaker.lock();
+        *overtaker = Some(sent).max(*overtaker);
     }
 
     /// Asks whether the log has moved on. However many transactions wait, that is done less often as the tip ages.

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::fresh::lease::Clocks;
+use crate::rpc::allowances::{ReadKind, ReadPermit};
 use crate::{At, Attempt, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
@@ -83,6 +84,8 @@ struct Draft {
     needs_certifying: bool,
     needs_fresh_reads: bool,
     is_fresh: bool,
+    /// Whether its request has yet to pass a shard's admission.
+    needs_admission: bool,
     /// Whether it has read through a snapshot, which names nothing as read.
     has_unnamed_reads: bool,
     refusal_guards: Option<List<Guard, GUARDS_MAX>>,
@@ -106,6 +109,7 @@ impl Tx {
     /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
     pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
         while !self.0.draft.lock().lists.contains_key(folder) {
+            let _permit = self.admit_read(&folder.hash()).await?;
             let listing = self.0.core.list(folder, self.at(), self.0.deadline).await?;
             self.keep(listing.header, |draft| _ = draft.lists.insert(folder.clone(), listing.rows));
         }
@@ -248,6 +252,7 @@ impl Tx {
             if keys.is_empty() {
                 return Ok(());
             }
+            let _permit = self.admit_read(&keys[0].folder_hash()).await?;
             let mut proofs = Vec::new();
             let show = |rows: &[ProvenRow], proof| {
                 if rows.iter().any(|row| self.is_held(row.key())) {
@@ -356,6 +361,19 @@ impl Tx {
     /// Lets writes to open keys that were not read commit even if those keys have changed.
     pub(crate) fn overwrite(&self) {
         self.0.draft.lock().overwrites = true;
+    }
+
+    pub(crate) fn require_admission(&self) {
+        self.0.draft.lock().needs_admission = true;
+    }
+
+    /// Waits for the keepers of `folder` to have room, if this is among a request's first reads.
+    pub(crate) async fn admit_read(&self, folder: &proofs::Hash) -> Result<Option<ReadPermit<'_>>, Error> {
+        let is_first = |draft: &Draft| draft.needs_admission && draft.read_at.is_none();
+        if !is_first(&self.0.draft.lock()) {
+            return Ok(None);
+        }
+        self.0.core.admit_read(folder, ReadKind::OfAWrite).await.map(Some)
     }
 
     /// Has held keys proved as of the read height, which takes more bytes and lasts longer in the window.

@@ -23,6 +23,7 @@ impl Lane {
             Message::Ask { question: wire::Question::Keeper(question), .. } => {
                 Some(question.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
             }
+            Message::WantAllowance(Some(shard)) => Some(usize::from(shard.0) % count),
             Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),
             _ => None,
         }

@@ -36,6 +36,7 @@ pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
+use crate::gate::Gate;
 use crate::recent::Recent;
 use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
@@ -141,6 +142,7 @@ pub struct Keeper {
     rebuildable: Rebuildable,
     must_free: bool,
     flush_at: Tick,
+    gate: Gate,
 }
 
 impl Keeper {
@@ -176,6 +178,7 @@ impl Keeper {
             is_current: false,
             rebuildable: Rebuildable::default(),
             must_free: false,
+            gate: Gate::default(),
             // Reads are slower during a flush, so keepers that start together must not flush together.
             flush_at: Tick(FLUSH_PERIOD * key.0[0].into() / 256),
         }
@@ -197,6 +200,11 @@ impl Keeper {
 
     pub fn handle(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         self.context.now = now.tick;
+        if let Input::Heard(origin, message) = &input
+            && let Some(allowance) = self.allowance_for(origin, message)
+        {
+            effects.push(Effect::Send(origin.link(), Message::Allowance(wire::Service::Reads, allowance)));
+        }
         if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
             input
         {
@@ -211,6 +219,17 @@ impl Keeper {
             }
         }
         effects.append(&mut self.context.effects);
+    }
+
+    /// Notes how long a client's message has waited, and says what is to go with its answer.
+    fn allowance_for(&mut self, origin: &Origin, message: &Message) -> Option<wire::Allowance> {
+        let (now, link) = (self.context.now, origin.link());
+        let mut hear = |reads| self.gate.hear(now, &origin.caller, reads, origin.waited(now));
+        match message {
+            Message::Ask { .. } => hear(1).or_else(|| self.gate.with_answer(now, &link)),
+            Message::WantAllowance(_) => hear(0).or_else(|| Some(self.gate.when_asked(now, &link))),
+            _ => None,
+        }
     }
 
     fn hear(&mut self, request: Request) {

@@ -99,6 +99,11 @@ impl Backlog {
         Some(self.queue.weight_of_class(&Class::Light) - flood).filter(|rest| *rest < flood).unwrap_or(0)
     }
 
+    /// See [`fair::Queue::wait_of`].
+    pub fn wait_of(&self, account: Account, weight: usize) -> Option<(Tick, f64)> {
+        self.queue.wait_of(&self.sender(account, weight)).map(|(oldest, part)| (oldest.arrived, part))
+    }
+
     pub fn misses(&self, pending: &Pending) -> u64 {
         self.payloads - pending.since
     }

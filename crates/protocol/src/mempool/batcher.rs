@@ -12,7 +12,7 @@ use proofs::pool::MemberId;
 use proofs::transaction::{SignedTransaction, Transaction, TransactionId};
 use proofs::{CertifiedHeader, Round};
 
-use super::account::Roots;
+use super::account::{Account, Roots};
 use super::backlog::{Backlog, Pending, QUEUED_PAYLOADS, Room};
 use super::cap::Cap;
 use super::clients::{Client, Waiting, busy};
@@ -68,6 +68,10 @@ impl Batcher {
 
     pub fn oldest(&self) -> Option<Tick> {
         self.backlog.oldest()
+    }
+
+    pub fn wait_of(&self, account: Account, weight: usize) -> Option<(Tick, f64)> {
+        self.backlog.wait_of(account, weight)
     }
 
     /// See [`Backlog::has_room`].

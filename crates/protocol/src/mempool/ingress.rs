@@ -95,6 +95,11 @@ impl Ingress {
         [Class::Member, Class::Enrolled].iter().filter_map(oldest).min()
     }
 
+    /// See [`fair::Queue::wait_of`].
+    pub fn wait_of(&self, payer: &Payer) -> Option<(Tick, f64)> {
+        self.queue.wait_of(payer).map(|(oldest, part)| (oldest.arrived, part))
+    }
+
     fn weight_in(&self, lane: Lane) -> usize {
         let strangers = [Class::Provisional, Class::Stranger].map(|class| self.queue.weight_of_class(&class));
         let strangers = strangers.iter().sum();

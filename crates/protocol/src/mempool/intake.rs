@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use proofs::PeerKey;
-use proofs::caller::{Class, Payer};
+use proofs::caller::{Caller, Class, Payer};
 use proofs::transaction::{BadTransaction, Transaction};
 
+use super::account::{Account, Purpose};
 use super::batcher::{Batcher, OwnPart};
 use super::clients::{Client, Refusal, busy, turn_back};
 use super::ingress::{Arrival, Ingress, Lane, Unchecked, carrying_weight};
 use super::proxy::{Proxy, open_pools};
 use super::{Host, PART_WEIGHT, RecentOutcomes};
 use crate::consensus::Schedule;
-use crate::ledger::State;
+use crate::ledger::{State, weight};
 use crate::runtime::{Context, Effect, Origin, Tick, ms};
 use crate::wire::{Submission, TurnedBack};
 
@@ -71,6 +72,23 @@ impl Mempool {
     /// How long the oldest transaction has waited here, other than a stranger's, a heavy one or a throttled broker's.
     pub fn oldest_wait(&self, now: Tick) -> Duration {
         now.since(self.ingress.oldest().into_iter().chain(self.batcher.oldest()).min().unwrap_or(now))
+    }
+
+    /// How long `transaction`, or a usual one of `caller`'s, is likely to wait before a leader has it. `age` says how long
+    /// one that was queued for a leader at some time has waited.
+    pub fn expected_wait(
+        &self,
+        (now, tip): (Tick, &State),
+        caller: &Caller,
+        transaction: Option<&Transaction>,
+        age: impl Fn(Tick) -> Duration,
+    ) -> Duration {
+        let usual = Account { broker: caller.broker(), author: (caller.key(), Purpose::Other) };
+        let (account, weight) = transaction.map_or((usual, 0), |it| (Account::of(tip, it), weight(it)));
+        let unchecked =
+            self.ingress.wait_of(&caller.payer()).map(|(oldest, part)| now.since(oldest).mul_f64(part));
+        let queued = self.batcher.wait_of(account, weight).map(|(oldest, part)| age(oldest).mul_f64(part));
+        unchecked.unwrap_or_default() + queued.unwrap_or_default().max(self.proxy.wait_of(&caller.payer()))
     }
 
     pub fn hear_submit(

@@ -14,6 +14,7 @@ mod batcher;
 mod builder;
 mod cap;
 mod clients;
+mod delays;
 mod draft;
 mod ingress;
 mod intake;

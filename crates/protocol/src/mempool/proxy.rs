@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofs::caller::{Class, Payer};
 use proofs::codec::{List, encoded_len};
@@ -19,8 +20,10 @@ use smallvec::SmallVec;
 
 use super::backlog::MISSES_MAX;
 use super::clients::{Client, Waiting};
+use super::delays::Delays;
 use super::ingress::carrying_weight;
 use super::{BEHIND_BLOCKS_MAX, Host, PART_WEIGHT, QUEUE_WEIGHT};
+use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Chain, Context};
 use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Submission, TurnedBack};
 
@@ -28,6 +31,8 @@ use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Submission, TurnedBack};
 const PIPELINE_BLOCKS: u64 = 4;
 /// By then an honest batcher has sent a receipt or a refusal.
 const ANSWER_BLOCKS: u64 = MISSES_MAX + PIPELINE_BLOCKS;
+/// Our own tip may lag, so only blocks beyond these count as a delay.
+const PROMPT_BLOCKS: u64 = PIPELINE_BLOCKS + 1;
 /// Receipts wait for our own chain to reach their block, since a client needs that block tied to its own.
 const EARLY_RECEIPTS_MAX: usize = 16;
 const RECEIPTS_BYTES_MAX: usize = MESSAGE_TRANSACTIONS_MAX << 10;
@@ -71,6 +76,7 @@ pub struct Proxy {
     unsent: BTreeMap<PeerKey, (Vec<Submission>, usize)>,
     early: VecDeque<(PeerKey, SealedHeader, OutcomeProof)>,
     swept: Height,
+    delays: Delays<(Class, Option<BrokerId>), PeerKey>,
 }
 
 impl Default for Proxy {
@@ -84,6 +90,7 @@ impl Default for Proxy {
             unsent,
             early,
             swept: Height(0),
+            delays: Delays::default(),
         }
     }
 }
@@ -110,6 +117,14 @@ impl Proxy {
 
     pub fn has_room(&self, payer: &Payer, transaction: &Transaction) -> bool {
         self.room.has_room(&sender(payer), carrying_weight(transaction), QUEUE_WEIGHT)
+    }
+
+    /// How long a transaction of `payer`'s is likely to wait at the batcher.
+    pub fn wait_of(&self, payer: &Payer) -> Duration {
+        let sender @ ((), broker, key) = sender(payer);
+        let has_room = self.room.has_room(&sender, 0, QUEUE_WEIGHT);
+        BLOCK_GAP
+            * if has_room { self.delays.expected(&(broker, key)).min(MISSES_MAX) } else { MISSES_MAX } as u32
     }
 
     /// Passes a transaction on, at the next [`Self::flush`].
@@ -213,7 +228,11 @@ impl Proxy {
             self.leave(&from);
             return self.hear_refusals(cx, from, decided.map(|id| (id, TurnedBack::NotGathering)));
         };
-        decided.clone().for_each(|id| _ = self.forget(&id));
+        for id in decided.clone() {
+            if let Some(Forwarded { sender: ((), broker, key), since, .. }) = self.forget(&id) {
+                self.delays.note(height, (broker, key), height.since(since.plus(PROMPT_BLOCKS)));
+            }
+        }
         self.waiting.send_receipts(cx, &header, decided, |ids| outcomes.prove(ids));
     }
 
@@ -231,6 +250,9 @@ impl Proxy {
                 continue;
             };
             forwarded.holders.retain(|holder| *holder != from);
+            if let (Busy { .. }, ((), broker, key)) = (why, forwarded.sender) {
+                self.delays.note(cx.chain.tip().height, (broker, key), MISSES_MAX);
+            }
             let (why, is_at_fault) = match why {
                 Busy { .. } | Crowded | Invalid(BadTransaction::NotUpgraded) => (why, false),
                 NotGathering => (why, forwarded.since <= cx.chain.tip().height),
@@ -266,6 +288,7 @@ impl Proxy {
         if std::mem::replace(&mut self.swept, tip) == tip {
             return;
         }
+        self.delays.advance(tip);
         self.batchers.retain(|epoch, _| *epoch >= cx.chain.epoch());
         // An idle log's blocks are slow, and its leaders are waiting for work.
         let blocks = if quiet >= PIPELINE_BLOCKS { PIPELINE_BLOCKS } else { ANSWER_BLOCKS };

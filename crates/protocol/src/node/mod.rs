@@ -3,6 +3,7 @@
 //! Each input is taken in, and then every role does whatever has become possible. So nothing depends on the
 //! order in which messages, disks and jobs happen to finish.
 
+mod admission;
 mod answer;
 mod forward;
 mod herald;
@@ -22,6 +23,7 @@ use proofs::registry::{Action, Presence, Registry};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
 
+use self::admission::Admission;
 use self::forward::Forwarder;
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
@@ -165,6 +167,7 @@ pub struct Node {
     me: Me,
     chain: Chain,
     roles: Roles,
+    admission: Admission,
     handled_at: Tick,
     wake_at: Tick,
 }
@@ -232,6 +235,7 @@ impl Node {
                 pruner: Pruner::new(genesis.federation().settings.origin),
                 keeper_epoch: Epoch(0),
             },
+            admission: Admission::default(),
             handled_at: now.tick,
             wake_at: now.tick,
         };
@@ -282,8 +286,13 @@ impl Node {
             wake_at: now.tick + ms(60_000),
         };
         let is_awaited = matches!(input, Input::Open);
+        if let Input::Heard(origin, message) = &input {
+            self.admission.hear(cx, &self.roles.seat, origin, message);
+        }
+        let first_effect = cx.out.pending().len();
         self.roles.take(cx, input);
         self.roles.advance(cx);
+        self.admission.advance(cx, first_effect);
         if is_awaited {
             cx.out.push(Effect::Keeper(keeper::Input::Opened));
         }
@@ -380,6 +389,7 @@ impl Roles {
             }
             Message::TurnedBack(all) => self.seat.hear_refusals(cx, from, all.into_vec()),
             Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
+            Message::Allowance(..) | Message::WantAllowance(_) => {}
             // The peer that runs this node decides who may ask.
             Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
             Message::Receipts { .. } | Message::Filled(_) | Message::Restore(..) => {}

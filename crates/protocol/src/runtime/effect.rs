@@ -93,6 +93,10 @@ impl<H: Host> Effects<H> {
         self.0.push(effect);
     }
 
+    pub(crate) fn pending(&self) -> &[Effect<H>] {
+        &self.0
+    }
+
     pub fn drain(&mut self) -> impl Iterator<Item = Effect<H>> {
         self.0.drain(..)
     }

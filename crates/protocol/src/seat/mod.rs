@@ -21,9 +21,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofs::caller::Caller;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
-use proofs::transaction::TransactionId;
+use proofs::transaction::{Transaction, TransactionId};
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use status::SeatStatus;
 pub use work::Work;
@@ -219,6 +220,17 @@ impl Seat {
 
     pub fn hear_submit(&mut self, cx: &mut Context<impl Host>, from: (Origin, Client), all: Vec<Submission>) {
         self.mempool.hear_submit(cx, (&self.held.blocks.tip, &self.held.outcomes), from, all);
+    }
+
+    /// See [`Mempool::expected_wait`].
+    pub fn expected_wait(
+        &self,
+        now: Tick,
+        caller: &Caller,
+        transaction: Option<&Transaction>,
+        age: impl Fn(Tick) -> Duration,
+    ) -> Duration {
+        self.mempool.expected_wait((now, &self.held.blocks.tip), caller, transaction, age)
     }
 
     pub fn hear_refusals(

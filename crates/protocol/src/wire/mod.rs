@@ -2,6 +2,7 @@
 //!
 //! [`Message`] is the envelope. Each family of messages has a file of its own, and none names a role's state.
 
+mod allowance;
 pub mod archive;
 mod ask;
 pub mod forward;
@@ -18,6 +19,7 @@ use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Height, SealedHeader, Shard, Shards};
 
+pub use self::allowance::{Allowance, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
 pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
@@ -75,6 +77,10 @@ pub enum Message {
     Enrolment(Box<EnrolmentProof>),
     /// From a gateway to its own peer, which then sends it each new [`Self::Enrolment`] of the key that they share.
     FollowEnrolment,
+    /// From a member or a keeper. It goes with its answers to a client for as long as it limits that client, and once more.
+    Allowance(Service, Allowance),
+    /// From a client that is being limited, and so has few answers: to a keeper of this shard, or else to a member.
+    WantAllowance(Option<Shard>),
 }
 
 impl Message {

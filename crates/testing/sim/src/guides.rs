@@ -434,7 +434,11 @@ fn lead_on(sim: &Sim, guide: (Place, PeerKey)) {
             });
             for message in replies.chain([boast(), answer(AskId(2), Answer::Far)]).map(Rc::new) {
                 sim.with(|World { hosts, outside, .. }| {
-                    outside.after(1, 0, Event::Arrives { from: guide, key: hosts[0].key, message })
+                    outside.after(
+                        1,
+                        0,
+                        Event::Arrives { from: guide, key: hosts[0].key, message, since_ms: None },
+                    )
                 });
             }
             sleep(Duration::from_millis(800)).await;

@@ -310,11 +310,14 @@ impl Host {
         }
         let _span = tracing::debug_span!("", ms = outside.now, place = self.place).entered();
         match event {
-            Event::Arrives { from: (_, from), message, .. } => {
+            Event::Arrives { from: (_, from), message, since_ms, .. } => {
                 if let Some(scheme) = outside.cabal.hear(&self.schemes, from, &message) {
                     return outside.report.add(format!("scheme: {scheme:?}"), 1);
                 }
-                let (origin, message) = (outside.origin(from), Rc::unwrap_or_clone(message));
+                let waited = |since_ms| Duration::from_millis(outside.now.saturating_sub(since_ms));
+                let arrived = since_ms.map(|since_ms| self.now(outside).tick.minus(waited(since_ms)));
+                let (origin, message) =
+                    (runtime::Origin { arrived, ..outside.origin(from) }, Rc::unwrap_or_clone(message));
                 match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
                     Some(_) => self.tell_keeper(outside, keeper::Input::Heard(origin, message)),
                     None => self.tell_node(outside, Input::Heard(origin, message)),

@@ -40,6 +40,8 @@ pub enum Event {
         from: Sender,
         key: PeerKey,
         message: Rc<Message>,
+        /// When a limited machine's socket had it.
+        since_ms: Option<u64>,
     },
     LinkDown(PeerKey),
     /// For the host's process with this number. It dies with it.
@@ -114,6 +116,12 @@ impl Outside {
         Origin { caller: known.unwrap_or(caller), ..Origin::of(link) }
     }
 
+    fn show_pass(&mut self, link: PeerKey, key: &proofs::SecretKey) {
+        let caller =
+            Caller::stranger(link).with_pass(self.genesis.id(), &Pass::sign(self.genesis.id(), key, link));
+        self.callers.insert(link, caller.expect("the pass is for this link"));
+    }
+
     pub fn after(&mut self, ms: u64, place: Place, event: Event) {
         self.events.entry(self.now + ms).or_default().push((place, event));
     }
@@ -131,7 +139,8 @@ impl Outside {
         (self.now, from, to, &bytes).hash(&mut self.digest);
         let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
         rarity(&message).into_iter().for_each(|what| self.report.add(what, 1));
-        let arrival = |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone() };
+        let arrival =
+            |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone(), since_ms: None };
         let mut limited = Vec::new();
         for key in to {
             if *key == from.1 {
@@ -186,7 +195,7 @@ fn is_away(host: &Host, hosts: &[Host], network: &Network) -> bool {
 impl World {
     fn happen(&mut self, place: Place, event: Event) {
         let outside = &mut self.outside;
-        if let Event::Arrives { from, key, message } = &event {
+        if let Event::Arrives { from, key, message, .. } = &event {
             if !outside.network.reaches(from.0, place) {
                 return;
             }
@@ -328,6 +337,12 @@ impl Sim {
         sleep(Duration::from_millis(self.within(range))).await;
     }
 
+    /// From now on, the client in `office` speaks for `key`.
+    pub fn show_pass(&self, office: usize, key: &proofs::SecretKey) {
+        let world = &mut *self.borrow();
+        world.outside.show_pass(world.clients[&(world.hosts.len() + office)].0, key);
+    }
+
     /// Starts a client in `office`, in place of the one that was there.
     pub fn connect(&self, office: usize, patience: Duration) -> client::Client {
         let world = &mut *self.borrow();
@@ -342,9 +357,7 @@ impl Sim {
             client::Config { patience, contacts, own_peer, ..client::Config::new(outside.genesis.clone()) };
         let (client, inbox) =
             client::Client::over(config, line, outside.rng.random()).expect("it has no file");
-        let pass = Pass::sign(outside.genesis.id(), &self.plan.writer(office), from.1);
-        let caller = Caller::stranger(from.1).with_pass(outside.genesis.id(), &pass);
-        outside.callers.insert(from.1, caller.expect("the pass is for this link"));
+        outside.show_pass(from.1, &self.plan.writer(office));
         outside.places.insert(from.1, vec![from.0]);
         world.clients.insert(from.0, (from.1, inbox));
         client

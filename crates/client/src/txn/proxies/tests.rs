@@ -98,19 +98,3 @@ async fn proxies_that_fail_are_tried_last_at_once_and_replaced_one_at_a_time_and
     }
     assert_eq!(closed, failed.into());
 }
-
-#[tokio::test(start_paused = true)]
-async fn neither_two_proxies_nor_a_third_of_many_can_make_a_federation_seem_busy() {
-    let (genesis, remotes) = (found(&[(1, 1); 100]), Remotes::new(Hash::ZERO));
-    for (confirmed, liars) in [(0, 2), (1 << 30, 21)] {
-        let proxies = client(&remotes, genesis.pool(), 0);
-        proxies.note_receipt(None, confirmed);
-        proxies.tend(&remotes, genesis.pool(), None);
-        for (count, key) in keys(&proxies).iter().take(liars + 1).enumerate() {
-            proxies.note_failure(key, Failure::Busy);
-            assert_eq!(proxies.is_busy(), count == liars);
-        }
-        advance(LATELY).await;
-        assert!(!proxies.is_busy());
-    }
-}

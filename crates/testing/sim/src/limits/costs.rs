@@ -70,7 +70,10 @@ impl Costs {
                 ("reads", self.scale, bytes, 10.0)
             }
             Message::Submit { .. } => ("clients", self.scale, 0, 10.0),
-            Message::Receipts { .. } | Message::TurnedBack(_) => ("clients", self.scale, bytes, 10.0),
+            Message::Receipts { .. }
+            | Message::TurnedBack(_)
+            | Message::Allowance(..)
+            | Message::WantAllowance(_) => ("clients", self.scale, bytes, 10.0),
             _ => ("other", 1.0, 0, 40.0),
         };
         let bytes = bytes as f64 + growing as f64 * (self.scale - 1.0);

@@ -77,6 +77,7 @@ pub struct Usage {
     pub sent: BTreeMap<&'static str, u64>,
     pub received: BTreeMap<&'static str, u64>,
     pub core_us: u64,
+    pub client_messages: u64,
 }
 
 /// One copy of a message.
@@ -85,6 +86,8 @@ pub struct Packet {
     to: (Place, PeerKey),
     message: Rc<Message>,
     price: Price,
+    /// When the receiver's socket had all of it.
+    since_ms: Option<u64>,
 }
 
 /// One lane of one connection.
@@ -146,7 +149,7 @@ impl Machines {
     ) {
         let price = self.costs.of_message(message, bytes);
         for to in to {
-            let packet = Packet { from, to, message: message.clone(), price };
+            let packet = Packet { from, to, message: message.clone(), price, since_ms: None };
             let flow = self.flow(&packet);
             if flow.bytes >= LANE_BYTES_MAX {
                 continue;
@@ -193,6 +196,7 @@ impl Machines {
             for machine in 0..self.machines.len() {
                 let bytes_a_tick = self.machines[machine].mbit_s.unwrap_or(self.limits.mbit_s) * TICK_US / 8;
                 for packet in self.machines[machine].downlink.carry(bytes_a_tick) {
+                    let packet = Packet { since_ms: Some(self.now_ms), ..packet };
                     self.peers[packet.to.0].push_packet(Queue::Receive, packet, self.usage.len());
                 }
                 self.compute(machine, &mut events);
@@ -269,6 +273,7 @@ impl Machines {
     fn put_in_inbox(&mut self, packet: Packet) {
         let (from, to, price) = (packet.from.0, packet.to.0, packet.price);
         *self.usage[to].received.entry(price.purpose).or_default() += price.bytes;
+        self.usage[to].client_messages += u64::from(self.machine(from).is_none());
         let queue =
             if Lane::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
         let (rank, event) = (rank(&packet.message), self.read(packet));
@@ -278,7 +283,12 @@ impl Machines {
     /// Takes a packet off its link.
     fn read(&mut self, packet: Packet) -> Event {
         self.flow(&packet).bytes -= packet.price.bytes;
-        Event::Arrives { from: packet.from, key: packet.to.1, message: packet.message }
+        Event::Arrives {
+            from: packet.from,
+            key: packet.to.1,
+            message: packet.message,
+            since_ms: packet.since_ms,
+        }
     }
 
     fn flow(&mut self, packet: &Packet) -> &mut Flow {

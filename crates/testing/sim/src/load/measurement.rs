@@ -17,6 +17,12 @@ pub struct Measurement {
     pub waits_ms: Vec<u64>,
     pub refused: usize,
     pub failed: usize,
+    /// Those that were refused only after more than a second.
+    pub refused_late: usize,
+    /// The wait of each of the quiet broker's bookings, if it succeeded.
+    pub quiet_waits_ms: Vec<Option<u64>>,
+    /// The simulated bookings that had not ended when this time did.
+    pub under_way: usize,
     pub blocks: u64,
     pub skipped_rounds: u64,
     /// The share of all the machines' core time that was used.
@@ -55,6 +61,11 @@ impl Measurement {
         [rates[rates.len() / 2], rates[rates.len() - 1]]
     }
 
+    /// How many messages the peers had from clients.
+    pub fn client_messages(&self) -> u64 {
+        self.members.iter().chain(&self.outsiders).map(|peer| peer.client_messages).sum()
+    }
+
     fn due(&self) -> usize {
         self.waits_ms.len() + self.refused + self.failed
     }
@@ -70,13 +81,17 @@ impl fmt::Display for Measurement {
         write!(
             f,
             "offered {}/s: goodput {}/s, p50 {p50}, p99 {p99}, {refused:.1}% refused, {failed:.1}% failed, \
-             {} blocks, {} rounds skipped, cores {:.0}% busy, {} bytes a commit",
+             {} blocks, {} rounds skipped, cores {:.0}% busy, {} bytes a commit, {} refused late, {} under way, \
+             {} messages from clients",
             self.rate,
             self.goodput(),
             self.blocks,
             self.skipped_rounds,
             100.0 * self.busy,
-            self.bytes_per_commit()
+            self.bytes_per_commit(),
+            self.refused_late,
+            self.under_way,
+            self.client_messages()
         )?;
         if !f.alternate() {
             return Ok(());

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use clap::builder::TypedValueParser;
 use client::{Booked, Booking, Error, Request};
+use futures::FutureExt;
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
 use proofs::{Protocol, Shards};
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 pub use self::measurement::Measurement;
 use crate::brokers::Office;
+use crate::host::Host;
 use crate::limits::{Limits, Usage};
 use crate::network::Partition;
 use crate::plan::text;
@@ -66,6 +68,12 @@ pub struct Load {
     /// As the rate at this place in --rates begins, counting from 0, a leader is cut off until its round is skipped.
     #[arg(long)]
     pub skip_at: Option<usize>,
+    /// For the rates at these places in --rates, half of the members are paused, and so the log stalls.
+    #[arg(long, value_delimiter = ',')]
+    pub stall_at: Vec<usize>,
+    /// The last broker takes no part in --rates, and books this many a second instead.
+    #[arg(long)]
+    pub quiet: Option<u64>,
     /// Book as `bench` does, with no proof of freshness, so that each booking is one read and one offer.
     #[arg(long)]
     pub literal: bool,
@@ -134,9 +142,12 @@ impl Load {
         let clients =
             Vec::from_iter((0..self.clients).map(|nth| Office::open(sim, nth, Rc::default(), PATIENCE)));
         let honest = (0..sim.plan.peers.len()).filter(|peer| !sim.plan.peers[*peer].is_faulty);
-        let offices = Vec::from_iter(
-            honest.map(|peer| Rc::new(clients[peer % clients.len()].share(sim.plan.secrets(peer).0))),
-        );
+        let mut offices = Vec::from_iter(honest.map(|peer| {
+            let (client, key) = (peer % clients.len(), sim.plan.secrets(peer).0);
+            sim.show_pass(client, &key);
+            Rc::new(clients[client].share(key))
+        }));
+        let quiet = self.quiet.and_then(|rate| Some((rate, offices.pop()?)));
         sleep(START).await;
         let (all, mut bookings) = (Rc::new(RefCell::new(Vec::new())), JoinSet::new());
         for (nth, rate) in self.rates.iter().enumerate() {
@@ -150,16 +161,39 @@ impl Load {
             if self.skip_at == Some(nth) {
                 bookings.spawn_local(skip_a_round(sim.clone()));
             }
+            if self.stall_at.contains(&nth) {
+                let spells = (nth..).take_while(|next| self.stall_at.contains(next)).count() as u64;
+                let pause = |host: &mut Host| host.paused_until = began + 1000 * self.seconds * spells;
+                sim.with(|world| world.hosts[..self.pool].iter_mut().step_by(2).for_each(pause));
+            }
+            if let Some((rate, office)) = &quiet {
+                let count = rate * self.seconds / self.limits.scale;
+                for after in (0..count).map(|at| Duration::from_millis(at * 1000 * self.seconds / count)) {
+                    let (booked, all) =
+                        (book(office.clone(), all.clone(), nth, self.limits, self.literal), all.clone());
+                    bookings.spawn_local(async move {
+                        sleep(after).await;
+                        let wait_ms = booked.await;
+                        all.borrow_mut()[nth].quiet_waits_ms.push(wait_ms);
+                    });
+                }
+            }
             let mut due = Vec::from_iter((0..count).map(|_| began + sim.within(0..1000 * self.seconds)));
             due.sort_unstable();
             for at in due {
                 sleep(Duration::from_millis(at.saturating_sub(sim.now_ms()))).await;
-                bookings.spawn_local(book(sim.one_of(&offices), all.clone(), nth, self.limits, self.literal));
+                bookings.spawn_local(
+                    book(sim.one_of(&offices), all.clone(), nth, self.limits, self.literal).map(drop),
+                );
             }
             sleep(Duration::from_millis((began + 1000 * self.seconds).saturating_sub(sim.now_ms()))).await;
             let (last_height, last_skipped, mut usage) = take_readings(sim);
             let measured = &mut all.borrow_mut()[nth];
             (measured.blocks, measured.skipped_rounds) = (last_height - height, last_skipped - skipped);
+            while let Some(ended) = bookings.try_join_next() {
+                ended.expect("no booking panics");
+            }
+            measured.under_way = bookings.len();
             let core_us = usage.iter().map(|peer| peer.core_us).sum::<u64>() as f64;
             let cores = self.limits.machines as u64 * self.limits.machine_cores;
             measured.busy = core_us / (cores * self.seconds * 1_000_000) as f64;
@@ -200,13 +234,14 @@ async fn skip_a_round(sim: Sim) {
 }
 
 /// Books one of three free slots at some door. Its wait counts for the `nth` rate, and its commit for the present one.
+/// Returns that wait, if it succeeded.
 async fn book(
     office: Rc<Office>,
     all: Rc<RefCell<Vec<Measurement>>>,
     nth: usize,
     limits: Limits,
     literal: bool,
-) {
+) -> Option<u64> {
     let (sim, value) = (&office.sim, office.fresh_value());
     let (door, began) = (sim.within(0..DOORS), sim.now_ms());
     let choices = (0..3).map(|choice| vec![text(format!("dock/door-{door}/{value}-{choice}"))]).collect();
@@ -222,9 +257,14 @@ async fn book(
             if let Some(present) = all.last_mut().filter(|last| last.members.is_empty()) {
                 present.confirmed += limits.scale;
             }
+            return all[nth].waits_ms.last().copied();
         }
         Ok(Booked::Taken | Booked::Gone) => panic!("a booking was told that free slots are taken"),
-        Err(Error::Overloaded { .. }) => all[nth].refused += 1,
+        Err(Error::Overloaded { .. }) => {
+            all[nth].refused += 1;
+            all[nth].refused_late += usize::from(sim.now_ms() - began > 1000);
+        }
         Err(_) => all[nth].failed += 1,
     }
+    None
 }

@@ -255,7 +255,11 @@ fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
                         Outcomes::new(vec![Outcome { id, index: 0, verdict: Verdict::Full }]);
                     let message = Rc::new(Message::from(SeatMessage::Step(step.into())));
                     sim.with(|World { hosts, outside, .. }| {
-                        outside.after(1, 0, Event::Arrives { from: (3, hosts[3].key), key: sleeper, message })
+                        outside.after(
+                            1,
+                            0,
+                            Event::Arrives { from: (3, hosts[3].key), key: sleeper, message, since_ms: None },
+                        )
                     });
                 }
             }

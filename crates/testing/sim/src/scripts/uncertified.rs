@@ -27,7 +27,11 @@ fn deliver(held: &HeldVotes, after_ms: u64, World { hosts, outside, .. }: &mut W
     for (from, to, message) in held.take() {
         for host in hosts.iter().filter(|host| to.contains(&host.key)) {
             let (from, message) = ((from, hosts[from].key), Rc::new(message.clone()));
-            outside.after(after_ms, host.place, Event::Arrives { from, key: host.key, message });
+            outside.after(
+                after_ms,
+                host.place,
+                Event::Arrives { from, key: host.key, message, since_ms: None },
+            );
         }
     }
 }

@@ -1,0 +1,127 @@
+//! Admits a request by what this client's proxies allow, and a first read by what its shard's keepers allow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use proofs::{Hash, PeerKey, Shard, Shards};
+use protocol::gate::ALLOWANCE_LIFE;
+use protocol::wire::{Allowance, Message, Service};
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::client::Core;
+use crate::flow::admission::{Admission, Permit, Servers};
+use crate::flow::controller::Limit;
+use crate::flow::grant::combine;
+use crate::rpc::remote::Remote;
+
+/// No server sees a queue on the client's own cores, so first reads have a bound too. A shard may have as many as are still
+/// free, and always a few, so that silent shards cannot shut out the others.
+const READS_MAX: usize = 4096;
+const SHARD_READS_MIN: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReadKind {
+    /// It gets twice the turns, since a write ends a booking and a plain read only begins one.
+    OfAWrite = 2,
+    Plain = 1,
+}
+
+pub struct Allowances {
+    /// Brokers take turns.
+    writes: Admission<PeerKey>,
+    /// By shard.
+    reads: Vec<std::sync::OnceLock<Box<Admission<ReadKind>>>>,
+    reading: AtomicUsize,
+    /// When any server last set a limit.
+    limited_at: Mutex<Option<Instant>>,
+}
+
+pub struct ReadPermit<'a> {
+    _permit: Permit<'a, ReadKind>,
+    reading: &'a AtomicUsize,
+}
+
+/// The keepers of a shard or, with none, the client's proxies.
+struct Group<'a>(&'a Core, Option<Shard>);
+
+impl Allowances {
+    pub fn new(shards: Shards) -> Self {
+        Self {
+            writes: Admission::new(|_| 1),
+            reads: shards.all().map(|_| Default::default()).collect(),
+            reading: AtomicUsize::new(0),
+            limited_at: Mutex::default(),
+        }
+    }
+}
+
+impl Drop for ReadPermit<'_> {
+    fn drop(&mut self) {
+        self.reading.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Group<'_> {
+    fn service(&self) -> Service {
+        self.1.map_or(Service::Writes, |_| Service::Reads)
+    }
+
+    /// Each with whether it has been working. There is no need for any while no server sets a limit.
+    fn servers(&self) -> Vec<(Arc<Remote>, bool)> {
+        let Self(core, shard) = *self;
+        if core.allowances.limited_at.lock().is_none_or(|at| at.elapsed() >= ALLOWANCE_LIFE) {
+            return Vec::new();
+        }
+        let Some(shard) = shard else { return core.proxies.all() };
+        core.keepers_of(shard)
+            .all()
+            .iter()
+            .map(|keeper| (keeper.clone(), !keeper.standing.is_blamed()))
+            .collect()
+    }
+}
+
+impl Servers for Group<'_> {
+    fn limit(&self) -> Limit {
+        let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);
+        let limit = combine(Instant::now(), &Vec::from_iter(self.servers().into_iter().map(grant)));
+        let free = READS_MAX.saturating_sub(self.0.allowances.reading.load(Relaxed)).max(SHARD_READS_MIN);
+        self.1.map_or(limit, |_| Limit { window: limit.window.min(free as f64), ..limit })
+    }
+
+    fn refresh(&self) {
+        for (server, _) in self.servers() {
+            if server.grant(self.service()).take_refresh(Instant::now()) {
+                self.0.transport.send(&server.contact(), Message::WantAllowance(self.1));
+            }
+        }
+    }
+}
+
+impl Core {
+    /// A request that is admitted here, and at its first read, is never refused by this client afterwards.
+    pub async fn admit_write(&self, broker: PeerKey) -> Result<Permit<'_, PeerKey>, Error> {
+        self.allowances.writes.enter(broker, self.draw(), Group(self, None)).await
+    }
+
+    pub async fn admit_read(&self, folder: &Hash, kind: ReadKind) -> Result<ReadPermit<'_>, Error> {
+        let (shard, Allowances { reads, reading, .. }) = (self.shard(folder), &self.allowances);
+        let admission =
+            reads[usize::from(shard.0)].get_or_init(|| Admission::new(|kind| *kind as u32).into());
+        let _permit = admission.enter(kind, self.draw(), Group(self, Some(shard))).await?;
+        reading.fetch_add(1, Relaxed);
+        Ok(ReadPermit { _permit, reading })
+    }
+
+    pub fn hear_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {
+        from.grant(service).hear(Instant::now(), allowance);
+        if allowance != Allowance::Unlimited {
+            *self.allowances.limited_at.lock() = Some(Instant::now());
+        }
+        if service == Service::Writes {
+            self.allowances.writes.set_limit(Group(self, None).limit());
+        }
+    }
+}

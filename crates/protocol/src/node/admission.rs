@@ -1,0 +1,61 @@
+//! A member's [`Gate`]: what its clients' work waits for, and the allowances that go with its answers.
+
+use std::time::Duration;
+
+use crate::gate::Gate;
+use crate::runtime::{Context, Effect, Origin, Tick, ms};
+use crate::seat::{Host, Seat};
+use crate::wire::{Message, Service};
+
+/// Even an idle log has a block more often than this.
+const BLOCK_GAP_MAX: Duration = ms(1600);
+
+#[derive(Default)]
+pub struct Admission {
+    gate: Gate,
+    /// When the log last moved, and when it last did so after a stall.
+    moved_at: Tick,
+    resumed_at: Tick,
+}
+
+impl Admission {
+    /// Call this before `message` is handled.
+    pub fn hear(&mut self, cx: &mut Context<impl Host>, seat: &Seat, origin: &Origin, message: &Message) {
+        let submitted = match message {
+            Message::Submit { transactions, .. } => &transactions[..],
+            Message::Ask { .. } | Message::WantAllowance(_) => &[],
+            _ => return,
+        };
+        let (now, link, mut allowance) = (cx.now.tick, origin.link(), None);
+        if cx.chain.is_member(&cx.me.key) && !cx.chain.is_member(&link) {
+            // Work waits for a leader only as blocks pass it by, so a stall does not age it.
+            let age = |queued: Tick| self.moved_at.since(queued.max(self.resumed_at));
+            let transaction = submitted.last().map(|last| &last.transaction);
+            let wait = origin.waited(now) + seat.expected_wait(now, &origin.caller, transaction, age);
+            allowance = self.gate.hear(now, &origin.caller, submitted.len(), wait);
+        }
+        if matches!(message, Message::WantAllowance(_)) {
+            allowance = Some(self.gate.when_asked(now, &link));
+        }
+        allowance.into_iter().for_each(|it| cx.out.send(link, Message::Allowance(Service::Writes, it)));
+    }
+
+    /// Adds allowances to the answers among the effects from the `first` on.
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, first: usize) {
+        let (now, moved_at) = (cx.now.tick, cx.chain.moved_at);
+        if moved_at != self.moved_at && !cx.chain.is_member(&cx.me.key) {
+            self.gate = Gate::default();
+        }
+        if moved_at.since(std::mem::replace(&mut self.moved_at, moved_at)) > BLOCK_GAP_MAX {
+            self.resumed_at = moved_at;
+        }
+        self.gate.set_stall(now.since(moved_at + BLOCK_GAP_MAX));
+        let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
+            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {
+                Some((to[0], self.gate.with_answer(now, &to[0])?))
+            }
+            _ => None,
+        }));
+        allowances.into_iter().for_each(|(to, it)| cx.out.send(to, Message::Allowance(Service::Writes, it)));
+    }
+}
