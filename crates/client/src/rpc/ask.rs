@@ -193,6 +193,11 @@ impl Survey {
         self.troubles.push((remote, trouble));
     }
 
+    fn are_all_busy(&self) -> bool {
+        self.waiting.is_empty()
+            && self.troubles.iter().all(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::Busy))
+    }
+
     /// Whether most say that the client's key is not enrolled. A few could be lying.
     fn is_shut_out(&self, peers: &Order) -> bool {
         let refusals =

@@ -141,7 +141,7 @@ impl Chase<'_> {
 
     /// How long the next copy gets to bring a receipt.
     fn timeout(&self) -> Duration {
-        let usual = self.core.receipt_time.limit().max(RESEND_MIN);
+        let usual = self.core.receipt_time.lock().timeout().max(RESEND_MIN);
         usual.mul_f64(1.5f64.powi(self.timeouts.min(8))).min(RESEND_MAX)
     }
 
