@@ -12,6 +12,9 @@ use tokio::time::Instant;
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(700);
 /// No operation waits longer, whatever the servers say or fail to say.
 const WAIT_MAX: Duration = Duration::from_secs(7);
+/// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
+const STALL_HOLDS: Duration = Duration::from_secs(2);
+const STALL_SHEDS: Duration = Duration::from_secs(6);
 /// Bounds the operations that run, and likewise those that wait.
 const OPERATIONS_MAX: usize = 1 << 16;
 
@@ -25,6 +28,11 @@ pub struct Limit {
 
 impl Limit {
     pub const NONE: Self = Self { window: OPERATIONS_MAX as f64, sheds: false };
+
+    /// The limit once the log has been `stalled` for that long. Servers that are down or out of reach cannot set one.
+    pub fn of_stall(stalled: Duration) -> Option<Self> {
+        (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > STALL_SHEDS })
+    }
 }
 
 /// Where an operation waits.

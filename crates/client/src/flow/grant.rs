@@ -50,7 +50,7 @@ impl Grant {
     /// Says whether the server should be asked for its allowance, and takes it that the server then is.
     pub fn take_refresh(&mut self, now: Instant) -> bool {
         let last = self.asked_at.max(self.heard.map(|(_, at)| at));
-        let is_due = self.window(now).is_some() && last.is_some_and(|at| now - at >= REFRESH);
+        let is_due = last.is_none_or(|at| now - at >= REFRESH);
         self.asked_at = if is_due { Some(now) } else { self.asked_at };
         is_due
     }

@@ -13,7 +13,7 @@ use crate::Error;
 use crate::client::Core;
 use crate::flow::admission::{Admission, Permit, Servers};
 use crate::flow::controller::Limit;
-use crate::flow::grant::combine;
+use crate::flow::grant::{Grant, combine};
 use crate::rpc::remote::Remote;
 
 /// No server sees a queue on the client's own cores, so first reads have a bound too. A shard may have as many as are still
@@ -68,6 +68,16 @@ impl Group<'_> {
         self.1.map_or(Service::Writes, |_| Service::Reads)
     }
 
+    /// Asks for the allowances that are `wanted`, unless they are recent.
+    fn ask(&self, wanted: fn(&Grant) -> bool) {
+        for (server, _) in self.servers() {
+            let is_due = |grant: &mut Grant| wanted(grant) && grant.take_refresh(Instant::now());
+            if is_due(&mut server.grant(self.service())) {
+                self.0.transport.send(&server.contact(), Message::WantAllowance(self.1));
+            }
+        }
+    }
+
     /// Each with whether it has been working. There is no need for any while no server sets a limit.
     fn servers(&self) -> Vec<(Arc<Remote>, bool)> {
         let Self(core, shard) = *self;
@@ -85,6 +95,11 @@ impl Group<'_> {
 
 impl Servers for Group<'_> {
     fn limit(&self) -> Limit {
+        if self.1.is_none()
+            && let Some(limit) = Limit::of_stall(self.0.stalled_for())
+        {
+            return limit;
+        }
         let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);
         let limit = combine(Instant::now(), &Vec::from_iter(self.servers().into_iter().map(grant)));
         let free = READS_MAX.saturating_sub(self.0.allowances.reading.load(Relaxed)).max(SHARD_READS_MIN);
@@ -92,11 +107,7 @@ impl Servers for Group<'_> {
     }
 
     fn refresh(&self) {
-        for (server, _) in self.servers() {
-            if server.grant(self.service()).take_refresh(Instant::now()) {
-                self.0.transport.send(&server.contact(), Message::WantAllowance(self.1));
-            }
-        }
+        self.ask(|grant| grant.window(Instant::now()).is_some());
     }
 }
 
@@ -115,13 +126,24 @@ impl Core {
         Ok(ReadPermit { _permit, reading })
     }
 
+    /// Starts the requests that a change of allowances, or the end of a stall, has made room for.
+    pub fn review_writes(&self) {
+        self.allowances.writes.set_limit(Group(self, None).limit());
+    }
+
     pub fn hear_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {
+        let is_new_limit =
+            from.grant(service).window(Instant::now()).is_none() && allowance.window().is_some();
         from.grant(service).hear(Instant::now(), allowance);
         if allowance != Allowance::Unlimited {
             *self.allowances.limited_at.lock() = Some(Instant::now());
         }
         if service == Service::Writes {
-            self.allowances.writes.set_limit(Group(self, None).limit());
+            self.review_writes();
+            // A proxy that has had no work of ours does not know to tell us.
+            if is_new_limit {
+                Group(self, None).ask(|_| true);
+            }
         }
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofs::PeerKey;
 use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::SignedTransaction;
+use proofs::{Height, PeerKey};
 use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Question, Service, Submission};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -33,7 +33,8 @@ pub struct Outbox {
     filled: Notify,
     /// When the newest transaction to have got a receipt was sent.
     overtaker: Mutex<Option<Instant>>,
-    tip_doubted_at: Mutex<Option<Instant>>,
+    /// The height that was last doubted, and when that was first and last done.
+    doubted: Mutex<Option<(Height, Instant, Instant)>>,
 }
 
 struct Parcel {
@@ -61,12 +62,22 @@ impl Core {
 
     /// Asks whether the log has moved on. However many transactions wait, that is done less often as the tip ages.
     pub fn doubt_tip(&self) {
-        let gap = (self.age(&self.tip()) / 2).clamp(RESEND_MIN, RESEND_MAX);
-        let last = &mut *self.outbox.tip_doubted_at.lock();
-        if last.is_none_or(|last| last.elapsed() >= gap) {
-            *last = Some(Instant::now());
+        let (tip, now) = (self.tip(), Instant::now());
+        let (gap, doubted) = (self.age(&tip).clamp(RESEND_MIN, RESEND_MAX), &mut *self.outbox.doubted.lock());
+        if doubted.is_none_or(|(.., last)| now - last >= gap) {
+            let ongoing =
+                doubted.filter(|(height, _, last)| *height == tip.height && now - *last < 2 * RESEND_MAX);
+            *doubted = Some((tip.height, ongoing.map_or(now, |(_, first, _)| first), now));
             self.tip_doubted.notify_one();
         }
+    }
+
+    /// For how long transactions have been overdue with no new block.
+    pub fn stalled_for(&self) -> Duration {
+        let doubted = *self.outbox.doubted.lock();
+        let ongoing =
+            doubted.filter(|(height, _, last)| last.elapsed() < 2 * RESEND_MAX && *height == self.height());
+        ongoing.map_or(Duration::ZERO, |(_, first, _)| first.elapsed())
     }
 
     pub fn tend_proxies(&self) {
@@ -146,6 +157,7 @@ impl Core {
                     }
                 }
             }
+            self.review_writes();
             drop(permit);
         });
     }

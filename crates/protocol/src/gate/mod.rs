@@ -13,26 +13,33 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
 
-use proofs::caller::{Caller, Class};
+use proofs::caller::{Class, Payer};
 use proofs::{BrokerId, PeerKey};
 
 use crate::runtime::{Tick, ms};
 use crate::wire::{Allowance, Window};
 
 /// The wait that windows are steered to, in seconds.
-const TARGET_WAIT: f64 = 0.2;
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static K: std::sync::LazyLock<f64> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
+        *K
+    }};
+}
+const TARGET__WAIT: f64 = 0.2;
 const REVIEW_GAP: Duration = ms(200);
 /// How long a measured wait is taken to hold.
 const SAMPLE_LIFE: Duration = ms(1500);
 /// A backlog that lasts this long is no burst.
 const BURST: Duration = ms(1200);
-/// A limit is lifted once waits have been short for this long, by when its window has grown eightfold.
-const CALM: Duration = ms(3000);
-/// Each second of a stall explains this many of backlog.
+/// A limit is lifted once waits have been short for this long. Its window grows meanwhile.
+const CALM: Duration = ms(8000);
+/// Even an idle log has a block more often than this.
+pub const STALL: Duration = ms(1600);
+/// Each further second of a stall explains this many of backlog.
 const STALL_DRAINS_IN: u32 = 10;
 const DRAIN_MAX: Duration = ms(15_000);
-/// Beyond this, a stall would leave more work than can be cleared soon after it.
-const STALL_MAX: Duration = ms(4500);
 /// Rates are averaged over about this many seconds.
 const RATE_SPAN: f64 = 4.0;
 /// A link's own window is only for links that bring much of the load.
@@ -49,10 +56,25 @@ pub struct Gate {
     links: BTreeMap<PeerKey, Link>,
     /// The limit on each broker, while most brokers' work waits.
     common: Option<Throttle>,
+    pressure: Pressure,
+    /// Whether that has risen since the last announcement.
+    has_tightened: bool,
     reviewed_at: Tick,
+    /// Whether the next block is late, and by how much it is later than [`STALL`].
+    is_overdue: bool,
     stall: Duration,
     /// Until when the last stall explains a backlog.
     excused_until: Tick,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum Pressure {
+    #[default]
+    None,
+    /// A block is overdue or most brokers' work waits, so no link may bring much more than it has been bringing.
+    Backlog,
+    /// That has lasted, so each broker gets the same window.
+    Overload,
 }
 
 #[derive(Default)]
@@ -67,8 +89,10 @@ struct Link {
     /// Their last mean.
     wait: f64,
     own: Option<Throttle>,
-    /// Its part of its broker's window, if its own work has waited since the common limit was set.
-    part_of_common: Option<f64>,
+    /// Whether its own work has waited since the common limit was set, if it has been heard from since.
+    has_waited: Option<bool>,
+    /// How many other links divide its broker's window.
+    siblings: u32,
     told: (Allowance, Tick),
 }
 
@@ -105,42 +129,51 @@ fn median(mut values: Vec<f64>) -> Option<f64> {
 }
 
 impl Throttle {
+    fn new(now: Tick, window: f64) -> Self {
+        Self { window, calm: Duration::ZERO, sheds_at: Some(now + ms(knob!("BURST", 1200.0) as u64)) }
+    }
+
+    fn sheds(&self) -> bool {
+        self.sheds_at.is_none()
+    }
+
     /// What becomes of `throttle` after an interval in which work came at `rate` and waited for `wait`.
     fn steer(throttle: Option<Self>, interval: Interval, rate: f64, wait: f64, least: f64) -> Option<Self> {
-        let is_late = wait > TARGET_WAIT;
+        let is_late = wait > knob!("TW", 0.2);
         let Some(Self { window, calm, sheds_at }) = throttle else {
             // An operation takes about a second.
-            let (window, sheds_at) = (rate.max(least), Some(interval.end + BURST));
-            return is_late.then_some(Self { window, calm: Duration::ZERO, sheds_at });
+            return is_late.then(|| Self::new(interval.end, (rate * knob!("INIT", 1.0)).max(least)));
         };
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
         if is_late {
             // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-            let floor = (rate * TARGET_WAIT).max(least).min(window);
-            let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
+            let floor = (rate * knob!("FLOOR", 0.2)).max(least).min(window);
+            let halvings = ((wait / knob!("TW", 0.2)).log2() / 2.0).min(1.0) * seconds * knob!("DOWN", 1.0);
             let sheds_at = sheds_at.filter(|at| interval.end < *at || interval.is_excused);
             Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
         } else if interval.is_stalled {
             throttle
         } else {
+            // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
+            let growth = rate * knob!("UP", 0.25) + window.min(knob!("ACC", 0.25)) * knob!("MUL", 0.5);
+            let window = window + (1.0 - wait / knob!("TW", 0.2)) * growth * seconds;
             let calm = calm + interval.length;
-            let doublings = (1.0 - wait / TARGET_WAIT) * (0.25 + calm.as_secs_f64() / 2.0) * seconds;
-            // A wait that is near the target shows that the window is still needed.
-            let calm = if wait > TARGET_WAIT / 2.0 { Duration::ZERO } else { calm };
-            (calm < CALM).then_some(Self { window: window * doublings.exp2(), calm, sheds_at })
+            let is_slack = calm >= CALM / 3 && window >= rate * knob!("SLACK", 4.0);
+            (!is_slack && calm < ms(knob!("CALM", 8000.0) as u64)).then_some(Self { window, calm, sheds_at })
         }
     }
 }
 
 impl Gate {
-    /// Says for how much longer than is usual the log has had no block. Waits that are given to [`Self::hear`] must
-    /// leave out the time that work has spent waiting for a stalled log.
-    pub fn set_stall(&mut self, stall: Duration) {
-        self.stall = stall;
+    /// Says how long it is since the log's last block, and how long a block usually takes. Waits that are given to
+    /// [`Self::hear`] must leave out the time that work has spent waiting for a stalled log.
+    pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
+        self.is_overdue = silence > (usual * 5 / 2).max(ms(knob!("OVERDUE", 600.0) as u64));
+        self.stall = silence.saturating_sub(STALL);
     }
 
-    /// `caller` has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
-    /// its allowance, if that is of another kind than the caller was last told.
+    /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
+    /// its allowance, if that is of another kind than the link was last told.
     pub fn hear(
         &mut self,
         now: Tick,
@@ -149,7 +182,7 @@ impl Gate {
         wait: Duration,
     ) -> Option<Allowance> {
         // Members carry others' work, and a root key may be ending a flood.
-        let links_max = match caller.class() {
+        let links_max = match class {
             Class::Member | Class::Root => return None,
             Class::Enrolled => LINKS_MAX,
             Class::Provisional | Class::Stranger => LINKS_MAX / 4,
@@ -157,14 +190,14 @@ impl Gate {
         if now.since(self.reviewed_at) >= REVIEW_GAP {
             self.review(now);
         }
-        if self.links.len() >= links_max && !self.links.contains_key(&caller.link()) {
+        if self.links.len() >= links_max && !self.links.contains_key(&key) {
             return None;
         }
-        let link = self.links.entry(caller.link()).or_default();
-        (link.broker, link.heard_at) = (caller.broker().filter(|_| caller.class() == Class::Enrolled), now);
+        let link = self.links.entry(key).or_default();
+        (link.broker, link.heard_at) = (broker.filter(|_| class == Class::Enrolled), now);
         link.rate += operations as f64 / RATE_SPAN;
         link.waits = (link.waits.0 + wait.as_secs_f64(), link.waits.1 + 1);
-        self.tell(now, &caller.link(), |_, _| false)
+        self.tell(now, &key, |_, _| false)
     }
 
     /// The allowance that goes with an answer to `link`, unless the link knows it well enough.
@@ -179,6 +212,15 @@ impl Gate {
         self.tell(now, link, |_, _| true).unwrap_or_default()
     }
 
+    /// The allowances to send unasked. Most links bring work too seldom to learn of an overload in time from answers.
+    pub fn announce(&mut self, now: Tick) -> Vec<(PeerKey, Allowance)> {
+        if !std::mem::take(&mut self.has_tightened) {
+            return Vec::new();
+        }
+        let links = Vec::from_iter(self.links.keys().copied());
+        links.into_iter().filter_map(|link| Some((link, self.tell(now, &link, |_, _| false)?))).collect()
+    }
+
     fn tell(
         &mut self,
         now: Tick,
@@ -186,11 +228,7 @@ impl Gate {
         is_due: impl Fn(Allowance, Tick) -> bool,
     ) -> Option<Allowance> {
         let link = self.links.get_mut(link)?;
-        let allowance = if self.stall > STALL_MAX {
-            Allowance::Shedding(Window::of(1.0))
-        } else {
-            link.allowance(self.common)
-        };
+        let allowance = link.allowance(self.common);
         (discriminant(&allowance) != discriminant(&link.told.0) || is_due(allowance, link.told.1)).then(
             || {
                 link.told = (allowance, now);
@@ -205,13 +243,14 @@ impl Gate {
         self.excused_until = self.excused_until.max(now + (STALL_DRAINS_IN * self.stall).min(DRAIN_MAX));
         // Work that waits during a stall waits for this peer, which may well be the stall's cause.
         let is_excused = !is_stalled && now < self.excused_until;
-        let interval = Interval { end: now, length, is_stalled, is_excused };
+        let interval = Interval { end: now, length, is_stalled: self.is_overdue, is_excused };
         let (fading, mut brokers) = ((-length.as_secs_f64() / RATE_SPAN).exp(), BTreeMap::<_, Tally>::new());
         self.links.retain(|_, link| now.since(link.heard_at) < ALLOWANCE_LIFE);
         for link in self.links.values_mut() {
             link.rate *= fading;
             let wait = link.take_wait(now);
-            link.own = Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), LINK_WINDOW_MIN);
+            link.own =
+                Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), knob!("LMIN", 2.0));
             if link.is_active() {
                 let tally = brokers.entry(link.broker).or_default();
                 (tally.links, tally.rate) = (tally.links + 1, tally.rate + link.rate);
@@ -222,11 +261,41 @@ impl Gate {
             Vec::from_iter(brokers.values_mut().filter_map(|it| median(std::mem::take(&mut it.waits))));
         let wait = Some(waits).filter(|waits| waits.len() >= BROKERS_MIN).and_then(median).unwrap_or(0.0);
         let rate = brokers.values().map(|tally| tally.rate).sum::<f64>() / brokers.len().max(1) as f64;
+
         self.common = Throttle::steer(self.common, interval, rate, wait, BROKER_WINDOW_MIN);
+        let pressure = match self.common {
+            Some(common) if common.sheds() => Pressure::Overload,
+            _ if self.is_overdue || wait > knob!("TW", 0.2) => Pressure::Backlog,
+            _ => Pressure::None,
+        };
+        self.has_tightened |= std::mem::replace(&mut self.pressure, pressure) < pressure;
+        if knob!("DBG", 0.0) > 0.0 {
+            eprintln!(
+                "G {:p} t={} n={} rate={rate:.2} wait={wait:.2} w={:.2?} shed={:?} own={} stall={:?}",
+                self,
+                now.0.as_millis(),
+                brokers.len(),
+                self.common.map(|c| c.window),
+                self.common.map(|c| c.sheds_at.is_none()),
+                self.links.values().filter(|l| l.own.is_some()).count(),
+                self.stall
+            );
+        }
         for link in self.links.values_mut() {
-            let has_waited = link.part_of_common.is_some() || link.wait > TARGET_WAIT / 2.0;
-            let part = || 1.0 / f64::from(brokers.get(&link.broker).map_or(1, |tally| tally.links));
-            link.part_of_common = (has_waited && self.common.is_some()).then(part);
+            if self.common.is_none() {
+                link.has_waited = None;
+            } else if link.wait > knob!("TW", 0.2) / 2.0 {
+                link.has_waited = Some(true);
+            } else if wait > knob!("TW", 0.2) && now.since(link.heard_at) <= length {
+                link.has_waited.get_or_insert(false);
+            }
+            if pressure == Pressure::Backlog && (self.is_overdue || link.has_waited != Some(false)) {
+                link.own.get_or_insert(Throttle::new(
+                    now,
+                    (link.rate * knob!("HOLD", 3.0)).max(knob!("LMIN", 2.0)),
+                ));
+            }
+            link.siblings = brokers.get(&link.broker).map_or(0, |tally| tally.links - 1);
         }
     }
 }
@@ -249,13 +318,12 @@ impl Link {
     }
 
     fn allowance(&self, common: Option<Throttle>) -> Allowance {
-        let part = |(all, part): (Throttle, f64)| Throttle { window: all.window * part, ..all };
-        let limits = [self.own, common.zip(self.part_of_common).map(part)].into_iter().flatten();
+        let part = |all: Throttle| Throttle { window: all.window / f64::from(1 + self.siblings), ..all };
+        let common = common.filter(|all| all.sheds() && self.has_waited != Some(false)).map(part);
+        let limits = [self.own, common].into_iter().flatten();
         match limits.clone().map(|limit| limit.window).reduce(f64::min) {
             None => Allowance::Unlimited,
-            Some(window) if limits.clone().any(|it| it.sheds_at.is_none()) => {
-                Allowance::Shedding(Window::of(window))
-            }
+            Some(window) if limits.clone().any(|it| it.sheds()) => Allowance::Shedding(Window::of(window)),
             Some(window) => Allowance::Paced(Window::of(window.max(1.0))),
         }
     }

@@ -1,1 +1,91 @@
+use super::*;
 
+const LATE: Duration = ms(1000);
+
+/// A link's number, its broker's, and how long its work waits.
+type Heard = (u8, u32, Duration);
+
+#[derive(Default)]
+struct Run {
+    gate: Gate,
+    now: Tick,
+}
+
+impl Run {
+    /// Each link brings ten operations a second. Returns their allowances afterwards.
+    fn spend(&mut self, time: Duration, links: &[Heard]) -> Vec<Allowance> {
+        for _ in 0..time.as_millis() / 100 {
+            self.now = self.now + ms(100);
+            for &(link, broker, wait) in links {
+                let link = PeerKey([link; 32]);
+                self.gate.hear(self.now, (link, (Class::Enrolled, Some(BrokerId(broker)), link)), 1, wait);
+            }
+        }
+        links.iter().map(|(link, ..)| self.gate.when_asked(self.now, &PeerKey([*link; 32]))).collect()
+    }
+}
+
+fn brokers(count: u8, wait: Duration) -> Vec<Heard> {
+    (0..count).map(|number| (number, number.into(), wait)).collect()
+}
+
+#[test]
+fn a_backlog_is_paced_and_then_shed_and_the_limit_is_lifted_after_it() {
+    let mut run = Run::default();
+    assert_eq!(run.spend(ms(10_000), &brokers(5, ms(50)))[0], Allowance::Unlimited);
+    let paced = run.spend(ms(600), &brokers(5, LATE))[0];
+    let shed = run.spend(ms(2000), &brokers(5, LATE))[0];
+    assert!(
+        matches!((paced, shed), (Allowance::Paced(_), Allowance::Shedding(_)))
+            && shed.window() < paced.window()
+    );
+    assert!(run.spend(ms(2000), &brokers(5, ms(0)))[0].window() > shed.window());
+    assert_eq!(run.spend(CALM, &brokers(5, ms(0)))[0], Allowance::Unlimited);
+}
+
+#[test]
+fn a_link_whose_work_does_not_wait_is_limited_neither_for_most_brokers_nor_for_its_own() {
+    let links = [brokers(9, LATE), vec![(100, 100, ms(0)), (101, 0, ms(0))]].concat();
+    let allowances = Run::default().spend(ms(10_000), &links);
+    assert!(allowances[..9].iter().all(|each| matches!(each, Allowance::Shedding(_))));
+    assert_eq!(allowances[9..], [Allowance::Unlimited; 2]);
+}
+
+#[test]
+fn a_brokers_links_divide_its_window() {
+    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..14).map(|link| (link, 4, LATE))));
+    let windows = Vec::from_iter(Run::default().spend(ms(10_000), &links).iter().flat_map(|it| it.window()));
+    assert!(
+        windows[4..].iter().sum::<f64>() <= 3.0 * windows[0] && windows[4] < windows[0] / 3.0,
+        "{windows:?}"
+    );
+}
+
+#[test]
+fn a_link_that_is_idle_is_told_of_an_overload_and_not_of_one_brokers_flood() {
+    for (late, is_told) in [(1, false), (5, true)] {
+        let mut run = Run::default();
+        run.spend(ms(100), &[(100, 100, ms(0))]);
+        run.spend(ms(3000), &brokers(late, LATE));
+        let told = Vec::from_iter(run.gate.announce(run.now).into_iter().map(|(link, _)| link));
+        assert_eq!(told, Vec::from_iter(is_told.then_some(PeerKey([100; 32]))));
+    }
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
+    let mut run = Run::default();
+    run.gate.set_silence(STALL + ms(1000), ms(200));
+    run.spend(ms(300), &brokers(5, ms(0)));
+    run.gate.set_silence(ms(0), ms(200));
+    assert!(matches!(run.spend(ms(9000), &brokers(5, LATE))[0], Allowance::Paced(_)));
+    assert!(matches!(run.spend(ms(2000), &brokers(5, LATE))[0], Allowance::Shedding(_)));
+}
+
+#[test]
+fn root_keys_and_members_are_never_limited() {
+    let (mut gate, link) = (Gate::default(), PeerKey([0; 32]));
+    for (tenth, class) in (0..100).zip([Class::Root, Class::Member].into_iter().cycle()) {
+        assert_eq!(gate.hear(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, LATE), None);
+    }
+}

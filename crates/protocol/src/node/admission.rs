@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use crate::gate::Gate;
+use crate::gate::{Gate, STALL};
 use crate::runtime::{Context, Effect, Origin, Tick, ms};
 use crate::seat::{Host, Seat};
 use crate::wire::{Message, Service};
-
-/// Even an idle log has a block more often than this.
-const BLOCK_GAP_MAX: Duration = ms(1600);
 
 #[derive(Default)]
 pub struct Admission {
@@ -16,6 +13,7 @@ pub struct Admission {
     /// When the log last moved, and when it last did so after a stall.
     moved_at: Tick,
     resumed_at: Tick,
+    usual_gap: Duration,
 }
 
 impl Admission {
@@ -32,7 +30,7 @@ impl Admission {
             let age = |queued: Tick| self.moved_at.since(queued.max(self.resumed_at));
             let transaction = submitted.last().map(|last| &last.transaction);
             let wait = origin.waited(now) + seat.expected_wait(now, &origin.caller, transaction, age);
-            allowance = self.gate.hear(now, &origin.caller, submitted.len(), wait);
+            allowance = self.gate.hear(now, (link, origin.caller.payer()), submitted.len(), wait);
         }
         if matches!(message, Message::WantAllowance(_)) {
             allowance = Some(self.gate.when_asked(now, &link));
@@ -43,19 +41,28 @@ impl Admission {
     /// Adds allowances to the answers among the effects from the `first` on.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, first: usize) {
         let (now, moved_at) = (cx.now.tick, cx.chain.moved_at);
-        if moved_at != self.moved_at && !cx.chain.is_member(&cx.me.key) {
-            self.gate = Gate::default();
-        }
-        if moved_at.since(std::mem::replace(&mut self.moved_at, moved_at)) > BLOCK_GAP_MAX {
-            self.resumed_at = moved_at;
-        }
-        self.gate.set_stall(now.since(moved_at + BLOCK_GAP_MAX));
-        let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
-            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {
-                Some((to[0], self.gate.with_answer(now, &to[0])?))
+        if moved_at != self.moved_at {
+            let gap = moved_at.since(std::mem::replace(&mut self.moved_at, moved_at));
+            self.usual_gap = (self.usual_gap * 15 + gap.min(2 * STALL)) / 16;
+            self.resumed_at = if gap > STALL { moved_at } else { self.resumed_at };
+            if !cx.chain.is_member(&cx.me.key) {
+                self.gate = Gate::default();
             }
-            _ => None,
-        }));
+        }
+        // An idle log is slow on purpose.
+        self.gate.set_silence(
+            now.since(moved_at),
+            if cx.chain.tip().quiet > 0 { STALL / 2 } else { self.usual_gap },
+        );
+        let mut allowances =
+            Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
+                Effect::Send(
+                    to,
+                    Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_),
+                ) => Some((to[0], self.gate.with_answer(now, &to[0])?)),
+                _ => None,
+            }));
+        allowances.extend(self.gate.announce(now));
         allowances.into_iter().for_each(|(to, it)| cx.out.send(to, Message::Allowance(Service::Writes, it)));
     }
 }

@@ -77,7 +77,9 @@ pub struct Usage {
     pub sent: BTreeMap<&'static str, u64>,
     pub received: BTreeMap<&'static str, u64>,
     pub core_us: u64,
+    /// What it has had from clients.
     pub client_messages: u64,
+    pub client_bytes: u64,
 }
 
 /// One copy of a message.
@@ -273,7 +275,10 @@ impl Machines {
     fn put_in_inbox(&mut self, packet: Packet) {
         let (from, to, price) = (packet.from.0, packet.to.0, packet.price);
         *self.usage[to].received.entry(price.purpose).or_default() += price.bytes;
-        self.usage[to].client_messages += u64::from(self.machine(from).is_none());
+        if self.machine(from).is_none() {
+            self.usage[to].client_messages += 1;
+            self.usage[to].client_bytes += price.bytes;
+        }
         let queue =
             if Lane::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
         let (rank, event) = (rank(&packet.message), self.read(packet));

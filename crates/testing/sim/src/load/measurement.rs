@@ -66,6 +66,10 @@ impl Measurement {
         self.members.iter().chain(&self.outsiders).map(|peer| peer.client_messages).sum()
     }
 
+    pub fn client_bytes(&self) -> u64 {
+        self.members.iter().chain(&self.outsiders).map(|peer| peer.client_bytes).sum()
+    }
+
     fn due(&self) -> usize {
         self.waits_ms.len() + self.refused + self.failed
     }
@@ -82,7 +86,7 @@ impl fmt::Display for Measurement {
             f,
             "offered {}/s: goodput {}/s, p50 {p50}, p99 {p99}, {refused:.1}% refused, {failed:.1}% failed, \
              {} blocks, {} rounds skipped, cores {:.0}% busy, {} bytes a commit, {} refused late, {} under way, \
-             {} messages from clients",
+             {} kB in {} messages from clients",
             self.rate,
             self.goodput(),
             self.blocks,
@@ -91,6 +95,7 @@ impl fmt::Display for Measurement {
             self.bytes_per_commit(),
             self.refused_late,
             self.under_way,
+            self.client_bytes() / 1000,
             self.client_messages()
         )?;
         if !f.alternate() {

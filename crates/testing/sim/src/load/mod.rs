@@ -29,7 +29,7 @@ use crate::{Character, Plan, Scheme, story};
 
 /// Peers start, and clients find them.
 const START: Duration = Duration::from_secs(5);
-/// How long a client goes on trying.
+/// How long a client goes on trying, besides any stall.
 const PATIENCE: Duration = Duration::from_secs(10);
 const DOORS: u32 = 3000;
 
@@ -139,8 +139,9 @@ impl Load {
     }
 
     async fn offer(&self, sim: &Sim) -> Vec<Measurement> {
+        let patience = PATIENCE + Duration::from_secs(self.seconds * self.stall_at.len() as u64);
         let clients =
-            Vec::from_iter((0..self.clients).map(|nth| Office::open(sim, nth, Rc::default(), PATIENCE)));
+            Vec::from_iter((0..self.clients).map(|nth| Office::open(sim, nth, Rc::default(), patience)));
         let honest = (0..sim.plan.peers.len()).filter(|peer| !sim.plan.peers[*peer].is_faulty);
         let mut offices = Vec::from_iter(honest.map(|peer| {
             let (client, key) = (peer % clients.len(), sim.plan.secrets(peer).0);
