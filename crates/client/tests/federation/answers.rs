@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};
 
-fn turn_back(federation: FederationId, submit: &Message, why: TurnedBack) -> Option<Message> {
+pub fn turn_back(federation: FederationId, submit: &Message, why: TurnedBack) -> Option<Message> {
     let Message::Submit { transactions, .. } = submit else { return None };
     Some(Message::TurnedBack(List::first_of(
         transactions.iter().map(|each| (each.transaction.id(federation), why)),
@@ -151,27 +151,6 @@ async fn what_no_batcher_takes_is_undecided_until_its_window_closes() {
     assert!(matches!(client.look_up(ticket).await, Ok(Fate::Undecided)));
     federation.reach(ticket.last_height()).await;
     assert!(matches!(client.look_up(ticket).await, Ok(Fate::NeverIncluded)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_strangers_crowd_them() {
-    let federation = Federation::start().await;
-    let id = federation.genesis.id();
-    for (why, is_any_refused) in
-        [(TurnedBack::Busy { retry_after_ms: 250 }, true), (TurnedBack::Crowded, false)]
-    {
-        let ((broker, wire), until) = (federation.broker(0), Instant::now() + Duration::from_secs(6));
-        wire.tamper(move |_, message| {
-            vec![turn_back(id, &message, why).filter(|_| Instant::now() < until).unwrap_or(message)]
-        });
-        let book = async |number: u32| {
-            sleep(Duration::from_millis(20) * number).await;
-            broker.request().book(&booking(&[&format!("dock/{is_any_refused}/{number}")], "L1")).await.err()
-        };
-        let errors = Vec::from_iter(join_all((0..100).map(book)).await.into_iter().flatten());
-        assert!(errors.iter().all(|error| matches!(error, Error::Overloaded { .. })), "{errors:?}");
-        assert_eq!(!errors.is_empty(), is_any_refused, "{why:?}");
-    }
 }
 
 #[tokio::test(start_paused = true)]

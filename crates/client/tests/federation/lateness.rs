@@ -1,4 +1,4 @@
-//! Late answers make a client read and resend less. That must not leave it with liars, the dead or a lost transaction.
+//! Late answers are no overload, and must not leave a client with liars, the dead or a lost transaction.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -165,7 +165,6 @@ async fn a_client_whose_route_has_just_grown_longer_is_refused_no_read_of_a_ligh
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reads were refused")]
 async fn a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_light_load() {
     let (client, delays) = client_of_slow_keepers(&Federation::start().await, Duration::ZERO).await;
     *delays.lock() = [3 * SECOND; 4];
@@ -178,7 +177,6 @@ async fn a_client_whose_route_is_longer_after_a_stall_is_refused_no_read_of_a_li
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reads were refused")]
 async fn a_far_client_is_refused_none_of_twenty_reads_a_second() {
     let (client, _) = client_of_slow_keepers(&Federation::start().await, SECOND * 55 / 100).await;
     let (failed, _) = keep_reading(&client, 320, SECOND / 20).await;

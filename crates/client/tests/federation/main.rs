@@ -1,5 +1,6 @@
 //! The client against real seats and keepers, in virtual time, with liars put on its links.
 
+mod allowances;
 mod answers;
 mod batchers;
 mod doors;

@@ -105,7 +105,10 @@ async fn a_saved_request_is_not_disowned_in_an_overload() {
         Message::Submit { transactions, .. } => {
             let busy = TurnedBack::Busy { retry_after_ms: 250 };
             let all = transactions.iter().map(|each| (each.transaction.id(id), busy));
-            vec![Message::TurnedBack(List::first_of(all))]
+            vec![
+                crate::allowances::nothing_of(protocol::wire::Service::Writes),
+                Message::TurnedBack(List::first_of(all)),
+            ]
         }
         message => vec![message],
     });

@@ -177,7 +177,7 @@ impl Gate {
     pub fn hear(
         &mut self,
         now: Tick,
-        caller: &Caller,
+        (key, (class, broker, _)): (PeerKey, Payer),
         operations: usize,
         wait: Duration,
     ) -> Option<Allowance> {
@@ -214,7 +214,7 @@ impl Gate {
 
     /// The allowances to send unasked. Most links bring work too seldom to learn of an overload in time from answers.
     pub fn announce(&mut self, now: Tick) -> Vec<(PeerKey, Allowance)> {
-        if !std::mem::take(&mut self.has_tightened) {
+        if !std::mem::take(&mut self.has_tightened) || knob!("ANN", 1.0) == 0.0 {
             return Vec::new();
         }
         let links = Vec::from_iter(self.links.keys().copied());

@@ -224,7 +224,7 @@ impl Keeper {
     /// Notes how long a client's message has waited, and says what is to go with its answer.
     fn allowance_for(&mut self, origin: &Origin, message: &Message) -> Option<wire::Allowance> {
         let (now, link) = (self.context.now, origin.link());
-        let mut hear = |reads| self.gate.hear(now, &origin.caller, reads, origin.waited(now));
+        let mut hear = |reads| self.gate.hear(now, (link, origin.caller.payer()), reads, origin.waited(now));
         match message {
             Message::Ask { .. } => hear(1).or_else(|| self.gate.with_answer(now, &link)),
             Message::WantAllowance(_) => hear(0).or_else(|| Some(self.gate.when_asked(now, &link))),

@@ -5,7 +5,7 @@ use proofs::codec::List;
 
 use super::{Liar, Lie, remember};
 use crate::node::Effects;
-use crate::wire::{Message, Submission, TurnedBack};
+use crate::wire::{Allowance, Message, Service, Submission, TurnedBack, Window};
 
 impl Liar {
     /// Whether the node is to be kept from hearing of these.
@@ -23,6 +23,7 @@ impl Liar {
             };
             let refusals = submitted.iter().map(|each| (each.transaction.id(self.federation), why));
             out.send(client, Message::TurnedBack(List::first_of(refusals)));
+            out.send(client, Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.0))));
         }
         lie == Lie::Swallow
     }

@@ -19,7 +19,8 @@ use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::storage::archive::Volume;
 use protocol::wire::archive::Parcel;
 use protocol::wire::{
-    Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Submission, Taken, TurnedBack, archive,
+    Allowance, Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Service, Submission, Taken,
+    TurnedBack, Window, archive,
 };
 use protocol::{Effect, Effects, Node};
 use store::{Simulated, Store};
@@ -340,6 +341,8 @@ pub fn samples() -> Vec<Message> {
         Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },
         Message::Parcel(Parcel { volume, first: 0, pieces: pieces.clone() }),
         Message::Restore(Shard(0), Default::default()),
+        Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(1.5))),
+        Message::WantAllowance(None),
         Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
     ];

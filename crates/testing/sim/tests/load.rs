@@ -128,14 +128,13 @@ fn overload_from_thousands_of_clients(
     spells_after: usize,
 ) -> Vec<Measurement> {
     let load = spells(&[(3 * CAPACITY, 3), (CAPACITY / 3, spells_after)]);
-    let all = measure_with(seed, &Load { outsiders: 84, clients: 100, literal: true, protocol, ..load });
+    let all = measure_with(seed, &Load { protocol, ..from_thousands_of_clients(load) });
     assert!(all[0].goodput() > CAPACITY / 2, "the first spell was not carried");
     all
 }
 
 /// The keepers outside the pool cost some capacity, so this asks only for 85% of what the first spell carried.
 #[test]
-#[should_panic(expected = "the overload committed only")]
 fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
     let all = overload_from_thousands_of_clients(Protocol::NEWEST, 1, 2);
     let goodput = all[1..4].iter().map(Measurement::goodput).sum::<u64>() / 3;
@@ -143,30 +142,67 @@ fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
 }
 
 /// Once answers were late, what the clients repeated was alone more than the peers could answer.
-#[test]
-fn an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat() {
-    let all = overload_from_thousands_of_clients(Protocol::V1, 1, 4);
+fn assert_not_kept_up(protocol: Protocol, spells_after: usize) {
+    let all = overload_from_thousands_of_clients(protocol, 1, spells_after);
     assert!(all[4].blocks > 2, "the log was still stopped when the overload had ended: {}", all[4]);
-    assert_eq!(all[7].refused + all[7].failed, 0, "15 s later: {}", all[7]);
-    assert_p99(&all[7], ..5000);
+    for later in &all[7..] {
+        assert_eq!(later.refused + later.failed, 0, "15 s later: {later}");
+        assert_p99(later, ..5000);
+    }
 }
 
-/// Version 2's genesis gives the same seed other draws. Refusals may last the 20 s of the known issue, and no longer.
+#[test]
+fn an_overload_from_thousands_of_clients_is_not_kept_up_by_what_they_repeat() {
+    assert_not_kept_up(Protocol::V1, 4);
+}
+
 #[test]
 fn an_overload_from_thousands_of_clients_is_not_kept_up_on_version_2_either() {
-    let all = overload_from_thousands_of_clients(Protocol::V2, 1, 5);
-    assert!(all[4].blocks > 2, "the log was still stopped when the overload had ended: {}", all[4]);
-    assert_eq!(all[7].failed, 0, "15 s later: {}", all[7]);
-    may_fail(all[7].refused == 0, &all[7]);
-    // A refused booking counts in the p99 as one that is never confirmed.
-    assert!(all[7].refused > 0 || p99_ms(&all[7]) < 5000, "15 s later: {}", all[7]);
-    assert_eq!(all[8].refused + all[8].failed, 0, "20 s later: {}", all[8]);
-    assert_p99(&all[8], ..5000);
+    assert_not_kept_up(Protocol::V2, 5);
+}
+
+/// With the peers outside the pool, waits are level at this rate, and grow without end at 10,000 a second.
+const CAPACITY_OF_THOUSANDS: u64 = 9000;
+
+fn from_thousands_of_clients(load: Load) -> Load {
+    Load { outsiders: 84, clients: 100, literal: true, ..load }
+}
+
+#[test]
+fn a_minute_of_overload_from_thousands_of_clients_is_refused_at_once_and_piles_nothing_up() {
+    let load = spells(&[(3 * CAPACITY_OF_THOUSANDS, 12), (CAPACITY_OF_THOUSANDS / 2, 2)]);
+    let all = measure(&from_thousands_of_clients(load));
+    let sum = |count: fn(&Measurement) -> u64| all[1..13].iter().map(count).sum::<u64>();
+    assert!(sum(Measurement::goodput) / 12 > CAPACITY_OF_THOUSANDS * 9 / 10);
+    assert!(100 * sum(|each| each.refused_late as u64) < sum(|each| each.refused as u64));
+    assert!(all[2..13].iter().all(|each| each.under_way < all[1].under_way));
+    assert_p99(&all[14], ..1000);
+}
+
+/// Each client has two brokers.
+#[test]
+fn an_overloaded_client_spares_a_quiet_broker() {
+    let all = measure(&Load { quiet: Some(250), literal: true, ..spells(&[(3 * CAPACITY, 6)]) });
+    for each in &all[3..] {
+        assert!(each.refused > each.waits_ms.len() / 2 && each.quiet_waits_ms.len() == 25, "{each}");
+        let is_prompt = |ms: &Option<u64>| ms.is_some_and(|ms| ms < 3000);
+        assert!(each.quiet_waits_ms.iter().all(is_prompt), "{:?}", each.quiet_waits_ms);
+    }
+}
+
+#[test]
+fn in_a_stall_of_30_s_clients_send_no_more_and_waits_are_normal_five_seconds_after() {
+    let load = Load { stall_at: (1..7).collect(), ..small(&[CAPACITY / 3; 9]) };
+    let all = measure(&from_thousands_of_clients(load));
+    assert!(all[2..7].iter().all(|each| each.blocks == 0));
+    for traffic in [Measurement::client_bytes, Measurement::client_messages] {
+        assert!(all[1..7].iter().map(traffic).sum::<u64>() <= 6 * traffic(&all[0]));
+    }
+    assert_p99(&all[8], ..1000);
 }
 
 /// A client that refuses nothing and gets nothing booked has not recovered either.
 #[test]
-#[should_panic(expected = "refusals outlast the overload")]
 fn nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients() {
     for seed in [1, 2] {
         let after = overload_from_thousands_of_clients(Protocol::NEWEST, seed, 2).remove(5);

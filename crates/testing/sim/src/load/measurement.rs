@@ -98,6 +98,13 @@ impl fmt::Display for Measurement {
             self.client_bytes() / 1000,
             self.client_messages()
         )?;
+        if let Some(slowest) = self.quiet_waits_ms.iter().max_by_key(|ms| ms.unwrap_or(u64::MAX)) {
+            write!(
+                f,
+                ", the quiet broker's slowest {}",
+                slowest.map_or("never".into(), |ms| format!("{ms} ms"))
+            )?;
+        }
         if !f.alternate() {
             return Ok(());
         }

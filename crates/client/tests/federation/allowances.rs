@@ -1,0 +1,125 @@
+//! A client refuses work only if all the servers that could take it admit no more, and then does so at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use harborline_client::{Broker, Error};
+use proofs::Height;
+use protocol::Message;
+use protocol::wire::{Allowance, Answer, Question, Service, TurnedBack, Window};
+use tokio::time::{Instant, sleep};
+
+use crate::answers::turn_back;
+use crate::harness::{Federation, booking, broker_of, key};
+
+const SECOND: Duration = Duration::from_secs(1);
+const BUSY: TurnedBack = TurnedBack::Busy { retry_after_ms: 250 };
+
+pub fn nothing_of(service: Service) -> Message {
+    Message::Allowance(service, Allowance::Shedding(Window::of(0.0)))
+}
+
+/// Books 50 a second for 2 s. Returns how many were refused, each of which must be within a second.
+async fn count_refusals(broker: &Broker, folder: &str) -> usize {
+    let book = async |number: u32| {
+        sleep(SECOND / 50 * number).await;
+        let began = Instant::now();
+        let error =
+            broker.request().book(&booking(&[&format!("dock/{folder}/{number}")], "L1")).await.err()?;
+        assert!(matches!(error, Error::Overloaded { .. }) && began.elapsed() < SECOND, "{error}");
+        Some(())
+    };
+    join_all((0..100).map(book)).await.into_iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_strangers_crowd_them() {
+    let federation = Federation::start().await;
+    let id = federation.genesis.id();
+    for (why, is_any_refused) in [(BUSY, true), (TurnedBack::Crowded, false)] {
+        let ((broker, wire), until) = (federation.broker(0), Instant::now() + 6 * SECOND);
+        wire.tamper(move |_, message| {
+            match turn_back(id, &message, why).filter(|_| Instant::now() < until) {
+                Some(no) if why == BUSY => vec![nothing_of(Service::Writes), no],
+                no => vec![no.unwrap_or(message)],
+            }
+        });
+        assert_eq!(count_refusals(&broker, &is_any_refused.to_string()).await > 0, is_any_refused, "{why:?}");
+        assert_eq!(count_refusals(&broker, &format!("after-{is_any_refused}")).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
+    let federation = Federation::start().await;
+    let (id, (broker, wire), mut liars) = (federation.genesis.id(), federation.broker(0), Vec::new());
+    wire.tamper(move |peer, message| {
+        let no = turn_back(id, &message, BUSY);
+        liars.extend((no.is_some() && liars.len() < 2 && !liars.contains(&peer)).then_some(peer));
+        match message {
+            Message::Submit { .. } | Message::WantAllowance(_) if liars.contains(&peer) => {
+                [nothing_of(Service::Writes)].into_iter().chain(no).collect()
+            }
+            message => vec![message],
+        }
+    });
+    for folder in ["a", "b", "c"] {
+        assert_eq!(count_refusals(&broker, folder).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_is_refused_before_its_first_read_only_if_no_keeper_admits_that() {
+    let federation = Federation::start().await;
+    for full in [3, 4] {
+        let (broker, wire) = federation.broker(0);
+        wire.tamper(move |peer, message| match message {
+            Message::Answer { answer: Answer::Keeper(_), .. } if peer < full => {
+                vec![nothing_of(Service::Reads), message]
+            }
+            Message::WantAllowance(Some(_)) if peer < full => vec![nothing_of(Service::Reads)],
+            message => vec![message],
+        });
+        let refused = count_refusals(&broker, &full.to_string()).await;
+        assert!(if full == 4 { refused > 90 } else { refused == 0 }, "{refused} with {full} keepers full");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_that_are_all_late_bring_few_more_questions() {
+    let (federation, asked) = (Federation::start().await, Arc::new(AtomicUsize::new(0)));
+    let counted = asked.clone();
+    let client = federation.slow_client(move |_, message| {
+        counted
+            .fetch_add(matches!(message, Message::Ask { question: Question::Keeper(_), .. }).into(), Relaxed);
+        SECOND * 3 / 2 * matches!(message, Message::Answer { answer: Answer::Keeper(_), .. }).into()
+    });
+    let read = async |nth| {
+        sleep(SECOND / 20 * nth).await;
+        client.get(&[key("dock/d/0800")], Height(1)).await.unwrap();
+    };
+    let busy_log = async {
+        let broker = federation.broker(1).0;
+        for folder in 0..5 {
+            count_refusals(&broker, &folder.to_string()).await;
+        }
+    };
+    futures::join!(join_all((0..200).map(read)), busy_log);
+    assert!(asked.load(Relaxed) < 240, "{asked:?} questions for 200 reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_long_stall_new_bookings_are_refused_at_once() {
+    let federation = Federation::start().await;
+    let broker = broker_of(&federation.client().0, 0);
+    assert_eq!(count_refusals(&broker, "before").await, 0);
+    federation.stall();
+    for slot in ["dock/a/1", "dock/a/2"] {
+        let broker = broker.clone();
+        tokio::spawn(async move { broker.request().book(&booking(&[slot], "L1")).await.is_ok() });
+    }
+    sleep(15 * SECOND).await;
+    assert_eq!(count_refusals(&broker, "during").await, 100);
+}
