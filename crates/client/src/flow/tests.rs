@@ -96,8 +96,6 @@ impl Model {
         self.gate.lock().set_silence(self.silence(), SECOND / 5);
         let payer = |link| (Class::Enrolled, Some(BrokerId(client.into())), link);
         self.tell(client, |gate, now, link| gate.hear(now, (link, payer(link)), operations, wait));
-        let announced = self.gate.lock().announce(Tick(self.start.elapsed()));
-        announced.into_iter().for_each(|(link, allowance)| self.tell(link.0[0], |_, _, _| Some(allowance)));
     }
 
     async fn enter(&self, client: u8, lane: u8, number: u32) -> Option<Permit<'_, u8>> {

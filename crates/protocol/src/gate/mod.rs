@@ -56,25 +56,12 @@ pub struct Gate {
     links: BTreeMap<PeerKey, Link>,
     /// The limit on each broker, while most brokers' work waits.
     common: Option<Throttle>,
-    pressure: Pressure,
-    /// Whether that has risen since the last announcement.
-    has_tightened: bool,
     reviewed_at: Tick,
     /// Whether the next block is late, and by how much it is later than [`STALL`].
     is_overdue: bool,
     stall: Duration,
     /// Until when the last stall explains a backlog.
     excused_until: Tick,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
-enum Pressure {
-    #[default]
-    None,
-    /// A block is overdue or most brokers' work waits, so no link may bring much more than it has been bringing.
-    Backlog,
-    /// That has lasted, so each broker gets the same window.
-    Overload,
 }
 
 #[derive(Default)]
@@ -130,7 +117,7 @@ fn median(mut values: Vec<f64>) -> Option<f64> {
 
 impl Throttle {
     fn new(now: Tick, window: f64) -> Self {
-        Self { window, calm: Duration::ZERO, sheds_at: Some(now + ms(knob!("BURST", 1200.0) as u64)) }
+        Self { window, calm: Duration::ZERO, sheds_at: Some(now + ms(knob!("BURST", 800.0) as u64)) }
     }
 
     fn sheds(&self) -> bool {
@@ -139,7 +126,7 @@ impl Throttle {
 
     /// What becomes of `throttle` after an interval in which work came at `rate` and waited for `wait`.
     fn steer(throttle: Option<Self>, interval: Interval, rate: f64, wait: f64, least: f64) -> Option<Self> {
-        let is_late = wait > knob!("TW", 0.2);
+        let is_late = wait > knob!("TW", 0.125);
         let Some(Self { window, calm, sheds_at }) = throttle else {
             // An operation takes about a second.
             return is_late.then(|| Self::new(interval.end, (rate * knob!("INIT", 1.0)).max(least)));
@@ -148,7 +135,7 @@ impl Throttle {
         if is_late {
             // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
             let floor = (rate * knob!("FLOOR", 0.2)).max(least).min(window);
-            let halvings = ((wait / knob!("TW", 0.2)).log2() / 2.0).min(1.0) * seconds * knob!("DOWN", 1.0);
+            let halvings = ((wait / knob!("TW", 0.125)).log2() / 2.0).min(1.0) * seconds * knob!("DOWN", 1.0);
             let sheds_at = sheds_at.filter(|at| interval.end < *at || interval.is_excused);
             Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
         } else if interval.is_stalled {
@@ -156,7 +143,7 @@ impl Throttle {
         } else {
             // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
             let growth = rate * knob!("UP", 0.25) + window.min(knob!("ACC", 0.25)) * knob!("MUL", 0.5);
-            let window = window + (1.0 - wait / knob!("TW", 0.2)) * growth * seconds;
+            let window = window + (1.0 - wait / knob!("TW", 0.125)) * growth * seconds;
             let calm = calm + interval.length;
             let is_slack = calm >= CALM / 3 && window >= rate * knob!("SLACK", 4.0);
             (!is_slack && calm < ms(knob!("CALM", 8000.0) as u64)).then_some(Self { window, calm, sheds_at })
@@ -212,15 +199,6 @@ impl Gate {
         self.tell(now, link, |_, _| true).unwrap_or_default()
     }
 
-    /// The allowances to send unasked. Most links bring work too seldom to learn of an overload in time from answers.
-    pub fn announce(&mut self, now: Tick) -> Vec<(PeerKey, Allowance)> {
-        if !std::mem::take(&mut self.has_tightened) || knob!("ANN", 1.0) == 0.0 {
-            return Vec::new();
-        }
-        let links = Vec::from_iter(self.links.keys().copied());
-        links.into_iter().filter_map(|link| Some((link, self.tell(now, &link, |_, _| false)?))).collect()
-    }
-
     fn tell(
         &mut self,
         now: Tick,
@@ -250,7 +228,7 @@ impl Gate {
             link.rate *= fading;
             let wait = link.take_wait(now);
             link.own =
-                Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), knob!("LMIN", 2.0));
+                Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), knob!("LMIN", 1.0));
             if link.is_active() {
                 let tally = brokers.entry(link.broker).or_default();
                 (tally.links, tally.rate) = (tally.links + 1, tally.rate + link.rate);
@@ -263,12 +241,7 @@ impl Gate {
         let rate = brokers.values().map(|tally| tally.rate).sum::<f64>() / brokers.len().max(1) as f64;
 
         self.common = Throttle::steer(self.common, interval, rate, wait, BROKER_WINDOW_MIN);
-        let pressure = match self.common {
-            Some(common) if common.sheds() => Pressure::Overload,
-            _ if self.is_overdue || wait > knob!("TW", 0.2) => Pressure::Backlog,
-            _ => Pressure::None,
-        };
-        self.has_tightened |= std::mem::replace(&mut self.pressure, pressure) < pressure;
+        let sheds = self.common.is_some_and(|common| common.sheds());
         if knob!("DBG", 0.0) > 0.0 {
             eprintln!(
                 "G {:p} t={} n={} rate={rate:.2} wait={wait:.2} w={:.2?} shed={:?} own={} stall={:?}",
@@ -284,15 +257,16 @@ impl Gate {
         for link in self.links.values_mut() {
             if self.common.is_none() {
                 link.has_waited = None;
-            } else if link.wait > knob!("TW", 0.2) / 2.0 {
+            } else if link.wait > knob!("TW", 0.125) / 2.0 {
                 link.has_waited = Some(true);
-            } else if wait > knob!("TW", 0.2) && now.since(link.heard_at) <= length {
+            } else if wait > knob!("TW", 0.125) && now.since(link.heard_at) <= length {
                 link.has_waited.get_or_insert(false);
             }
-            if pressure == Pressure::Backlog && (self.is_overdue || link.has_waited != Some(false)) {
+            // Until a backlog is known to be an overload, each link is only kept from bringing much more than it has.
+            if !sheds && (self.is_overdue || wait > knob!("TW", 0.125) && link.has_waited != Some(false)) {
                 link.own.get_or_insert(Throttle::new(
                     now,
-                    (link.rate * knob!("HOLD", 3.0)).max(knob!("LMIN", 2.0)),
+                    (link.rate * knob!("HOLD", 3.0)).max(knob!("LMIN", 1.0)),
                 ));
             }
             link.siblings = brokers.get(&link.broker).map_or(0, |tally| tally.links - 1);

@@ -62,14 +62,12 @@ fn a_brokers_links_divide_its_window() {
 }
 
 #[test]
-fn a_link_that_is_idle_is_told_of_an_overload_and_not_of_one_brokers_flood() {
-    for (late, is_told) in [(1, false), (5, true)] {
-        let mut run = Run::default();
-        run.spend(ms(100), &[(100, 100, ms(0))]);
-        run.spend(ms(3000), &brokers(late, LATE));
-        let told = Vec::from_iter(run.gate.announce(run.now).into_iter().map(|(link, _)| link));
-        assert_eq!(told, Vec::from_iter(is_told.then_some(PeerKey([100; 32]))));
-    }
+fn while_a_block_is_overdue_a_link_may_bring_a_few_seconds_of_its_usual_work() {
+    let mut run = Run::default();
+    run.spend(ms(20_000), &brokers(1, ms(0)));
+    run.gate.set_silence(ms(700), ms(200));
+    let allowance = run.spend(ms(20_000), &brokers(1, ms(0)))[0];
+    assert!(matches!(allowance, Allowance::Paced(_)) && (25.0..35.0).contains(&allowance.window().unwrap()));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::gate::{Gate, STALL};
-use crate::runtime::{Context, Effect, Origin, Tick, ms};
+use crate::runtime::{Context, Effect, Origin, Tick};
 use crate::seat::{Host, Seat};
 use crate::wire::{Message, Service};
 
@@ -54,15 +54,12 @@ impl Admission {
             now.since(moved_at),
             if cx.chain.tip().quiet > 0 { STALL / 2 } else { self.usual_gap },
         );
-        let mut allowances =
-            Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
-                Effect::Send(
-                    to,
-                    Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_),
-                ) => Some((to[0], self.gate.with_answer(now, &to[0])?)),
-                _ => None,
-            }));
-        allowances.extend(self.gate.announce(now));
+        let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
+            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {
+                Some((to[0], self.gate.with_answer(now, &to[0])?))
+            }
+            _ => None,
+        }));
         allowances.into_iter().for_each(|(to, it)| cx.out.send(to, Message::Allowance(Service::Writes, it)));
     }
 }
