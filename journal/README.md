@@ -35,6 +35,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [simulation](testing/simulation.md), [model-check](testing/model-check.md), [fuzzing](testing/fuzzing.md), [torture](testing/torture.md), [torture-gateways](testing/torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
+| [admission](decisions/admission.md) | Servers say what they admit, and clients no longer infer an overload from delay |
 | [repeats-in-an-overload](decisions/repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](decisions/limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |

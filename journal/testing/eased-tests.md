@@ -38,7 +38,7 @@ A test of tombstones that end a listing was said to have been dropped. The histo
 
 ## Still eased
 
-`sim/tests/load.rs` overloads real clients and peers, for goodput and recovery. Only the model checks that a client which two brokers share spares the quiet one.
+That a client which two brokers share spares the quiet one was long checked only against a model. `an_overloaded_client_spares_a_quiet_broker` now checks it with real clients and peers.
 
 The three blows with no resolution between them are a [known issue](../bugs/consensus/dead-brokers.md), in their first form.
 

@@ -104,6 +104,8 @@ impl Kind {
             } => Self::Archive,
             Message::Submit { .. }
             | Message::Relay(_)
+            | Message::Allowance(..)
+            | Message::WantAllowance(_)
             | Message::Receipts { .. }
             | Message::TurnedBack(_) => Self::Transactions,
             _ => Self::Log,

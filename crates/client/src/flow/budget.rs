@@ -14,6 +14,8 @@ const IDLE_MAX: f64 = 4.0;
 
 #[derive(Clone, Copy)]
 pub enum Retry {
+    /// A hedge against a peer that is no slower than usual, in case another is quicker.
+    Exploration,
     Question,
     Transaction,
 }
@@ -32,11 +34,12 @@ impl RetryBudget {
         self.saved = (self.saved + 1.0 / SUCCESSES_A_RETRY).min(SAVED_MAX);
     }
 
-    /// Takes one retry, if there is one. Questions leave the last for a transaction, whose caller is in doubt.
+    /// Takes one retry, if there is one. Each kind leaves some for those that matter more.
     pub fn spend(&mut self, now: Instant, retry: Retry) -> bool {
         let earned = (now - std::mem::replace(&mut self.refilled_at, now)).div_duration_f64(REFILL);
         self.saved = self.saved.max((self.saved + earned).min(IDLE_MAX));
         let needed = match retry {
+            Retry::Exploration => IDLE_MAX,
             Retry::Question => 2.0,
             Retry::Transaction => 1.0,
         };

@@ -68,8 +68,15 @@ impl Group<'_> {
         self.1.map_or(Service::Writes, |_| Service::Reads)
     }
 
+    fn stall_limit(&self) -> Option<Limit> {
+        self.1.is_none().then(|| Limit::of_stall(self.0.stalled_for()))?
+    }
+
     /// Asks for the allowances that are `wanted`, unless they are recent.
     fn ask(&self, wanted: fn(&Grant) -> bool) {
+        if self.stall_limit().is_some() {
+            return;
+        }
         for (server, _) in self.servers() {
             let is_due = |grant: &mut Grant| wanted(grant) && grant.take_refresh(Instant::now());
             if is_due(&mut server.grant(self.service())) {
@@ -95,9 +102,7 @@ impl Group<'_> {
 
 impl Servers for Group<'_> {
     fn limit(&self) -> Limit {
-        if self.1.is_none()
-            && let Some(limit) = Limit::of_stall(self.0.stalled_for())
-        {
+        if let Some(limit) = self.stall_limit() {
             return limit;
         }
         let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);

@@ -110,7 +110,7 @@ impl Core {
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
             while done.is_none() && Instant::now() < deadline && !self.may_hedge(peers, &survey, began) {
-                done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX / 4)).await;
+                done = next_by(&mut running, deadline.min(Instant::now() + GAP_MAX / 10)).await;
             }
             match done {
                 Some((from, asked, Ok(answer))) => {
@@ -141,10 +141,12 @@ impl Core {
         let (Some((last, asked)), Some(next)) = (survey.waiting.last(), peers.pick(&survey.passed)) else {
             return true;
         };
+        let is_overdue = asked.elapsed() >= last.answer_time.lock().timeout().min(GAP_MAX * 7 / 10);
+        let retry = if is_overdue { Retry::Question } else { Retry::Exploration };
         asked.elapsed() >= SILENCE.max((*asked - began).min(2 * SILENCE))
             || !survey.parked.is_zero()
             || last.standing.is_blamed() && !next.standing.is_blamed()
-            || self.retries.lock().spend(Instant::now(), Retry::Question)
+            || self.retries.lock().spend(Instant::now(), retry)
     }
 
     /// Names the most telling trouble.

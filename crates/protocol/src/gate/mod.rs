@@ -4,10 +4,12 @@
 //!   its own work wait.
 //! - A link whose work waits gets a window of its own. When most brokers' work waits, each of those brokers also gets the
 //!   same window, which its links divide.
-//! - A backlog is first only paced. It is shed once it has lasted longer than a burst or a stall of the log explains.
+//! - A backlog is first only paced. It is shed once it has lasted longer than a burst, a stall or another's flood explains.
 //!
 //! The gate refuses nothing itself. A client that ignores its allowance meets the bounds of the fair queues.
 //! See journal/decisions/admission.md.
+
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -16,25 +18,14 @@ use std::time::Duration;
 use proofs::caller::{Class, Payer};
 use proofs::{BrokerId, PeerKey};
 
+use self::throttle::{Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
 use crate::runtime::{Tick, ms};
 use crate::wire::{Allowance, Window};
 
-/// The wait that windows are steered to, in seconds.
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static K: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *K
-    }};
-}
-const TARGET__WAIT: f64 = 0.2;
 const REVIEW_GAP: Duration = ms(200);
-/// How long a measured wait is taken to hold.
-const SAMPLE_LIFE: Duration = ms(1500);
-/// A backlog that lasts this long is no burst.
-const BURST: Duration = ms(1200);
-/// A limit is lifted once waits have been short for this long. Its window grows meanwhile.
-const CALM: Duration = ms(8000);
+/// A link that is only held back may have this many seconds of its usual work under way.
+const HOLD_SECONDS: f64 = 3.0;
+const OVERDUE_MIN: Duration = ms(600);
 /// Even an idle log has a block more often than this.
 pub const STALL: Duration = ms(1600);
 /// Each further second of a stall explains this many of backlog.
@@ -43,7 +34,7 @@ const DRAIN_MAX: Duration = ms(15_000);
 /// Rates are averaged over about this many seconds.
 const RATE_SPAN: f64 = 4.0;
 /// A link's own window is only for links that bring much of the load.
-const LINK_WINDOW_MIN: f64 = 2.0;
+const LINK_WINDOW_MIN: f64 = 1.0;
 const BROKER_WINDOW_MIN: f64 = 0.01;
 /// One or two brokers are never "most brokers".
 const BROKERS_MIN: usize = 3;
@@ -60,6 +51,9 @@ pub struct Gate {
     /// Whether the next block is late, and by how much it is later than [`STALL`].
     is_overdue: bool,
     stall: Duration,
+    /// How long a block usually takes, and how long it took before the common limit.
+    usual_gap: Duration,
+    unloaded_gap: Duration,
     /// Until when the last stall explains a backlog.
     excused_until: Tick,
 }
@@ -68,6 +62,8 @@ pub struct Gate {
 struct Link {
     /// All strangers count as one broker.
     broker: Option<BrokerId>,
+    /// A member carries others' work, and is never limited.
+    is_member: bool,
     heard_at: Tick,
     /// Operations a second.
     rate: f64,
@@ -91,72 +87,18 @@ struct Tally {
     waits: Vec<f64>,
 }
 
-#[derive(Clone, Copy)]
-struct Throttle {
-    window: f64,
-    /// How long waits have been under the target.
-    calm: Duration,
-    /// When a backlog will count as an overload, unless it already does.
-    sheds_at: Option<Tick>,
-}
-
-/// The time from one review to the next.
-#[derive(Clone, Copy)]
-struct Interval {
-    end: Tick,
-    length: Duration,
-    is_stalled: bool,
-    is_excused: bool,
-}
-
 /// The lower one, so that half of the values cannot raise it.
 fn median(mut values: Vec<f64>) -> Option<f64> {
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
 }
 
-impl Throttle {
-    fn new(now: Tick, window: f64) -> Self {
-        Self { window, calm: Duration::ZERO, sheds_at: Some(now + ms(knob!("BURST", 800.0) as u64)) }
-    }
-
-    fn sheds(&self) -> bool {
-        self.sheds_at.is_none()
-    }
-
-    /// What becomes of `throttle` after an interval in which work came at `rate` and waited for `wait`.
-    fn steer(throttle: Option<Self>, interval: Interval, rate: f64, wait: f64, least: f64) -> Option<Self> {
-        let is_late = wait > knob!("TW", 0.125);
-        let Some(Self { window, calm, sheds_at }) = throttle else {
-            // An operation takes about a second.
-            return is_late.then(|| Self::new(interval.end, (rate * knob!("INIT", 1.0)).max(least)));
-        };
-        let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
-        if is_late {
-            // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-            let floor = (rate * knob!("FLOOR", 0.2)).max(least).min(window);
-            let halvings = ((wait / knob!("TW", 0.125)).log2() / 2.0).min(1.0) * seconds * knob!("DOWN", 1.0);
-            let sheds_at = sheds_at.filter(|at| interval.end < *at || interval.is_excused);
-            Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
-        } else if interval.is_stalled {
-            throttle
-        } else {
-            // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
-            let growth = rate * knob!("UP", 0.25) + window.min(knob!("ACC", 0.25)) * knob!("MUL", 0.5);
-            let window = window + (1.0 - wait / knob!("TW", 0.125)) * growth * seconds;
-            let calm = calm + interval.length;
-            let is_slack = calm >= CALM / 3 && window >= rate * knob!("SLACK", 4.0);
-            (!is_slack && calm < ms(knob!("CALM", 8000.0) as u64)).then_some(Self { window, calm, sheds_at })
-        }
-    }
-}
-
 impl Gate {
     /// Says how long it is since the log's last block, and how long a block usually takes. Waits that are given to
     /// [`Self::hear`] must leave out the time that work has spent waiting for a stalled log.
     pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
-        self.is_overdue = silence > (usual * 5 / 2).max(ms(knob!("OVERDUE", 600.0) as u64));
-        self.stall = silence.saturating_sub(STALL);
+        self.is_overdue = silence > (usual * 5 / 2).max(OVERDUE_MIN);
+        (self.stall, self.usual_gap) = (silence.saturating_sub(STALL), usual);
     }
 
     /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
@@ -168,10 +110,11 @@ impl Gate {
         operations: usize,
         wait: Duration,
     ) -> Option<Allowance> {
-        // Members carry others' work, and a root key may be ending a flood.
         let links_max = match class {
-            Class::Member | Class::Root => return None,
-            Class::Enrolled => LINKS_MAX,
+            // It may be ending a flood.
+            Class::Root => return None,
+            Class::Member if operations == 0 => return None,
+            Class::Member | Class::Enrolled => LINKS_MAX,
             Class::Provisional | Class::Stranger => LINKS_MAX / 4,
         };
         if now.since(self.reviewed_at) >= REVIEW_GAP {
@@ -181,7 +124,8 @@ impl Gate {
             return None;
         }
         let link = self.links.entry(key).or_default();
-        (link.broker, link.heard_at) = (broker.filter(|_| class == Class::Enrolled), now);
+        (link.broker, link.heard_at) = (broker.filter(|_| class <= Class::Enrolled), now);
+        link.is_member = class == Class::Member;
         link.rate += operations as f64 / RATE_SPAN;
         link.waits = (link.waits.0 + wait.as_secs_f64(), link.waits.1 + 1);
         self.tell(now, &key, |_, _| false)
@@ -205,7 +149,7 @@ impl Gate {
         link: &PeerKey,
         is_due: impl Fn(Allowance, Tick) -> bool,
     ) -> Option<Allowance> {
-        let link = self.links.get_mut(link)?;
+        let link = self.links.get_mut(link).filter(|link| !link.is_member)?;
         let allowance = link.allowance(self.common);
         (discriminant(&allowance) != discriminant(&link.told.0) || is_due(allowance, link.told.1)).then(
             || {
@@ -215,20 +159,30 @@ impl Gate {
         )
     }
 
+    /// The broker that brings over two-thirds of the work, if one does. The others' backlog is then no overload of theirs.
+    fn flooder(&self) -> Option<Option<BrokerId>> {
+        let mut rates = BTreeMap::<_, f64>::new();
+        self.links.values().for_each(|link| *rates.entry(link.broker).or_default() += link.rate);
+        let total: f64 = rates.values().sum();
+        rates.into_iter().find(|(_, rate)| 3.0 * rate > 2.0 * total).map(|(broker, _)| broker)
+    }
+
     fn review(&mut self, now: Tick) {
         let length = now.since(std::mem::replace(&mut self.reviewed_at, now));
         let is_stalled = !self.stall.is_zero();
         self.excused_until = self.excused_until.max(now + (STALL_DRAINS_IN * self.stall).min(DRAIN_MAX));
         // Work that waits during a stall waits for this peer, which may well be the stall's cause.
         let is_excused = !is_stalled && now < self.excused_until;
-        let interval = Interval { end: now, length, is_stalled: self.is_overdue, is_excused };
-        let (fading, mut brokers) = ((-length.as_secs_f64() / RATE_SPAN).exp(), BTreeMap::<_, Tally>::new());
+        let interval = Interval { end: now, length, is_overdue: self.is_overdue, is_excused };
+        let fading = (-length.as_secs_f64() / RATE_SPAN).exp();
         self.links.retain(|_, link| now.since(link.heard_at) < ALLOWANCE_LIFE);
-        for link in self.links.values_mut() {
-            link.rate *= fading;
-            let wait = link.take_wait(now);
-            link.own =
-                Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), knob!("LMIN", 1.0));
+        self.links.values_mut().for_each(|link| link.rate *= fading);
+        let (flooder, mut brokers) = (self.flooder(), BTreeMap::<_, Tally>::new());
+        let beside_flooder = Interval { is_excused: is_excused || flooder.is_some(), ..interval };
+        for link in self.links.values_mut().filter(|link| !link.is_member) {
+            let (wait, interval) =
+                (link.take_wait(now), if flooder == Some(link.broker) { interval } else { beside_flooder });
+            link.own = Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), LINK_WINDOW_MIN);
             if link.is_active() {
                 let tally = brokers.entry(link.broker).or_default();
                 (tally.links, tally.rate) = (tally.links + 1, tally.rate + link.rate);
@@ -240,34 +194,24 @@ impl Gate {
         let wait = Some(waits).filter(|waits| waits.len() >= BROKERS_MIN).and_then(median).unwrap_or(0.0);
         let rate = brokers.values().map(|tally| tally.rate).sum::<f64>() / brokers.len().max(1) as f64;
 
-        self.common = Throttle::steer(self.common, interval, rate, wait, BROKER_WINDOW_MIN);
+        // Leaders absorb much of an excess in longer rounds, which every booking waits for. That only slows the window's growth.
+        self.unloaded_gap =
+            if self.common.is_none() { self.usual_gap } else { self.unloaded_gap.min(self.usual_gap) };
+        let strain = (self.usual_gap - self.unloaded_gap).div_duration_f64(self.unloaded_gap.max(REVIEW_GAP));
+        let strained_wait = wait.max((wait + strain * TARGET_WAIT).min(0.9 * TARGET_WAIT));
+        self.common = Throttle::steer(self.common, beside_flooder, rate, strained_wait, BROKER_WINDOW_MIN);
         let sheds = self.common.is_some_and(|common| common.sheds());
-        if knob!("DBG", 0.0) > 0.0 {
-            eprintln!(
-                "G {:p} t={} n={} rate={rate:.2} wait={wait:.2} w={:.2?} shed={:?} own={} stall={:?}",
-                self,
-                now.0.as_millis(),
-                brokers.len(),
-                self.common.map(|c| c.window),
-                self.common.map(|c| c.sheds_at.is_none()),
-                self.links.values().filter(|l| l.own.is_some()).count(),
-                self.stall
-            );
-        }
-        for link in self.links.values_mut() {
+        for link in self.links.values_mut().filter(|link| !link.is_member) {
             if self.common.is_none() {
                 link.has_waited = None;
-            } else if link.wait > knob!("TW", 0.125) / 2.0 {
+            } else if link.wait > TARGET_WAIT / 2.0 {
                 link.has_waited = Some(true);
-            } else if wait > knob!("TW", 0.125) && now.since(link.heard_at) <= length {
+            } else if wait > TARGET_WAIT && now.since(link.heard_at) <= length {
                 link.has_waited.get_or_insert(false);
             }
             // Until a backlog is known to be an overload, each link is only kept from bringing much more than it has.
-            if !sheds && (self.is_overdue || wait > knob!("TW", 0.125) && link.has_waited != Some(false)) {
-                link.own.get_or_insert(Throttle::new(
-                    now,
-                    (link.rate * knob!("HOLD", 3.0)).max(knob!("LMIN", 1.0)),
-                ));
+            if !sheds && (self.is_overdue || wait > TARGET_WAIT && link.has_waited != Some(false)) {
+                link.own.get_or_insert(Throttle::new(now, (link.rate * HOLD_SECONDS).max(LINK_WINDOW_MIN)));
             }
             link.siblings = brokers.get(&link.broker).map_or(0, |tally| tally.links - 1);
         }

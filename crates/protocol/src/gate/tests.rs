@@ -1,3 +1,4 @@
+use super::throttle::CALM;
 use super::*;
 
 const LATE: Duration = ms(1000);
@@ -53,7 +54,7 @@ fn a_link_whose_work_does_not_wait_is_limited_neither_for_most_brokers_nor_for_i
 
 #[test]
 fn a_brokers_links_divide_its_window() {
-    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..14).map(|link| (link, 4, LATE))));
+    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..10).map(|link| (link, 4, LATE))));
     let windows = Vec::from_iter(Run::default().spend(ms(10_000), &links).iter().flat_map(|it| it.window()));
     assert!(
         windows[4..].iter().sum::<f64>() <= 3.0 * windows[0] && windows[4] < windows[0] / 3.0,
@@ -78,6 +79,13 @@ fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
     run.gate.set_silence(ms(0), ms(200));
     assert!(matches!(run.spend(ms(9000), &brokers(5, LATE))[0], Allowance::Paced(_)));
     assert!(matches!(run.spend(ms(2000), &brokers(5, LATE))[0], Allowance::Shedding(_)));
+}
+
+#[test]
+fn beside_a_flood_only_the_flood_is_shed() {
+    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..24).map(|link| (link, 4, LATE))));
+    let allowances = Run::default().spend(ms(10_000), &links);
+    assert!(matches!((allowances[0], allowances[4]), (Allowance::Paced(_), Allowance::Shedding(_))));
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use proofs::caller::Class;
+
 use crate::gate::{Gate, STALL};
 use crate::runtime::{Context, Effect, Origin, Tick};
 use crate::seat::{Host, Seat};
@@ -25,12 +27,14 @@ impl Admission {
             _ => return,
         };
         let (now, link, mut allowance) = (cx.now.tick, origin.link(), None);
-        if cx.chain.is_member(&cx.me.key) && !cx.chain.is_member(&link) {
+        if cx.chain.is_member(&cx.me.key) {
             // Work waits for a leader only as blocks pass it by, so a stall does not age it.
             let age = |queued: Tick| self.moved_at.since(queued.max(self.resumed_at));
             let transaction = submitted.last().map(|last| &last.transaction);
             let wait = origin.waited(now) + seat.expected_wait(now, &origin.caller, transaction, age);
-            allowance = self.gate.hear(now, (link, origin.caller.payer()), submitted.len(), wait);
+            let (class, broker, key) = origin.caller.payer();
+            let class = if cx.chain.is_member(&link) { Class::Member } else { class };
+            allowance = self.gate.hear(now, (link, (class, broker, key)), submitted.len(), wait);
         }
         if matches!(message, Message::WantAllowance(_)) {
             allowance = Some(self.gate.when_asked(now, &link));

@@ -42,7 +42,6 @@ fn light_load(literal: bool) -> Measurement {
 }
 
 #[test]
-#[should_panic(expected = "the p99 is")]
 fn a_light_load_is_all_confirmed_within_a_second_and_replays_exactly() {
     assert_p99(&light_load(false), ..1000);
 }
