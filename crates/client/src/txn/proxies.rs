@@ -127,6 +127,12 @@ impl Proxies {
     pub fn tend(&self, remotes: &Remotes, pool: &Arc<Pool>, next: Option<&Pool>) -> Chores {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         state.follow(remotes, pool);
+        // A new client's first questions may have shown already that none of its proxies answers.
+        let is_new = state.dial_at.is_none();
+        if is_new && state.slots.iter().all(|slot| slot.remote.standing.is_blamed()) {
+            state.slots.iter_mut().for_each(|slot| slot.failure = Some((Failure::Unhelpful, now)));
+            state.replace_worst(remotes, false);
+        }
         let is_due = state.dial_at.take_if(|at| *at <= now).is_some();
         state.dial_at.get_or_insert_with(|| now + state.random.random_range(DIAL_GAP));
         if !is_due {
@@ -150,6 +156,7 @@ impl Proxies {
                 (slot.failure(), slot.remote.transactions.count() * bytes / BYTES_IN_HAND);
             (
                 failure.filter(|failure| *failure >= Failure::Silent),
+                slot.remote.standing.is_blamed(),
                 slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count()),
                 in_hand + 2 * usize::from(failure.is_some()),
             )

@@ -54,6 +54,7 @@ pub struct Gate {
     /// How long a block usually takes, and how long it took before the common limit.
     usual_gap: Duration,
     unloaded_gap: Duration,
+    busy_gap: Duration,
     /// Until when the last stall explains a backlog.
     excused_until: Tick,
 }
@@ -99,6 +100,11 @@ impl Gate {
     pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
         self.is_overdue = silence > (usual * 5 / 2).max(OVERDUE_MIN);
         (self.stall, self.usual_gap) = (silence.saturating_sub(STALL), usual);
+    }
+
+    /// Says how long the last block took, or no time if the log is idle.
+    pub fn set_busy_gap(&mut self, gap: Duration) {
+        self.busy_gap = gap;
     }
 
     /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
@@ -197,7 +203,11 @@ impl Gate {
         // Leaders absorb much of an excess in longer rounds, which every booking waits for. That only slows the window's growth.
         self.unloaded_gap =
             if self.common.is_none() { self.usual_gap } else { self.unloaded_gap.min(self.usual_gap) };
-        let strain = (self.usual_gap - self.unloaded_gap).div_duration_f64(self.unloaded_gap.max(REVIEW_GAP));
+        let strain = self
+            .busy_gap
+            .min(self.usual_gap)
+            .saturating_sub(self.unloaded_gap)
+            .div_duration_f64(self.unloaded_gap.max(REVIEW_GAP));
         let strained_wait = wait.max((wait + strain * TARGET_WAIT).min(0.9 * TARGET_WAIT));
         self.common = Throttle::steer(self.common, beside_flooder, rate, strained_wait, BROKER_WINDOW_MIN);
         let sheds = self.common.is_some_and(|common| common.sheds());

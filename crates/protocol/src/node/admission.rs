@@ -48,6 +48,7 @@ impl Admission {
         if moved_at != self.moved_at {
             let gap = moved_at.since(std::mem::replace(&mut self.moved_at, moved_at));
             self.usual_gap = (self.usual_gap * 15 + gap.min(2 * STALL)) / 16;
+            self.gate.set_busy_gap(if cx.chain.tip().quiet == 0 { gap } else { Duration::ZERO });
             self.resumed_at = if gap > STALL { moved_at } else { self.resumed_at };
             if !cx.chain.is_member(&cx.me.key) {
                 self.gate = Gate::default();
