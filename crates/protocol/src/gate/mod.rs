@@ -18,13 +18,11 @@ use std::time::Duration;
 use proofs::caller::{Class, Payer};
 use proofs::{BrokerId, PeerKey};
 
-use self::throttle::{Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
+use self::throttle::{HOLD_SECONDS, Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
 use crate::runtime::{Tick, ms};
 use crate::wire::{Allowance, Window};
 
 const REVIEW_GAP: Duration = ms(200);
-/// A link that is only held back may have this many seconds of its usual work under way.
-const HOLD_SECONDS: f64 = 3.0;
 const OVERDUE_MIN: Duration = ms(600);
 /// Even an idle log has a block more often than this.
 pub const STALL: Duration = ms(1600);
@@ -246,7 +244,7 @@ impl Link {
     }
 
     fn allowance(&self, common: Option<Throttle>) -> Allowance {
-        let part = |all: Throttle| Throttle { window: all.window / f64::from(1 + self.siblings), ..all };
+        let part = |all: Throttle| all.divided_by(1 + self.siblings);
         let common = common.filter(|all| all.sheds() && self.has_waited != Some(false)).map(part);
         let limits = [self.own, common].into_iter().flatten();
         match limits.clone().map(|limit| limit.window).reduce(f64::min) {

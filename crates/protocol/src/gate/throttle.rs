@@ -15,6 +15,8 @@ pub const CALM: Duration = ms(8000);
 /// A window is never cut to less than this many seconds of the work that has been coming, and is lifted early at this many.
 const FLOOR_SECONDS: f64 = 0.2;
 const SLACK_SECONDS: f64 = 4.0;
+/// A link that is only held back may have this many seconds of its usual work under way.
+pub const HOLD_SECONDS: f64 = 3.0;
 
 #[derive(Clone, Copy)]
 pub struct Throttle {
@@ -41,6 +43,10 @@ impl Throttle {
         Self { window, calm: Duration::ZERO, sheds_at: Some(now + BURST) }
     }
 
+    pub fn divided_by(self, parts: u32) -> Self {
+        Self { window: self.window / f64::from(parts), ..self }
+    }
+
     pub fn sheds(&self) -> bool {
         self.sheds_at.is_none()
     }
@@ -61,7 +67,10 @@ impl Throttle {
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
         if is_late {
             // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-            let floor = (rate * FLOOR_SECONDS).max(least).min(window);
+            let floor = (rate
+                * if interval.is_excused && sheds_at.is_some() { HOLD_SECONDS } else { FLOOR_SECONDS })
+            .max(least)
+            .min(window);
             let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
             let sheds_at = sheds_at.filter(|at| interval.end < *at || interval.is_excused);
             Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
