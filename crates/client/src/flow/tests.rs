@@ -64,7 +64,14 @@ impl Model {
             |_| ModelClient { admission: Admission::new(weight), grant: Mutex::default(), in_hand: 0.into() };
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (clients, (gate, queue)) = ((0..clients).map(client).collect(), Default::default());
-        Arc::new(Self { start, capacity, stall, clients, gate, queue, free_at: start.into() })
+        let model = Arc::new(Self { start, capacity, stall, clients, gate, queue, free_at: start.into() });
+        // A member's own timers tell it how long a stall has lasted.
+        let timed = model.clone();
+        tokio::spawn(async move {
+            sleep_until(timed.stall.end).await;
+            timed.gate.lock().set_silence(timed.stall.end - timed.stall.start, SECOND / 5);
+        });
+        model
     }
 
     fn client(&self, client: u8) -> &ModelClient {

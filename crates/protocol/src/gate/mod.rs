@@ -18,7 +18,7 @@ use std::time::Duration;
 use proofs::caller::{Class, Payer};
 use proofs::{BrokerId, PeerKey};
 
-use self::throttle::{HOLD_SECONDS, Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
+use self::throttle::{BACKLOG_WAIT, HOLD_SECONDS, Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
 use crate::runtime::{Tick, ms};
 use crate::wire::{Allowance, Window};
 
@@ -49,6 +49,8 @@ pub struct Gate {
     /// Whether the next block is late, and by how much it is later than [`STALL`].
     is_overdue: bool,
     stall: Duration,
+    /// The most that that has been since the last review.
+    longest_stall: Duration,
     /// How long a block usually takes, and how long it took before the common limit.
     usual_gap: Duration,
     unloaded_gap: Duration,
@@ -98,6 +100,7 @@ impl Gate {
     pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
         self.is_overdue = silence > (usual * 5 / 2).max(OVERDUE_MIN);
         (self.stall, self.usual_gap) = (silence.saturating_sub(STALL), usual);
+        self.longest_stall = self.longest_stall.max(self.stall);
     }
 
     /// Says how long the last block took, or no time if the log is idle.
@@ -174,7 +177,10 @@ impl Gate {
     fn review(&mut self, now: Tick) {
         let length = now.since(std::mem::replace(&mut self.reviewed_at, now));
         let is_stalled = !self.stall.is_zero();
-        self.excused_until = self.excused_until.max(now + (STALL_DRAINS_IN * self.stall).min(DRAIN_MAX));
+        let drain = (STALL_DRAINS_IN * std::mem::take(&mut self.longest_stall)).min(DRAIN_MAX);
+        if length < DRAIN_MAX {
+            self.excused_until = self.excused_until.max(now + drain);
+        }
         // Work that waits during a stall waits for this peer, which may well be the stall's cause.
         let is_excused = !is_stalled && now < self.excused_until;
         let interval = Interval { end: now, length, is_overdue: self.is_overdue, is_excused };
@@ -206,7 +212,7 @@ impl Gate {
             .min(self.usual_gap)
             .saturating_sub(self.unloaded_gap)
             .div_duration_f64(self.unloaded_gap.max(REVIEW_GAP));
-        let strained_wait = wait.max((wait + strain * TARGET_WAIT).min(0.9 * TARGET_WAIT));
+        let strained_wait = wait.max((wait + strain * TARGET_WAIT).min(BACKLOG_WAIT));
         self.common = Throttle::steer(self.common, beside_flooder, rate, strained_wait, BROKER_WINDOW_MIN);
         let sheds = self.common.is_some_and(|common| common.sheds());
         for link in self.links.values_mut().filter(|link| !link.is_member) {

@@ -6,6 +6,8 @@ use crate::runtime::{Tick, ms};
 
 /// The wait that windows are steered to, in seconds.
 pub const TARGET_WAIT: f64 = 0.125;
+/// A window that holds waits above this, though under the target, is holding back a backlog.
+pub const BACKLOG_WAIT: f64 = 0.105;
 /// How long a measured wait is taken to hold.
 pub const SAMPLE_LIFE: Duration = ms(1500);
 /// A backlog that lasts this long is no burst.
@@ -62,24 +64,26 @@ impl Throttle {
         let is_late = wait > TARGET_WAIT;
         let Some(Self { window, calm, sheds_at }) = throttle else {
             // An operation takes about a second.
-            return is_late.then(|| Self::new(interval.end, rate.max(least)));
+            let window = rate * if interval.is_excused { HOLD_SECONDS } else { 1.0 };
+            return is_late.then(|| Self::new(interval.end, window.max(least)));
         };
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
+        let sheds_at =
+            sheds_at.filter(|at| interval.end < *at || interval.is_excused || wait <= BACKLOG_WAIT);
+        // A backlog that is no overload should drain at full speed.
+        let is_draining = interval.is_excused && sheds_at.is_some();
         if is_late {
             // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-            let floor = (rate
-                * if interval.is_excused && sheds_at.is_some() { HOLD_SECONDS } else { FLOOR_SECONDS })
-            .max(least)
-            .min(window);
+            let floor = if is_draining { window } else { (rate * FLOOR_SECONDS).max(least).min(window) };
             let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
-            let sheds_at = sheds_at.filter(|at| interval.end < *at || interval.is_excused);
             Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
         } else if interval.is_overdue {
             throttle
         } else {
             // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
             let growth = rate / 4.0 + window.min(0.25) / 2.0;
-            let window = window + (1.0 - wait / TARGET_WAIT) * growth * seconds;
+            let haste = if is_draining { 4.0 } else { 1.0 - wait / TARGET_WAIT };
+            let window = window + haste * growth * seconds;
             let calm = calm + interval.length.mul_f64((2.0 - 2.0 * wait / TARGET_WAIT).min(1.0));
             let is_slack = calm >= CALM / 3 && window >= rate * SLACK_SECONDS;
             (!is_slack && calm < CALM).then_some(Self { window, calm, sheds_at })

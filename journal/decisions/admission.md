@@ -1,0 +1,67 @@
+# Servers say what they admit
+
+Simulated figures are of `harborline-sim 1 --load --pool 16 --machines 4 --seconds 5 --literal`, offered 7,333 a second and then 33,000. "Thousands" adds `--outsiders 84 --clients 100`, which stand for 5,000 clients.
+Each figure is of one run, unless seeds are named.
+
+## The problem
+
+A client [inferred overload](limiter.md) from late answers and from a third of the batchers saying busy. [Thousands of clients](repeats-in-an-overload.md) each found that out too late, and committed under 4% of capacity.
+A far client took its distance for a queue, and was refused by an idle federation. The client had three latency estimators, two windows and 22 timers.
+
+The roofline is the rate that the federation carries with level waits: 9,000 a second for thousands, whose waits grow without end at 10,000. To refuse a read costs a server nearly as much as to answer it, so the excess has to stop in the clients.
+
+## The design
+
+| part | where | what it does |
+| --- | --- | --- |
+| `Gate` | `protocol/gate`, in each member and keeper | Turns each link's wait into an allowance: unlimited, or a window that paces or sheds |
+| `Grant`, `combine` | `client/flow/grant.rs` | Adds up the allowances of the servers that could each take an operation |
+| `Controller` | `client/flow/controller.rs` | Keeps operations within that window. There is one for writes, and one for each shard's first reads |
+| `RetryBudget`, `Estimator` | `client/flow` | Pays for hedges and resends; says when an answer is overdue |
+
+**A window, and not a fraction or a rate.** These two were rejected by reasoning, and not built. A fraction of the offered load is wrong as soon as the load changes, so it goes on refusing after an overload, and it refuses a quiet broker as often as a busy one.
+A rate must be right within a tenth, from about ten samples a second. A window clocks itself, and need only be right within a factor of two. Its fraction is the chance of one more operation, since a server can have more clients than room.
+
+**The wait** is the time from the socket to the role, plus what the mempool expects for that sender. In a fair queue that is the oldest item's age, scaled by how much the sender has queued against the heaviest. So a flood's wait is its own.
+A proxy cannot see its batcher's queue, and goes by how many blocks its last transactions took.
+
+**Pacing comes before shedding,** since a backlog alone does not tell an overload from a burst or a stall. A stall of 3 s at four-fifths of capacity takes 12 s to drain, and nothing may be refused meanwhile.
+
+**Liars.** A window of nothing takes away only its server's part. A minority of a client's proxies limits nothing, and no request is shed while a working proxy sets no limit. A proxy that sets none and swallows
+counts only for what it has lately completed.
+
+**A stall** is the one thing that a client judges, since servers that are down say nothing. It goes by its own overdue transactions and the certified height.
+
+## What each step gained
+
+Goodput in the overload's three spells, with thousands of clients:
+
+| | goodput | |
+| --- | --- | --- |
+| before | 80 to 370 on average | |
+| allowances whose windows grew eightfold in 3 s of calm | 2,710, 10,470, 8,850 | With eight clients the limit was lifted every 7 s, and up to 1,345 simulated bookings were under way |
+| growth by steps, and each overload **announced** to all links | 490, 0, 110 | With eight clients, 490 to 710 were under way |
+| also pacing while a block is overdue (2c81b26a) | 640, 5,520, 6,490 | A member on a quiet machine had seen no wait in the stall, and so had kept its clients from holding back |
+| the same with no announcement | 3,840, 12,840, 8,150 | Seeds 2 and 3 were alike |
+| a target wait of 0.1 s and not 0.2, and shedding after 0.8 s and not 1.2 | 4,370, 12,120, 8,000 | With eight clients, 234 were under way after the first spell, and not 703. We chose 0.125 s, for real machines' noise |
+
+**Our wrong guess** was that telling every link at once would shorten the surge. With that burst of messages, rounds were skipped in each seed that we ran. Allowances now go only with answers, and a client that one proxy limits asks its others.
+
+Other faults of the first draft, each found by a test:
+
+| what showed | change |
+| --- | --- |
+| A flood halved the goodput for 5 s, and 7.6% of the others' bookings were shed | Beside a broker that brings two-thirds of the work, the others are only paced |
+| A window settled just under the target wait, so it paced for ever, and writes were held for 7 s | A wait near the target counts as a backlog, and not as calm |
+| Windows were cut while a stall's backlog drained, which then outlasted its excuse | Such a backlog cuts no window |
+| A far client spent its retry budget on keepers that were only far, and took 2.4 s to pass a dead one | A hedge against a peer that is no slower than usual needs a full budget |
+
+The gateway's sharing among tokens stays as it is. It counts connections and bytes that are held, and has no queue to serve or evict from.
+
+## What is left
+
+- The first second or so of a surge is let in, since no work has waited yet. Those bookings take up to 10 s.
+- A request that is still waiting after 0.7 s while the servers only pace is admitted. If it finds no room in 7 s it is refused after all. That befell 160 to 410 of the 3,300 in the first spell from thousands, and none later.
+- By reading, leaders that have rounds skipped again and again, or a flood, keep an overload from being shed. Its excess is then refused only once a client's queue is 7 s long.
+- A keeper's allowance does not reach a client whose reads a member forwards. The member's own bounds then apply.
+- A far client's window is no larger than a near one's, so it gets less in an overload.
