@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use proofs::pool::{MemberId, Pool};
 use proofs::{Contact, Epoch, PeerKey};
+use protocol::wire::Service;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::time::Instant;
@@ -55,7 +56,6 @@ pub enum Failure {
 struct Slot {
     remote: Arc<Remote>,
     failure: Option<(Failure, Instant)>,
-    busy_at: Option<Instant>,
     used_at: Option<Instant>,
     /// Who takes its place in that epoch, once that has been drawn.
     successor: Option<(Epoch, Arc<Remote>)>,
@@ -63,7 +63,7 @@ struct Slot {
 
 impl Slot {
     fn new(remote: Arc<Remote>) -> Self {
-        Self { remote, failure: None, busy_at: None, used_at: None, successor: None }
+        Self { remote, failure: None, used_at: None, successor: None }
     }
 
     fn failure(&self) -> Option<Failure> {
@@ -157,6 +157,7 @@ impl Proxies {
             (
                 failure.filter(|failure| *failure >= Failure::Silent),
                 slot.remote.standing.is_blamed(),
+                slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count()),
                 in_hand + 2 * usize::from(failure.is_some()),
             )
         };
@@ -181,7 +182,6 @@ impl Proxies {
         let slots = &mut self.0.lock().slots;
         if let Some(place) = slots.iter().position(|slot| slot.remote.key == *proxy) {
             slots[place].failure = Some((failure, Instant::now()));
-            slots[place].busy_at = (failure == Failure::Busy).then(Instant::now).or(slots[place].busy_at);
             slots[place..].rotate_left(1);
         }
     }
@@ -213,12 +213,18 @@ impl Proxies {
         }
     }
 
-    /// Whether more say that they are busy than are likely to be lying.
-    pub fn is_busy(&self) -> bool {
-        let slots = &self.0.lock().slots;
-        let is_busy = |slot: &&Slot| slot.busy_at.is_some_and(|at| at.elapsed() < LATELY);
-        let busy = slots.iter().filter(is_busy).count();
-        busy >= PROXIES.min(slots.len()) && 3 * busy > slots.len()
+    /// Each proxy, and whether it has been answering.
+    pub fn all(&self) -> Vec<(Arc<Remote>, bool)> {
+        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent);
+        self.0.lock().slots.iter().map(|slot| (slot.remote.clone(), works(slot))).collect()
+    }
+
+    /// Whether any proxy has fewer of our transactions than it allows.
+    pub fn has_room(&self) -> bool {
+        self.0.lock().slots.iter().any(|Slot { remote, .. }| {
+            let window = remote.grant(Service::Writes).window(Instant::now());
+            window.is_none_or(|window| (remote.transactions.count() as f64) < window)
+        })
     }
 }
 
