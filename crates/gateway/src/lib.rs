@@ -175,6 +175,7 @@ impl Gateway {
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
         }
+        tokio::spawn(freight::lease::hold(gateway.clone()));
         tokio::spawn(health::log_stalls(gateway));
         door::serve(loopback, None, router).await;
     }

@@ -286,6 +286,7 @@ impl Genesis {
             quiet: u8::MAX,
             protocol: self.registry().protocol(),
             protocol_since: self.registry().protocol_since(),
+            nonces: None,
         }
     }
 }

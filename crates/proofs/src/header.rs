@@ -37,20 +37,31 @@ pub struct Header {
     pub load: u32,
     /// The weight of the payload's transactions, by which leaders judge how much a round can take.
     pub weight: u32,
-    /// How many blocks in a row, up to this one, have had nothing but the registry's actions. It stops at 255,
+    /// How many blocks in a row, up to this one, have had no urgent nonce and no transaction but the registry's
+    /// actions. It stops at 255,
     /// or at 1 while the log is switching versions, which keeps blocks coming at full pace.
     pub quiet: u8,
     /// The version of the rules that decided this block.
     pub protocol: Protocol,
     /// The height of the first block under that version, or 0 if the log was founded on it.
     pub protocol_since: Height,
+    /// Version 1 has none.
+    pub nonces: Option<Nonces>,
+}
+
+/// The nonces that a block's leader had gathered for [proofs of freshness](crate::fresh). Seats take it on its word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Nonces {
+    pub root: Hash,
+    /// Whether a caller was waiting for any, which keeps the log at full pace as a transaction does.
+    pub is_urgent: bool,
 }
 
 extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, protocol_since }
+    } + { protocol, protocol_since, nonces }
 }
 
 /// A header with the log before it, which together give the log's root.
@@ -61,6 +72,10 @@ pub struct Leaf {
 }
 
 impl Header {
+    pub fn has_nonces(&self, root: Hash) -> bool {
+        self.nonces.is_some_and(|nonces| nonces.root == root)
+    }
+
     pub fn leaf_hash(&self) -> Hash {
         leaf_hash(&codec::encode(self))
     }

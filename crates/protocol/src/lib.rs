@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! liar  node                      the only modules that name every role
-//! recovery  archive  seat  keeper  mempool  dissemination  consensus
+//! recovery  archive  seat  keeper  fresh  mempool  dissemination  consensus
 //! runtime                         time, effects, and the context in which a role runs
 //! recent  seconding  wire         every message, and the proofs of height that go with answers
 //! storage                         what is kept on disk
@@ -19,6 +19,7 @@ pub mod agreement;
 pub mod archive;
 pub mod consensus;
 pub mod dissemination;
+mod fresh;
 pub mod keeper;
 pub mod ledger;
 pub mod liar;

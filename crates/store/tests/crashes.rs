@@ -44,6 +44,7 @@ fn leaf(height: u64) -> Leaf {
         quiet: 0,
         protocol: Default::default(),
         protocol_since: Height(0),
+        nonces: None,
     };
     Leaf { header, before: Frontier::default() }
 }

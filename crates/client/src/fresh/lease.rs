@@ -1,7 +1,7 @@
 //! A lease: a proof of freshness that lasts a minute. It only bounds how old the sealing keys may be when a load is
 //! sealed. No answer rests on a lease, and so none rests on a clock.
 //!
-//! A receipt's block comes after every write that was confirmed before its nonce was drawn. So while a lease holds, a
+//! A proof's block comes after every write that was confirmed before its nonce was drawn. So while a lease holds, a
 //! read at its height reflects every write that was confirmed more than [`Lease::TERM`] ago.
 
 use std::time::Duration;
@@ -16,7 +16,8 @@ pub(crate) struct Clocks {
     pub since_boot: Duration,
 }
 
-/// What one of a client's own receipts proves. It lives only in that client's memory, so a restart or a recovery ends it.
+/// What a client's proof of freshness shows, or the receipt of one of its transactions.
+/// It lives only in that client's memory, so a restart or a recovery ends it.
 #[derive(Clone, Copy, Debug)]
 pub struct Lease {
     drawn: Clocks,
@@ -32,6 +33,8 @@ pub struct Lease {
 pub(crate) struct Leases {
     newest: Option<Lease>,
     used: Option<Clocks>,
+    /// Whether one is wanted however long ago that was.
+    pub is_permanent: bool,
 }
 
 impl Clocks {
@@ -62,7 +65,7 @@ impl Lease {
 }
 
 impl Leases {
-    const RENEWAL_AGE: Duration = Duration::from_secs(45);
+    pub const RENEWAL_AGE: Duration = Duration::from_secs(45);
     const RENEWED_AFTER_USE: Duration = Duration::from_secs(3600);
 
     pub fn add(&mut self, lease: Lease) {
@@ -82,7 +85,7 @@ impl Leases {
     }
 
     pub fn is_in_use(&self, now: Clocks) -> bool {
-        self.used.is_some_and(|used| now.since(used) < Self::RENEWED_AFTER_USE)
+        self.is_permanent || self.used.is_some_and(|used| now.since(used) < Self::RENEWED_AFTER_USE)
     }
 
     pub fn is_renewal_due(&self, now: Clocks, tip: Time) -> bool {
@@ -142,5 +145,7 @@ mod tests {
         assert!(!is_due(&leases, 45));
         leases.note_use(clocks(1000, 0));
         assert_eq!([44, 45, 3599, 3600].map(|at| is_due(&leases, at)), [false, true, true, false]);
+        leases.is_permanent = true;
+        assert_eq!([44, 3600].map(|at| is_due(&leases, at)), [false, true]);
     }
 }

@@ -1,42 +1,31 @@
 //! Freshness. An answer that names no height reflects every write that was confirmed before it was asked for.
 //!
-//! An old header is as well signed as a new one, and its date is only its leader's word. But a block that holds a
+//! An old header is as well signed as a new one, and its date is only its leader's word. But a block that commits to a
 //! random nonce was made after that nonce was drawn, and so comes after every block that was certified by then. So
-//! the proof is a receipt, with any verdict, of an empty transaction. It rests on no clock and on no one peer.
+//! the proof is a [path](proofs::fresh) from a nonce to a certified header. It rests on no clock and on no one peer.
 
+mod demand;
 pub mod lease;
+mod nonces;
 pub mod renewal;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use proofs::transaction::Offer;
-use proofs::{Hash, Height, SecretKey, Time};
-use tokio::sync::Notify;
+use proofs::{Hash, Height, PeerKey, Protocol, SecretKey, Time};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::demand::Freshness;
+use self::demand::Urgency;
+use self::nonces::Sender;
 use crate::client::{Core, RESPITE, until};
+use crate::light::follow::AWAY;
 use crate::txn::fate::Doubt;
 use crate::{Client, Error, Fate, Ticket};
 
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// A client's proofs, numbered from 1. One at a time is on its way, and serves all who asked before it was begun.
-#[derive(Default)]
-pub struct Freshness {
-    numbers: Mutex<Numbers>,
-    asked: Notify,
-    ended: Notify,
-}
-
-#[derive(Default)]
-struct Numbers {
-    wanted: u64,
-    begun: u64,
-    last: Option<(u64, Result<Height, Error>)>,
-}
 
 impl Client {
     /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails
@@ -82,18 +71,14 @@ impl Core {
     }
 
     pub async fn fresh_height(&self, deadline: Instant) -> Result<Height, Error> {
-        let Freshness { numbers, asked, ended } = &self.freshness;
+        self.await_proof(Urgency::Urgent, deadline).await
+    }
+
+    async fn await_proof(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {
         loop {
-            let wanted = {
-                let numbers = &mut *numbers.lock();
-                numbers.wanted = numbers.begun + 1;
-                numbers.wanted
-            };
-            asked.notify_waiters();
-            let proof = || numbers.lock().last.clone().filter(|(number, _)| *number >= wanted);
-            match timeout_at(deadline, until(ended, proof)).await {
-                Ok((_, Err(error))) if error.may_pass() && Instant::now() < deadline => {}
-                Ok((_, proved)) => return proved,
+            match timeout_at(deadline, self.freshness.wait(urgency, deadline)).await {
+                Ok(Err(error)) if error.may_pass() && Instant::now() < deadline => {}
+                Ok(proved) => return proved,
                 Err(_) => return self.unhalted().and(Err(Error::Stale { height: self.height() })),
             }
         }
@@ -111,29 +96,32 @@ impl Core {
 
     /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
     pub async fn keep_proving(self: Arc<Self>) {
-        let Freshness { numbers, asked, ended } = &self.freshness;
+        let mut member = None;
         loop {
-            let begin = || {
-                let numbers = &mut *numbers.lock();
-                let is_wanted = numbers.wanted > numbers.begun;
-                numbers.begun = numbers.wanted;
-                is_wanted.then_some(numbers.begun)
-            };
-            let number = until(asked, begin).await;
-            let proved = self.prove_fresh().await;
-            let has_failed = proved.is_err();
-            numbers.lock().last = Some((number, proved));
-            ended.notify_waiters();
-            if has_failed {
+            self.freshness.change_from(None).await;
+            if let Err(error) = self.meet_demand(&mut member).await {
+                self.freshness.publish(self.freshness.number_next(), Err(error));
                 sleep(RESPITE).await;
             }
         }
     }
 
-    async fn prove_fresh(&self) -> Result<Height, Error> {
-        let deadline = self.deadline();
-        // A transaction that is too old gets a receipt too, but must find room among strangers'.
-        let read_height = self.recent(deadline).await?.height;
+    async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
+        let is_shared = || self.tip().protocol >= Protocol::V2;
+        if !is_shared() || self.age(&self.tip()) > AWAY {
+            self.recent(self.deadline()).await?;
+        }
+        if is_shared() {
+            return Sender::run(self, member).await;
+        }
+        let number = self.freshness.number_next();
+        self.freshness.publish(number, Ok(self.prove_by_transaction().await?));
+        Ok(())
+    }
+
+    /// Version 1's headers have no nonces, so its proof is a receipt, with any verdict, of an empty transaction.
+    async fn prove_by_transaction(&self) -> Result<Height, Error> {
+        let (deadline, read_height) = (self.deadline(), self.height());
         let drawn = self.clocks();
         let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
         let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use proofs::{CertifiedHeader, Protocol};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Core, until};
+use crate::fresh::demand::Urgency;
 use crate::fresh::lease::{Clocks, Leases};
 use crate::{Client, Fate, Lease};
 
@@ -46,6 +48,13 @@ impl Client {
         core.lease().is_some()
     }
 
+    /// Has the client hold a lease from now on, so that no booking waits for one. That costs a nonce every 45 seconds,
+    /// which wakes no idle log.
+    pub fn always_keep_lease(&self) {
+        self.core.recency.leases.lock().is_permanent = true;
+        self.keep_lease();
+    }
+
     /// Whether what was read under `lease`, which is one of this client's, is still recent enough to seal to.
     pub fn holds(&self, lease: &Lease) -> bool {
         self.core.holds(lease)
@@ -74,21 +83,29 @@ impl Core {
     /// `fate` is that of a transaction whose nonce this client drew after `drawn`.
     pub(crate) fn renew_lease(&self, drawn: Clocks, fate: &Fate) {
         if let Fate::Included(receipt) = fate {
-            let lease = Lease::new(drawn, self.clocks(), receipt.header().height, receipt.header().time);
-            self.recency.leases.lock().add(lease);
+            self.add_lease(drawn, receipt.header());
         }
+    }
+
+    /// `header` commits to a nonce that this client drew after `drawn`.
+    pub(super) fn add_lease(&self, drawn: Clocks, header: &CertifiedHeader) {
+        let lease = Lease::new(drawn, self.clocks(), header.height, header.time);
+        self.recency.leases.lock().add(lease);
     }
 
     pub async fn keep_renewing(self: Arc<Self>) {
         let Recency { leases, used, .. } = &self.recency;
+        let mut pause = RENEWAL_POLL;
         while self.unhalted().is_ok() {
             until(used, || leases.lock().is_in_use(self.clocks()).then_some(())).await;
-            sleep(RENEWAL_POLL).await;
+            sleep(pause).await;
             let tip = self.tip().time;
-            if leases.lock().is_renewal_due(self.clocks(), tip) {
-                // If this fails, the next poll tries again.
-                _ = self.fresh_height(self.deadline()).await;
-            }
+            let is_due = leases.lock().is_renewal_due(self.clocks(), tip);
+            let renewal = self.await_proof(Urgency::Background, Instant::now() + RENEWAL_POLL);
+            // In a stall, tries become as rare as renewals are otherwise.
+            let has_failed = is_due && renewal.await.is_err();
+            pause =
+                if has_failed { (pause + self.up_to(pause)).min(Leases::RENEWAL_AGE) } else { RENEWAL_POLL };
         }
     }
 }

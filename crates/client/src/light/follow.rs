@@ -33,7 +33,7 @@ const FRESH: Duration = Duration::from_secs(2);
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
 const RECENT: Duration = Duration::from_millis(500);
 /// The pool may have changed beyond recognition since a header this old.
-const AWAY: Duration = Duration::from_secs(20);
+pub const AWAY: Duration = Duration::from_secs(20);
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
 const CANVASS_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::{Order, Remotes};
 
-const PROXIES: usize = 3;
+pub const PROXIES: usize = 3;
 /// A client that carries the load of many gets one more proxy for each this many bytes that were lately confirmed.
 /// Only receipts earn them, so a slow log never makes a client spread out.
 const BYTES_A_PROXY: f64 = (64 << 10) as f64;

@@ -14,7 +14,7 @@ use crate::harness::{Federation, booking, get, key, put, value};
 const A: &str = "dock/d/0800";
 const B: &str = "dock/d/0900";
 
-/// A client of broker 0 whose keepers stay at the present height until it has sent a transaction.
+/// A client of broker 0 whose keepers stay at the present height until it has sent a transaction or a nonce.
 async fn lagging(federation: &Federation) -> Broker {
     let (broker, wire) = federation.broker(0);
     let stuck = Arc::new(Mutex::new(Some(broker.client().latest().await.unwrap().height)));
@@ -23,7 +23,7 @@ async fn lagging(federation: &Federation) -> Broker {
             Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
                 *at = stuck.lock().map_or(*at, At::Exactly);
             }
-            Message::Submit { .. } => *stuck.lock() = None,
+            sent if fixtures::needs_block(sent) => *stuck.lock() = None,
             _ => {}
         }
         vec![message]

@@ -3,6 +3,7 @@
 mod answers;
 mod batchers;
 mod doors;
+mod freshness;
 mod harness;
 mod hindrances;
 mod joining;

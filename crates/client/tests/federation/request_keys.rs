@@ -40,7 +40,7 @@ fn lag(wire: &Wire, height: Height) {
             Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
                 *at = stuck.map_or(*at, At::Exactly);
             }
-            Message::Submit { .. } => stuck = None,
+            sent if fixtures::needs_block(sent) => stuck = None,
             _ => {}
         }
         vec![message]

@@ -163,10 +163,8 @@ async fn a_submission_says_why_it_was_not_saved() {
     assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::TooNew { .. }), None)));
     // A read can end so too.
     assert!(Error::TooNew { read_height: Height(999) }.to_string().starts_with("Nothing changed"));
-    // A client that can get no receipt would see the same of a height that the log has reached.
-    wire.tamper(|_, message| {
-        Vec::from_iter(Some(message).filter(|it| !matches!(it, protocol::Message::Submit { .. })))
-    });
+    // A client that can get no proof would see the same of a height that the log has reached.
+    wire.tamper(|_, message| Vec::from_iter(Some(message).filter(|it| !fixtures::needs_block(it))));
     assert!(matches!(submit(Height(999), "@b0/a").await, (Some(Error::Stale { .. }), None)));
     wire.tamper(|_, message| vec![message]);
     federation.reach(changed_at.plus(66)).await;
@@ -639,9 +637,8 @@ async fn what_waits_in_vain_for_a_proof_of_freshness_is_not_sent_and_is_unknown_
     let (broker, wire) = federation.broker(0);
     put(&broker, B, "L0").await;
     wire.tamper(|_, message| {
-        let Message::Submit { transactions, .. } = &message else { return vec![message] };
-        assert!(transactions.iter().all(|each| each.transaction.name_count() == 0), "it was sent");
-        Vec::new()
+        assert!(!matches!(message, Message::Submit { .. }), "it was sent");
+        Vec::from_iter((!fixtures::is_nonce(&message)).then_some(message))
     });
     let body = |tx: Tx| async move {
         tx.send_only_if_fresh();

@@ -44,7 +44,7 @@ fn freeze(wire: &Wire, height: Height, is_stale: impl Fn(u32) -> bool + Send + '
                 *at = At::Exactly(height)
             }
             Message::Ask { question: question @ Question::Tip, .. } => *question = Question::Header(height),
-            Message::Submit { .. } => return Vec::new(),
+            sent if fixtures::needs_block(sent) => return Vec::new(),
             _ => {}
         }
         vec![message]
@@ -149,7 +149,10 @@ async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
     let (client, id) = (broker.client(), federation.genesis.id());
     wire.tamper(move |_, message| {
         if let Message::Submit { transactions, .. } = &message {
-            transactions.iter().for_each(|each| sent.send(each.transaction.id(id)).unwrap());
+            transactions.iter().for_each(|each| sent.send(each.transaction.id(id).0).unwrap());
+        }
+        if let Message::Ask { question: Question::Fresh { nonce, .. }, .. } = message {
+            sent.send(nonce).unwrap();
         }
         vec![message]
     });
@@ -189,6 +192,7 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
     wire.tamper(move |_, message| {
         match &message {
             Message::Submit { .. } => sent.send("submit").unwrap(),
+            nonce if fixtures::is_nonce(nonce) => sent.send("nonce").unwrap(),
             Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
                 sent.send("read").unwrap()
             }
@@ -199,7 +203,7 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
     broker.request().book(&booking(&[A, B], "L1")).await.unwrap();
     let mut order = Vec::from_iter(order.try_iter());
     order.dedup();
-    assert_eq!(order, ["submit", "read", "submit"]);
+    assert_eq!(order, ["nonce", "read", "submit"]);
 }
 
 /// A client has seen a height, loses its header file, and then reaches only peers that are far behind.

@@ -116,7 +116,7 @@ async fn an_open_watch_sends_no_stream_of_transactions_however_wrong_the_dates_a
         let ((client, wire), sent) = (federation.client(), Arc::new(AtomicUsize::new(0)));
         let count = sent.clone();
         wire.tamper(move |_, message| {
-            count.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+            count.fetch_add(fixtures::needs_block(&message).into(), Relaxed);
             vec![message]
         });
         assert!(timeout(Duration::from_secs(120), client.watch(folder(), Height(1)).next()).await.is_err());
@@ -128,10 +128,13 @@ async fn an_open_watch_sends_no_stream_of_transactions_however_wrong_the_dates_a
 async fn watch_slow_peers(pace: f64, seconds: u64) -> Option<Error> {
     let federation = Federation::start().await;
     let (began, from) = (tokio::time::Instant::now(), federation.client().0.latest().await.unwrap().height);
-    // Each answer is a true one of when it was given, and no transaction gets through.
+    // Each answer is a true one of when it was given, and no transaction or nonce gets through.
     let client = federation.slow_client(move |_, message| {
         if let Message::Submit { transactions, .. } = message {
             *transactions = Default::default();
+        }
+        if let Message::Ask { question: question @ Question::Fresh { .. }, .. } = message {
+            *question = Question::Header(Height(u64::MAX));
         }
         began.elapsed().mul_f64(1.0 / pace - 1.0)
     });
@@ -155,7 +158,7 @@ async fn an_open_watch_sends_no_stream_of_transactions_while_dates_crawl() {
     let (mut watch, count) = (client.watch(folder(), Height(1)), sent.clone());
     assert!(timeout(Duration::from_secs(400), watch.next()).await.is_err());
     wire.tamper(move |_, message| {
-        count.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+        count.fetch_add(fixtures::needs_block(&message).into(), Relaxed);
         vec![message]
     });
     assert!(timeout(Duration::from_secs(400), watch.next()).await.is_err());

@@ -2,6 +2,7 @@
 
 mod appointments;
 mod facilities;
+pub mod lease;
 mod trailers;
 
 use std::sync::Arc;

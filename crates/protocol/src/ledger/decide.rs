@@ -42,6 +42,7 @@ pub struct Opening {
     pub round: Round,
     pub time: Time,
     pub lot: BlsSignature,
+    pub nonces: Option<proofs::Nonces>,
 }
 
 /// A block that was decided here, with its pieces.

@@ -24,8 +24,8 @@ impl State {
             .filter(|batch| batch.transactions().all(|each| each.protocol() <= pool.protocol()))
             .and_then(|batch| Payload::unchecked(pool.federation().id, batch, body.folds.to_vec()))
             .ok_or(BadProof("it has a transaction that no seat may accept"))?;
-        let &Header { round, time, lot, .. } = header.header();
-        let state = self.decide(pool, &Opening { round, time, lot }, &payload).block.state;
+        let &Header { round, time, lot, nonces, .. } = header.header();
+        let state = self.decide(pool, &Opening { round, time, lot, nonces }, &payload).block.state;
         BadProof::unless(
             state.header().outcomes == header.outcomes,
             "its transactions should have had other outcomes",

@@ -158,6 +158,7 @@ impl State {
         let (outcomes_root, transactions) =
             claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
 
+        let nonces = opening.nonces.filter(|_| pool.protocol() >= proofs::Protocol::V2);
         let header = Header {
             height,
             epoch: pool.epoch(),
@@ -176,7 +177,7 @@ impl State {
             transactions,
             load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
             weight,
-            quiet: if transactions as usize > changes.deeds.len() {
+            quiet: if transactions as usize > changes.deeds.len() || nonces.is_some_and(|it| it.is_urgent) {
                 0
             } else if registry.is_switching() {
                 1
@@ -185,6 +186,7 @@ impl State {
             },
             protocol: pool.protocol(),
             protocol_since: pool.protocol_since(),
+            nonces,
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });
@@ -201,7 +203,8 @@ impl State {
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
         let contents =
             Contents { body, weight, outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)) };
-        let block = self.then(pool, &Opening { round, time, lot }, contents, step.changes.clone());
+        let opening = Opening { round, time, lot, nonces: step.leaf.header.nonces };
+        let block = self.then(pool, &opening, contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
     }
 }

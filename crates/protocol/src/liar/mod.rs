@@ -5,6 +5,7 @@
 
 mod batcher;
 mod carrier;
+mod fresh;
 mod keeper;
 mod leader;
 mod seat;
@@ -28,7 +29,7 @@ use crate::keeper::{Input as KeeperInput, Keeper};
 use crate::ledger::{FoldCertificate, State, Step};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
 use crate::runtime::{Now, Tick, ms};
-use crate::wire::{Advance, Message, SeatMessage};
+use crate::wire::{Advance, Message, Question, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
 const MEMORY_MAX: usize = 64;
@@ -51,7 +52,7 @@ pub enum Lie {
     NoVote,
     /// A step, a snapshot, a feed, pieces, a shred, a landmark, a roster or rows of the registry, with one bit changed.
     Garbled,
-    /// A leader says that it took the batchers' parts, and seals an empty payload.
+    /// A leader says that it took the batchers' parts, and seals an empty payload. Likewise with their nonces.
     Censor,
     TwoPayloads,
     /// Shreds that do not all rebuild the same payload.
@@ -92,8 +93,9 @@ pub enum Lie {
     Swallow,
     /// It says "busy" or "doomed", and passes the transaction on all the same.
     FalseRefusal,
-    /// A receipt from a block that is only notarized.
+    /// A receipt, or a proof of freshness, from a block that is only notarized.
     EarlyReceipt,
+    /// An old transaction is submitted again, or an old proof of freshness answers a new nonce.
     Replay,
     OldValue,
     FalseAbsence,
@@ -223,6 +225,7 @@ pub struct Liar {
     /// The rounds whose payloads this peer has lately sealed.
     led: VecDeque<(Epoch, Round)>,
     delayed: VecDeque<(Tick, Delayed)>,
+    proofs: fresh::Proofs,
 }
 
 impl Liar {
@@ -247,6 +250,7 @@ impl Liar {
             fold_certificates: VecDeque::new(),
             led: VecDeque::new(),
             delayed: VecDeque::new(),
+            proofs: Default::default(),
         })
     }
 
@@ -268,6 +272,12 @@ impl Liar {
             {
                 input = Input::Woke;
             }
+            Input::Heard(client, Message::Ask { id, question: Question::Fresh { nonce, .. }, .. })
+                if self.mishandles_nonce(client.link(), *id, *nonce, out).is_some() =>
+            {
+                input = Input::Woke;
+            }
+            Input::Heard(_, Message::Seat(SeatMessage::RootsTaken(taken))) => self.proofs.note_taken(taken),
             Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
                 self.note_certificates(all, out)
             }
@@ -350,6 +360,7 @@ impl Liar {
             if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
                 self.forks[place].notarized = Some(*votes);
                 self.send_early_receipts(place, out);
+                self.send_early_proofs(place, out);
             }
         }
     }

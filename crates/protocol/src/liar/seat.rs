@@ -19,6 +19,7 @@ impl Liar {
     /// Sends the truth, a lie or nothing in place of `message`.
     pub(super) fn say(&mut self, now: Tick, to: Vec<PeerKey>, message: Message, out: &mut Effects) {
         use Lie::*;
+        let message = self.censor_nonces(&message).unwrap_or(message);
         let among: &[Lie] = match &message {
             Message::Seat(SeatMessage::Proposal(_)) => {
                 &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadPayload, NoBlock, PayloadForEachSeat]
@@ -34,6 +35,11 @@ impl Liar {
                 &[NoShreds, ShredsToSome, LateShreds, Garbled]
             }
             Message::Seat(SeatMessage::Shred { .. }) => &[SilentRelay, SelectiveRelay, LateShreds, Garbled],
+            Message::Seat(SeatMessage::NonceRoots(_) | SeatMessage::RootsTaken(_)) => &[Garbled],
+            Message::Answer { advance: Some(advance), answer: Answer::Fresh(path), .. } => {
+                self.proofs.last = Some((advance.clone(), path.clone()));
+                &[Garbled]
+            }
             Message::Seat(SeatMessage::Taken(_)) => &[FalseTaken, Garbled],
             Message::Seat(SeatMessage::Witness { .. }) => &[FalseWitness, Garbled],
             Message::Seat(SeatMessage::Attestation { .. }) => &[NoAttestation, FalseAttestation, Garbled],

@@ -51,6 +51,8 @@ struct Open {
     first_part_at: Option<Tick>,
     /// How many jobs had ended when the time came to seal it.
     due_at_job: Option<u64>,
+    /// Whether the block is wanted even if no part comes.
+    is_wanted: bool,
 }
 
 /// One epoch's.
@@ -176,6 +178,11 @@ impl Builder {
         }
     }
 
+    /// Has the present round's payload sealed when its proposal is due, even if it is empty.
+    pub fn wake(&mut self, schedule: &Schedule) {
+        self.open(schedule, schedule.round()).into_iter().for_each(|open| open.is_wanted = true);
+    }
+
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
         (self.is_checking, self.jobs_ended) = (false, self.jobs_ended + 1);
         for (batcher, part) in checked.parts {
@@ -210,7 +217,11 @@ impl Builder {
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
-                && pacemaker.seal_at(timing, ahead, open.first_part_at).is_some_and(|at| cx.is_time(at))
+                && (pacemaker.seal_at(timing, ahead, open.first_part_at).is_some_and(|at| cx.is_time(at))
+                    || open.is_wanted
+                        && open.first_part_at.is_none()
+                        && !has_unchecked
+                        && cx.is_time(timing.due))
                 && (ahead == 0 || !has_unchecked || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs)
             {
                 if !may_fill(round) {

@@ -26,6 +26,7 @@ pub(crate) use self::clients::Client;
 pub(crate) use self::ingress::Arrival;
 pub(crate) use self::intake::Mempool;
 pub(crate) use self::outcomes::RecentOutcomes;
+pub(crate) use self::proxy::draw_batcher;
 use crate::dissemination::Sealed;
 use crate::runtime::RoleHost;
 
@@ -37,7 +38,7 @@ const LIGHT_WEIGHT_MAX: usize = 32 << 10;
 /// The most that a batcher queues of one class, and that a proxy has on its way.
 const QUEUE_WEIGHT: usize = 2 << 20;
 /// A client that has read this far past our tip is better served by a member that is not behind.
-const BEHIND_BLOCKS_MAX: u64 = 8;
+pub(crate) const BEHIND_BLOCKS_MAX: u64 = 8;
 
 /// A host that takes the results of the mempool's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Vec<Arrival>> + From<CheckedParts> + From<Sealed>> {}

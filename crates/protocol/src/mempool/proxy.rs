@@ -88,7 +88,7 @@ impl Default for Proxy {
     }
 }
 
-fn draw_batcher(cx: &mut Context<impl Host>, pool: &Pool) -> PeerKey {
+pub fn draw_batcher(cx: &mut Context<impl Host>, pool: &Pool) -> PeerKey {
     if pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me)) {
         return cx.me.key;
     }
@@ -204,10 +204,7 @@ impl Proxy {
         sealed: SealedHeader,
         proof: &OutcomeProof,
     ) {
-        // With our own copy of the header, receipts cost no pairing that the chain would not.
-        let (height, epoch) = (sealed.leaf.header.height, sealed.leaf.header.epoch);
-        let own = cx.chain.recent.get(height).filter(|header| header.is_sealed()).cloned();
-        let header = own.or_else(|| sealed.verify(cx.chain.pool(epoch)?).ok());
+        let header = cx.chain.check(&sealed);
         let decided = proof.found.iter().map(|outcome| outcome.id);
         let Some((Ok(outcomes), header)) = header.map(|header| (proof.open(&header), header)) else {
             self.leave(&from);

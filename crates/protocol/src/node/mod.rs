@@ -31,6 +31,7 @@ use self::warm::Warmer;
 use crate::Stored;
 use crate::archive::{self, Archivist, Unarchived};
 use crate::dissemination;
+use crate::fresh;
 use crate::keeper;
 use crate::mempool::{self, Client};
 use crate::runtime::{
@@ -338,6 +339,11 @@ impl Roles {
             Message::Ask { id, question: Question::Handover(question), .. } => {
                 self.archivist.hear_handover(cx, from, id, question)
             }
+            Message::Ask { id, known, question: Question::Fresh { nonce, is_urgent } } => {
+                self.unopened.open(cx, &mut self.place);
+                let request = fresh::Request { client: Client { key: from, known }, id, nonce, is_urgent };
+                self.seat.prover.hear_request(cx, origin.caller.payer(), request)
+            }
             Message::Ask { id, known, question } => {
                 self.unopened.open(cx, &mut self.place);
                 answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
@@ -374,6 +380,7 @@ impl Roles {
         answer: Answer,
     ) {
         match (id, answer) {
+            (_, answer) if id.is_of_root() => self.seat.prover.hear_answer(cx, (from, id), advance, answer),
             (_, answer) if Archivist::asked(id) => self.archivist.hear(cx, from, id, answer),
             (JOIN_ASK, answer) => self.joiner.hear(cx, from, advance, answer),
             (SECOND_ASK, _) => self.joiner.hear_tip(from, advance.as_deref()),

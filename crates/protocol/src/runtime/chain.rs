@@ -145,6 +145,12 @@ impl Chain {
         CertifiedHeader::vouched(header.leaf, id).ok()
     }
 
+    /// The header at the height of `sealed`, with true votes. Our own copy comes first, since that costs no pairing.
+    pub fn check(&self, sealed: &SealedHeader) -> Option<CertifiedHeader> {
+        let own = self.recent.get(sealed.leaf.header.height).filter(|header| header.is_sealed()).cloned();
+        own.or_else(|| sealed.clone().verify(self.pool(sealed.leaf.header.epoch)?).ok())
+    }
+
     /// The epoch of the next block.
     pub fn epoch(&self) -> Epoch {
         self.stored.federation.settings.epoch_of(self.tip().height.next())

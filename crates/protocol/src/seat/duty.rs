@@ -19,6 +19,7 @@ use super::{Held, Host};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
 use crate::dissemination::{Payloads, Supply};
+use crate::fresh::Gathered;
 use crate::mempool::Builder;
 use crate::runtime::{Context, Disk, Tick};
 use crate::storage::Shelved;
@@ -42,6 +43,7 @@ pub struct Duty {
     pub payloads: Payloads,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
+    nonces: Gathered,
     /// Our votes that are on disk, and so may be sent.
     sent: Vec<Vote>,
     /// The last round that we voted to skip.
@@ -87,6 +89,7 @@ impl Duty {
             turn,
             collector: Collector::default(),
             proposals: BTreeMap::new(),
+            nonces: Gathered::default(),
             builder: Builder::default(),
             payloads: Payloads::default(),
             sent: Vec::new(),
@@ -139,6 +142,7 @@ impl Duty {
     ) {
         match message {
             SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
+            SeatMessage::NonceRoots(roots) => self.nonces.hear(&self.schedule, from, roots),
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
@@ -333,6 +337,9 @@ impl Duty {
         // Transactions that are notarized but not certified are saved only by another block.
         let is_awaited = self.agreement.parent() != Some(self.agreement.certified())
             && self.schedule.parent.as_ref().is_some_and(|parent| parent.header().transactions > 0);
+        if self.nonces.is_urgent(self.schedule.round()) {
+            self.builder.wake(&self.schedule);
+        }
         self.builder.advance(
             cx,
             (&self.schedule, &held.pacemaker),
@@ -460,7 +467,8 @@ impl Duty {
             let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
             let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
-            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload })
+            let nonces = self.nonces.seal(cx, &self.schedule);
+            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload, nonces })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.

@@ -35,6 +35,7 @@ use self::journal::Journal;
 use self::standing::{Heartbeat, Standing, Unsure};
 use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
+use crate::fresh::Prover;
 use crate::keeper;
 use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
@@ -97,6 +98,7 @@ pub(crate) struct Seat {
     held: Held,
     mempool: Mempool,
     folds: Folds,
+    pub prover: Prover,
     standing: Standing,
     heartbeat: Heartbeat,
     duty: Option<Duty>,
@@ -128,6 +130,7 @@ impl Seat {
             held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
             mempool: Mempool::default(),
             folds: Folds::default(),
+            prover: Prover::default(),
             standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
             duty: None,
@@ -204,6 +207,7 @@ impl Seat {
             SeatMessage::Taken(taken) => {
                 self.mempool.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
+            SeatMessage::RootsTaken(taken) => _ = self.prover.hear_taken(from, taken),
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
             }
@@ -291,6 +295,7 @@ impl Seat {
 
     pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
         self.mempool.proxy.link_down(cx, peer);
+        self.prover.link_down(cx, peer);
         self.abstaining.remove(&peer);
         if cx.chain.is_member(&peer) {
             self.held.pacemaker.silent.insert(peer);
@@ -403,6 +408,7 @@ impl Seat {
             let held = &mut self.held;
             duty.follow_rounds(cx, held);
             let schedule = Some(&duty.schedule).filter(|_| duty.pool.is_batcher(duty.me));
+            self.prover.advance(cx, schedule);
             for (id, part) in self.mempool.advance(cx, schedule) {
                 duty.builder.take_own(
                     cx.now.tick,
@@ -416,6 +422,7 @@ impl Seat {
             self.folds.advance(cx, &duty.schedule, &held.pacemaker, &held.blocks.tip);
         } else {
             self.mempool.advance(cx, None);
+            self.prover.advance(cx, None);
         }
         if self.is_following {
             self.seek_state(cx);

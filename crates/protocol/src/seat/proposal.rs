@@ -140,7 +140,12 @@ impl Proposed {
             && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch();
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         if is_valid {
-            let opening = Opening { round: self.proposal.round, time: content.time, lot: content.lot };
+            let opening = Opening {
+                round: self.proposal.round,
+                time: content.time,
+                lot: content.lot,
+                nonces: content.nonces,
+            };
             let (digest, seats) = (self.committee.lot_digest(), self.seats);
             cx.out.work(Urgency::Now, move || {
                 let is_leaders_lot = opening.lot.is_by([&pool.member(leader).voting], &digest);

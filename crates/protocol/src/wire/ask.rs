@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::Contents;
 use proofs::codec::List;
+use proofs::fresh::NoncePath;
 use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::Search;
@@ -10,7 +11,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::registry::{Bundle, Excerpt, Topic};
 use proofs::transaction::TransactionId;
-use proofs::{BlockId, Contact, Epoch, Height, Leaf, SealedHeader, Shard, Shards};
+use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards};
 
 use super::{archive, keeper};
 use crate::storage::archive::Pieces;
@@ -56,6 +57,12 @@ pub enum Question {
     Landmark {
         from: Height,
     },
+    /// Any member of the pool answers once a certified block commits to `nonce`, with that block's header as the advance.
+    Fresh {
+        nonce: Hash,
+        /// Whether a caller is waiting. Otherwise an idle log is not woken, and its next block will do.
+        is_urgent: bool,
+    },
     /// The front of the genesis file, for one who has only the federation's id.
     Genesis,
     Archive(archive::Question),
@@ -77,7 +84,7 @@ impl Question {
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }
-            Genesis | Registry(_) | Outcome { .. } => false,
+            Genesis | Registry(_) | Outcome { .. } | Fresh { .. } => false,
         }
     }
 }
@@ -112,6 +119,7 @@ pub enum Answer {
     Former(Box<archive::FormerBlock>),
     Wants(archive::Wants),
     Kept,
+    Fresh(NoncePath),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -4,6 +4,7 @@
 
 pub mod archive;
 mod ask;
+mod fresh;
 pub mod keeper;
 mod mempool;
 mod seat;
@@ -18,6 +19,8 @@ use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Height, SealedHeader, Shard, Shards};
 
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
+pub(crate) use self::fresh::NONCE_ROOTS_MAX;
+pub use self::fresh::{NonceRoots, RootsTaken};
 pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
 pub use self::seat::{Content, Proposal, SeatMessage};

@@ -9,8 +9,9 @@ use proofs::codec::List;
 use proofs::fold::Fold;
 use proofs::identity::Signature;
 use proofs::seats::Seats;
-use proofs::{BlockId, Epoch, Height, Round, Shard, Time};
+use proofs::{BlockId, Epoch, Height, Nonces, Round, Shard, Time};
 
+use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
 use super::shred::{PayloadId, Shred};
 use crate::agreement::Notarized;
@@ -99,6 +100,8 @@ pub enum SeatMessage {
         shard: Shard,
         to: Height,
     },
+    NonceRoots(NonceRoots),
+    RootsTaken(RootsTaken),
 }
 
 impl SeatMessage {
@@ -111,6 +114,8 @@ impl SeatMessage {
             | Self::FoldCertificate { epoch, .. }
             | Self::Part(Part { epoch, .. })
             | Self::Taken(Taken { epoch, .. })
+            | Self::NonceRoots(NonceRoots { epoch, .. })
+            | Self::RootsTaken(RootsTaken { epoch, .. })
             | Self::WantShreds { epoch, .. }
             | Self::WantCertificates { epoch, .. }
             | Self::Abstaining { epoch, .. }
@@ -141,4 +146,5 @@ pub struct Content {
     pub time: Time,
     pub lot: BlsSignature,
     pub payload: PayloadId,
+    pub nonces: Option<Nonces>,
 }

@@ -71,7 +71,12 @@ impl History {
                     parent.id,
                 ),
                 certificates: List::default(),
-                content: Some(Content { time: opening.time, lot: opening.lot, payload: sealed.id() }),
+                content: Some(Content {
+                    time: opening.time,
+                    lot: opening.lot,
+                    payload: sealed.id(),
+                    nonces: opening.nonces,
+                }),
             };
             say(leader.contact.key, SeatMessage::Proposal(Arc::new(proposal)));
 

@@ -6,6 +6,7 @@
 mod bytes;
 mod claims;
 mod documents;
+mod fresh;
 mod history;
 mod keeper;
 mod node;
@@ -20,7 +21,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 23] = [
+pub const TARGETS: [Target; 24] = [
     Target { name: "frames", run: bytes::frames, seeds: bytes::frame_seeds },
     Target { name: "messages", run: bytes::messages, seeds: bytes::message_seeds },
     Target { name: "files", run: bytes::files, seeds: bytes::file_seeds },
@@ -35,6 +36,7 @@ pub const TARGETS: [Target; 23] = [
     Target { name: "packets", run: bytes::packets, seeds: bytes::packet_seeds },
     Target { name: "shreds", run: bytes::shreds, seeds: bytes::shred_seeds },
     Target { name: "passes", run: bytes::passes, seeds: bytes::pass_seeds },
+    Target { name: "nonces", run: fresh::run, seeds: fresh::seeds },
     Target { name: "exports", run: documents::exports, seeds: documents::export_seeds },
     Target { name: "salvages", run: documents::salvages, seeds: documents::salvage_seeds },
     Target { name: "tickets", run: words::tickets, seeds: words::ticket_seeds },

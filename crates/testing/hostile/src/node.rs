@@ -347,6 +347,7 @@ pub fn samples() -> Vec<Message> {
         .chain(about_the_registry())
         .chain(seat.map(Message::Seat))
         .chain(others)
+        .chain(crate::fresh::messages())
         .chain(HISTORY.said.iter().skip(10).take(11).map(|(_, message)| message.clone()))
         .collect()
 }

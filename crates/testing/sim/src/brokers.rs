@@ -119,10 +119,11 @@ impl Office {
     }
 
     pub async fn get(&self, keys: &[Key]) -> Result<(), Error> {
-        let floor = self.fresh_floor();
+        let (floor, saved) = (self.fresh_floor(), self.sim.oracle().saved);
         let result = self.client.get(keys, Height(0)).await;
         self.note("read", &result);
         let read = result?;
+        assert!(self.height() > saved, "a read was proved fresh by a block that was saved before it began");
         self.check_header(&read.header, floor);
         let rows: Vec<_> = read.rows.iter().map(|row| row.row()).collect();
         let oracle = self.sim.oracle();

@@ -158,7 +158,7 @@ impl Forgery {
 
         let pool = Pool::verify(federation, roster, &CertifiedHeader::vouched(last.clone(), id).unwrap());
         let mut forgery = Self { genesis, leaves, landmark: (route, last), pool: pool.unwrap(), voting };
-        forgery.grow(FOUNDED + Duration::from_millis(sim.now_ms()), Hash::ZERO);
+        forgery.grow(FOUNDED + Duration::from_millis(sim.now_ms()), Hash::ZERO, None);
         forgery
     }
 
@@ -171,11 +171,13 @@ impl Forgery {
         Table::empty(settings.shards).advance(height, settings.cadence(), &[], &[])
     }
 
-    fn grow(&mut self, time: Time, outcomes: Hash) {
+    fn grow(&mut self, time: Time, outcomes: Hash, nonces: Option<proofs::Nonces>) {
         let Leaf { header, before } = child(self.tip(), &self.genesis);
         let table = self.table(header.height).root();
-        self.leaves
-            .push(Leaf { header: Header { time, table, outcomes, next_pool: None, ..header }, before });
+        self.leaves.push(Leaf {
+            header: Header { time, table, outcomes, nonces, next_pool: None, ..header },
+            before,
+        });
     }
 
     fn prove(&self, old: Height, new: Height) -> Option<ConsistencyProof> {
@@ -201,7 +203,7 @@ impl Forgery {
                 let id = transactions[0].transaction.id(self.genesis.id());
                 let outcome = Outcome { id, index: 0, verdict: Verdict::Committed { choice: 0 } };
                 let outcomes = Outcomes::new(vec![outcome]).tree();
-                self.grow(self.tip().header.time, outcomes.root());
+                self.grow(self.tip().header.time, outcomes.root(), None);
                 return Some(Message::Receipts {
                     advance: self.advance(*known),
                     outcomes: outcomes.prove(&[id]),
@@ -211,6 +213,11 @@ impl Forgery {
         };
         let answer = match question {
             Question::Next => Answer::Far,
+            Question::Fresh { nonce, is_urgent } => {
+                let nonces = proofs::Nonces { root: *nonce, is_urgent: *is_urgent };
+                self.grow(self.tip().header.time, Hash::ZERO, Some(nonces));
+                Answer::Fresh(Default::default())
+            }
             Question::Landmark { .. } => {
                 Answer::Landmark { route: Some(Box::new(self.landmark.clone())), members: List::default() }
             }
@@ -230,7 +237,7 @@ impl Forgery {
             }
             _ => return None,
         };
-        let is_proved = matches!(answer, Answer::Header | Answer::Keeper(_));
+        let is_proved = matches!(answer, Answer::Header | Answer::Keeper(_) | Answer::Fresh(_));
         Some(Message::Answer { id, advance: is_proved.then(|| self.advance(known)), answer })
     }
 }

@@ -61,7 +61,7 @@ impl Transport for Dam {
 /// Keepers can answer for only 64 blocks, so a lag must end though nothing has been sent.
 const LAG_MAX: Duration = Duration::from_secs(10);
 
-/// Every peer answers as of one height, until a transaction is sent.
+/// Every peer answers as of one height, until a transaction or a nonce is sent.
 struct Lag(Tap, Arc<Mutex<Option<Height>>>);
 
 impl Transport for Lag {
@@ -79,7 +79,7 @@ impl Transport for Lag {
                     (*question, *known) = (Question::Header(height), height.previous());
                 }
             }
-            Message::Submit { .. } => *self.1.lock() = None,
+            sent if fixtures::needs_block(sent) => *self.1.lock() = None,
             _ => {}
         }
         self.0.send(to, message);

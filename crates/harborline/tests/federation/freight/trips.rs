@@ -110,13 +110,14 @@ async fn count_proofs<T>(sent: &Sent, work: impl Future<Output = Result<T, freig
     sent.lock().clear();
     Box::pin(work).await.unwrap();
     let sent = sent.lock();
-    let submitted = sent.iter().flat_map(|(_, message)| match message {
-        Message::Submit { transactions, .. } => &transactions[..],
-        _ => &[],
+    // A nonce that follows another with no read between them is only a hedge.
+    let steps = sent.iter().filter_map(|(_, message)| match message {
+        Message::Ask { question: Question::Keeper(_), .. } => Some(false),
+        message => fixtures::is_nonce(message).then_some(true),
     });
-    let offers = submitted.map(|each| each.transaction.offer());
-    let proofs = offers.filter(|offer| offer.names().count() == 0 && offer.claims.is_none());
-    BTreeSet::from_iter(proofs.map(|offer| offer.nonce)).len()
+    let mut are_nonces = Vec::from_iter(steps);
+    are_nonces.dedup();
+    are_nonces.into_iter().filter(|is_nonce| *is_nonce).count()
 }
 
 #[tokio::test(flavor = "multi_thread")]

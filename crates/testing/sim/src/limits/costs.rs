@@ -61,6 +61,7 @@ impl Costs {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
             Message::Seat(Step(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
+            Message::Seat(NonceRoots(_) | RootsTaken(_)) => ("leading", 1.0, 0, 10.0),
             Message::Seat(_) => ("deltas", 1.0, 0, 10.0),
             Message::Feed { .. } => ("feeds", 1.0, 0, 100.0),
             Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
@@ -69,6 +70,8 @@ impl Costs {
             Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(_)), .. } => {
                 ("reads", self.scale, bytes, 10.0)
             }
+            Message::Ask { question: Question::Fresh { .. }, .. }
+            | Message::Answer { answer: Answer::Fresh(_), .. } => ("clients", self.scale, bytes, 10.0),
             Message::Submit { .. } => ("clients", self.scale, 0, 10.0),
             Message::Receipts { .. } | Message::TurnedBack(_) => ("clients", self.scale, bytes, 10.0),
             _ => ("other", 1.0, 0, 40.0),

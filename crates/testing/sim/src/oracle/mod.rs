@@ -131,6 +131,9 @@ impl Oracle {
                 self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
             }
             Effect::Send(_, Message::Answer { advance, answer, .. }) if !lies => {
+                if let (Some(advance), Answer::Fresh(_)) = (advance, answer) {
+                    self.expect_certified(advance.header.leaf.id(), "a member sent a proof of freshness");
+                }
                 let listed = if let Answer::Headers(headers) = answer { &headers[..] } else { &[] };
                 for header in advance.iter().map(|advance| &advance.header).chain(listed) {
                     let has_votes = CertifiedHeader::trust(header.clone()).is_sealed();

@@ -1,0 +1,167 @@
+//! Sending nonces to members of the pool, for as long as anyone waits for a proof.
+//!
+//! A new caller does not wait for a nonce that is on its way: another follows it to the same member. If that member is
+//! late or fails, the next gets a new nonce, which serves everyone. So a slow log brings fewer nonces, and in a stall
+//! they go only over warm links.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use proofs::fresh::FreshHeader;
+use proofs::{Hash, Height, PeerKey};
+use protocol::wire::{Answer, Question};
+use tokio::time::{Instant, timeout};
+
+use crate::client::{Core, RESPITE};
+use crate::fresh::demand::Urgency;
+use crate::rpc::ask::next_by;
+use crate::rpc::remote::Remote;
+use crate::rpc::score::Blame;
+use crate::txn::proxies::PROXIES;
+use crate::{Error, Trouble};
+
+/// A busy client sends a nonce this often, which is a quarter of a block's gap.
+const NONCE_GAP: Duration = Duration::from_millis(50);
+/// How long the first member gets to answer: the wait for a proposal, one round, and one more if that was skipped.
+const PATIENCE_MIN: Duration = Duration::from_millis(700);
+const PATIENCE_MAX: Duration = Duration::from_secs(3);
+/// An answer is waited for this long, which bounds the nonces that are on their way.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
+
+struct Sent {
+    number: u64,
+    to: Arc<Remote>,
+    at: Instant,
+}
+
+pub(super) struct Sender<'a> {
+    core: &'a Core,
+    /// The member that gets the nonces. It is kept from one spell of demand to the next.
+    member: &'a mut Option<PeerKey>,
+    /// The nonces that `member` owes an answer for: each one's number, and when it is overdue.
+    owed: VecDeque<(u64, Instant)>,
+    send_at: Instant,
+    answers: FuturesUnordered<BoxFuture<'a, (Sent, Result<FreshHeader, Trouble>)>>,
+    /// Since the last proof: who has failed in this turn round the members, and how many have been late.
+    failed: Vec<PeerKey>,
+    timeouts: i32,
+    /// The client's height when this turn began.
+    height: Height,
+}
+
+impl<'a> Sender<'a> {
+    /// Returns once no one is waiting.
+    pub async fn run(core: &'a Core, member: &'a mut Option<PeerKey>) -> Result<(), Error> {
+        let (owed, answers, failed, timeouts) = Default::default();
+        let (send_at, height) = (Instant::now(), core.height());
+        let mut sender = Self { core, member, owed, send_at, answers, failed, timeouts, height };
+        while let Some(demand) = core.freshness.demand() {
+            core.unhalted()?;
+            if sender.overdue_at().is_some_and(|at| at <= Instant::now()) {
+                sender.handle_timeout();
+            }
+            let send_at = (demand.needs_nonce || sender.owed.is_empty()).then_some(sender.send_at);
+            if send_at.is_some_and(|at| at <= Instant::now()) {
+                sender.send(demand.urgency);
+                continue;
+            }
+            let wake = send_at.into_iter().chain(sender.overdue_at()).min().expect("a nonce is due or owed");
+            tokio::select! {
+                biased;
+                answer = next_by(&mut sender.answers, wake) => {
+                    answer.into_iter().for_each(|(sent, proof)| sender.handle(sent, proof))
+                }
+                () = core.freshness.change_from(Some(demand)) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn overdue_at(&self) -> Option<Instant> {
+        self.owed.iter().map(|(_, at)| *at).min()
+    }
+
+    /// The present member, or else the best that has not failed. Cold links are tried only if the log is seen to move.
+    fn choose_member(&self) -> Option<Arc<Remote>> {
+        let members = self.core.members();
+        let present = members.all().iter().find(|each| Some(each.key) == *self.member).cloned();
+        present.or_else(|| {
+            let cold = members.all().iter().skip(PROXIES).filter(|_| self.core.height() == self.height);
+            members.pick(&Vec::from_iter(cold.map(|each| each.key).chain(self.failed.iter().copied())))
+        })
+    }
+
+    fn handle_timeout(&mut self) {
+        let late = self.member.and_then(|key| self.core.remotes.get(&key));
+        late.map(|late| late.standing.blame(Blame::SLOW, Instant::now()));
+        self.timeouts += 1;
+        self.leave_member();
+    }
+
+    fn leave_member(&mut self) {
+        self.failed.extend(self.member.take());
+        self.owed.clear();
+        // The pool may have changed without us.
+        self.core.doubt_tip();
+    }
+
+    fn send(&mut self, urgency: Urgency) {
+        let (core, now) = (self.core, Instant::now());
+        let Some(to) = self.choose_member() else {
+            self.failed.clear();
+            (self.send_at, self.height) = (now + RESPITE + core.up_to(RESPITE), core.height());
+            return;
+        };
+        let patience = match urgency {
+            Urgency::Urgent => PATIENCE_MIN.mul_f64(1.25f64.powi(self.timeouts.min(8))).min(PATIENCE_MAX),
+            Urgency::Background => PATIENCE_MAX,
+        };
+        let sent = Sent { number: core.freshness.number_next(), to, at: now };
+        *self.member = Some(sent.to.key);
+        self.send_at = now + NONCE_GAP * (1 << self.timeouts.min(6));
+        self.owed.push_back((sent.number, now + patience));
+        let answer = async move {
+            let proof = timeout(ANSWER_TIME_MAX, core.prove_by_nonce(&sent.to, urgency)).await;
+            (sent, proof.unwrap_or(Err(Trouble::Silent)))
+        };
+        self.answers.push(answer.boxed());
+    }
+
+    fn handle(&mut self, Sent { number, to, at }: Sent, proof: Result<FreshHeader, Trouble>) {
+        match proof {
+            Ok(fresh) => {
+                self.core.freshness.publish(number, Ok(fresh.header().height));
+                self.owed.retain(|(owed, _)| *owed > number);
+                self.failed.clear();
+                (self.timeouts, self.height) = (0, self.core.height());
+                self.send_at = self.send_at.min(Instant::now() + NONCE_GAP);
+            }
+            Err(trouble) => {
+                tracing::debug!(peer = self.core.name(&to), %trouble, "no proof of freshness");
+                to.standing.blame(Blame::of(&trouble), at);
+                if self.owed.iter().any(|(owed, _)| *owed == number) {
+                    self.leave_member();
+                }
+            }
+        }
+    }
+}
+
+impl Core {
+    async fn prove_by_nonce(&self, member: &Remote, urgency: Urgency) -> Result<FreshHeader, Trouble> {
+        let (drawn, nonce) = (self.clocks(), Hash::of("nonce", &self.nonce()));
+        let reply =
+            self.ask(member, Question::Fresh { nonce, is_urgent: urgency == Urgency::Urgent }).await?;
+        let (Some(advance), Answer::Fresh(path)) = (reply.advance, reply.answer) else {
+            return Err(Trouble::OFF_THE_POINT);
+        };
+        let header = self.certify(member, advance.header.leaf.header.height, Some(advance)).await?;
+        let fresh = path.verify(nonce, header)?;
+        self.add_lease(drawn, fresh.header());
+        Ok(fresh)
+    }
+}

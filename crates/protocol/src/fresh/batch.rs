@@ -1,0 +1,91 @@
+//! One tree of nonces, from its sealing until each asker has been answered.
+
+use std::collections::BTreeMap;
+
+use proofs::fresh::{NoncePath, NonceTree};
+use proofs::{CertifiedHeader, Epoch, Hash, Header, Height, PeerKey, Round, SealedHeader};
+
+use crate::mempool::Client;
+use crate::runtime::{Context, RoleHost};
+use crate::wire::{Answer, AskId, Cannot, Message};
+
+/// A question for a proof of freshness.
+pub struct Request {
+    pub client: Client,
+    pub id: AskId,
+    pub nonce: Hash,
+    pub is_urgent: bool,
+}
+
+impl Request {
+    pub(super) fn refuse(&self, cx: &mut Context<impl RoleHost>, why: Cannot) {
+        let refusal = Message::Answer { id: self.id, advance: None, answer: Answer::Cannot(why) };
+        cx.out.send(self.client.key, refusal);
+    }
+}
+
+pub struct Batch {
+    requests: Vec<Request>,
+    tree: NonceTree,
+    pub root: Hash,
+    pub is_urgent: bool,
+    /// The last round in which we sent the root to leaders.
+    pub sent_in: Option<(Epoch, Round)>,
+    /// For each round whose leader says that it took the root: that block's root, and the way there.
+    pub taken: BTreeMap<(Epoch, Round), (Hash, NoncePath)>,
+    pub forwarded: Option<Forwarded>,
+}
+
+/// A root that was handed to a batcher.
+pub struct Forwarded {
+    pub to: PeerKey,
+    pub id: AskId,
+    /// Our tip at the time.
+    pub since: Height,
+    /// The answer waits for our own chain to reach its block, since a client needs that block tied to its own.
+    pub answer: Option<(SealedHeader, NoncePath)>,
+}
+
+impl Batch {
+    pub fn new(requests: Vec<Request>) -> Self {
+        let tree = NonceTree::new(requests.iter().map(|each| each.nonce).collect());
+        let (root, is_urgent) = (tree.root(), requests.iter().any(|each| each.is_urgent));
+        Self { requests, tree, root, is_urgent, sent_in: None, taken: BTreeMap::new(), forwarded: None }
+    }
+
+    /// Forgets what leaders said of the rounds that `parent`, which the `present` round extends, shows to lack the root.
+    pub fn follow(&mut self, parent: &Header, present: (Epoch, Round)) {
+        let ended = (parent.epoch, parent.round)..present;
+        self.taken.retain(|round, (root, _)| !ended.contains(round) || parent.has_nonces(*root));
+    }
+
+    /// Answers every asker if `header` is of a block whose leader took the root. Returns whether it did.
+    pub fn settle(&mut self, cx: &mut Context<impl RoleHost>, header: &CertifiedHeader) -> bool {
+        let taken = self.taken.remove(&(header.epoch, header.round));
+        self.taken.retain(|round, _| *round > (header.epoch, header.round));
+        taken.is_some_and(|(_, path)| self.answer(cx, header, &path).is_some())
+    }
+
+    /// Answers every asker, if `path` leads from the root to `header`, which our chain has reached.
+    pub fn answer(
+        &self,
+        cx: &mut Context<impl RoleHost>,
+        header: &CertifiedHeader,
+        path: &NoncePath,
+    ) -> Option<()> {
+        path.verify(self.root, header.clone()).ok().filter(|_| header.is_sealed())?;
+        let mut advances = BTreeMap::new();
+        for (Request { client, id, .. }, branch) in self.requests.iter().zip(self.tree.branches()) {
+            let advance = || cx.chain.recent.advance(client.known, header);
+            let advance = Some(advances.entry(client.known).or_insert_with(advance).clone());
+            let answer = Answer::Fresh(path.above(branch)?);
+            cx.out.send(client.key, Message::Answer { id: *id, advance, answer });
+        }
+        Some(())
+    }
+
+    /// Sends every asker elsewhere.
+    pub fn refuse(&self, cx: &mut Context<impl RoleHost>) {
+        self.requests.iter().for_each(|each| each.refuse(cx, Cannot::Busy));
+    }
+}

@@ -1,0 +1,15 @@
+//! Shared proofs of freshness: from a client's nonce to a block's root, and from the certified header back to a path.
+//!
+//! Any member of the pool is a [`prover`]. It queues nonces fairly, and seals each [`batch`] of them in a Merkle tree. A
+//! member that is no batcher hands its root to one, as a nonce like any other. A batcher sends its roots to the
+//! [`leader`], who joins them into one as it proposes. Nothing is signed or stored, and no seat checks the root.
+//!
+//! Only speed depends on this module. [`proofs::fresh`] says why a path that verifies is enough.
+
+mod batch;
+mod leader;
+mod prover;
+
+pub(crate) use self::batch::Request;
+pub(crate) use self::leader::Gathered;
+pub(crate) use self::prover::Prover;
