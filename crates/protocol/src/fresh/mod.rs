@@ -6,10 +6,6 @@
 //!
 //! Only speed depends on this module. [`proofs::fresh`] says why a path that verifies is enough.
 
-/// For the race only: a block takes no root once its payload is sealed, as if the root were in the payload.
-pub(crate) static IN_PAYLOAD: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("ROOT_IN_PAYLOAD").is_some());
-
 mod batch;
 mod leader;
 mod prover;

@@ -180,13 +180,13 @@ impl Prover {
             return;
         }
         let roots = List::new(roots).expect("there are no more batches");
-        for (round, is_urgent) in (0..if *super::IN_PAYLOAD { 4 } else { 2 }).map(|ahead| (present.plus(ahead), is_urgent && ahead == 0)) {
+        for (round, is_urgent) in [(present, is_urgent), (present.next(), false)] {
             let leader = schedule.leader_of(round).expect("the next leader is known");
             self.leaders.insert((epoch, round), leader);
             let sent = NonceRoots { epoch, round, roots: roots.clone(), is_urgent };
             cx.out.send(schedule.pool().key(leader), SeatMessage::NonceRoots(sent));
         }
-        while self.leaders.len() > LEADERS_MAX + 2 * usize::from(*super::IN_PAYLOAD) {
+        while self.leaders.len() > LEADERS_MAX {
             self.leaders.pop_first();
         }
     }

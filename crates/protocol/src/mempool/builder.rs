@@ -58,7 +58,7 @@ struct Open {
 /// One epoch's.
 pub struct Builder {
     open: BTreeMap<Round, Open>,
-    pub sealed: BTreeSet<Round>,
+    sealed: BTreeSet<Round>,
     /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
     /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
     /// Each batcher is named with its stake, and its heavy transactions queue apart from its light ones.

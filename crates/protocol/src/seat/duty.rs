@@ -142,7 +142,6 @@ impl Duty {
     ) {
         match message {
             SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
-            SeatMessage::NonceRoots(roots) if *crate::fresh::IN_PAYLOAD && self.builder.sealed.contains(&roots.round) => {}
             SeatMessage::NonceRoots(roots) => self.nonces.hear(&self.schedule, from, roots),
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
