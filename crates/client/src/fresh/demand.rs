@@ -1,6 +1,8 @@
 //! Who is waiting for a proof of freshness. Nonces are numbered from 1, and the proof of any one serves all the callers
 //! who came before it was drawn.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use proofs::Height;
 use tokio::sync::Notify;
@@ -21,6 +23,8 @@ pub struct Freshness {
     numbers: Mutex<Numbers>,
     asked: Notify,
     pub(super) ended: Notify,
+    /// How long the last nonce to be proved took.
+    pub(super) round_trip: Mutex<Duration>,
 }
 
 #[derive(Default)]

@@ -27,6 +27,9 @@ use crate::{Client, Error, Fate, Ticket};
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// A proof that takes longer than this is late, and an operation that can do without it goes ahead.
+const PROMPT: Duration = Duration::from_millis(600);
+
 impl Client {
     /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails
     /// while the log is stalled or out of reach. Reads that are given it as their `min_height` need no proof of their own.
@@ -72,6 +75,13 @@ impl Core {
 
     pub async fn fresh_height(&self, deadline: Instant) -> Result<Height, Error> {
         self.await_proof(Urgency::Urgent, deadline).await
+    }
+
+    /// Whether a proof has come promptly. If the last was late, this does not wait, and only has the next one timed.
+    pub async fn prove_promptly(&self) -> bool {
+        let (now, was_late) = (Instant::now(), *self.freshness.round_trip.lock() > PROMPT);
+        let until = if was_late { now } else { now + PROMPT };
+        matches!(timeout_at(until, self.fresh_height(now + PROMPT)).await, Ok(Ok(_)))
     }
 
     async fn await_proof(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {

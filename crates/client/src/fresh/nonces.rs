@@ -24,7 +24,9 @@ use crate::rpc::score::Blame;
 use crate::txn::proxies::PROXIES;
 use crate::{Error, Trouble};
 
-/// A busy client sends a nonce this often, which is a quarter of a block's gap.
+/// A busy client spaces its nonces so that about this many are on their way. More would cost members more than they save.
+const NONCES_A_TRIP: u32 = 3;
+/// The shortest time from one nonce to the next.
 const NONCE_GAP: Duration = Duration::from_millis(50);
 /// How long the first member gets to answer: the wait for a proposal, one round, and one more if that was skipped.
 const PATIENCE_MIN: Duration = Duration::from_millis(700);
@@ -81,6 +83,11 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
+    fn gap(&self) -> Duration {
+        let round_trip = PATIENCE_MAX.min(*self.core.freshness.round_trip.lock());
+        (round_trip / NONCES_A_TRIP).max(NONCE_GAP * (1 << self.timeouts.min(6)))
+    }
+
     fn overdue_at(&self) -> Option<Instant> {
         self.owed.iter().map(|(_, at)| *at).min()
     }
@@ -122,7 +129,7 @@ impl<'a> Sender<'a> {
         };
         let sent = Sent { number: core.freshness.number_next(), to, at: now };
         *self.member = Some(sent.to.key);
-        self.send_at = now + NONCE_GAP * (1 << self.timeouts.min(6));
+        self.send_at = now + self.gap();
         self.owed.push_back((sent.number, now + patience));
         let answer = async move {
             let proof = timeout(ANSWER_TIME_MAX, core.prove_by_nonce(&sent.to, urgency)).await;
@@ -134,11 +141,12 @@ impl<'a> Sender<'a> {
     fn handle(&mut self, Sent { number, to, at }: Sent, proof: Result<FreshHeader, Trouble>) {
         match proof {
             Ok(fresh) => {
+                *self.core.freshness.round_trip.lock() = at.elapsed();
                 self.core.freshness.publish(number, Ok(fresh.header().height));
                 self.owed.retain(|(owed, _)| *owed > number);
                 self.failed.clear();
                 (self.timeouts, self.height) = (0, self.core.height());
-                self.send_at = self.send_at.min(Instant::now() + NONCE_GAP);
+                self.send_at = self.send_at.min(Instant::now() + self.gap());
             }
             Err(trouble) => {
                 tracing::debug!(peer = self.core.name(&to), %trouble, "no proof of freshness");

@@ -1,6 +1,7 @@
 //! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::OptionFuture;
@@ -55,8 +56,13 @@ impl Booking {
     }
 
     /// Offers the best `most` of the choices that are free, and says what each would mean. Given a `holder`, it
-    /// takes account of what that broker has already.
-    async fn offer(&self, tx: &Tx, most: usize, holder: Option<&Broker>) -> Result<Vec<Found>, Error> {
+    /// takes account of what that broker has already. One that `is_unproved` looks at as many, and offers only the best.
+    async fn offer(
+        &self,
+        tx: &Tx,
+        (most, is_unproved): (usize, bool),
+        holder: Option<&Broker>,
+    ) -> Result<Vec<Found>, Error> {
         let held = match &self.replaces {
             Some(won) => held(tx, &won.keys, &won.value, holder).await?,
             None => Vec::new(),
@@ -92,6 +98,10 @@ impl Booking {
         }
         if offered.is_empty() {
             return Ok(vec![Found::Taken]);
+        }
+        if is_unproved {
+            tx.withdraw_fallbacks();
+            offered.truncate(1);
         }
         for key in held {
             let leaves = |choice: &usize| !self.any_of[*choice].contains(&key);
@@ -167,16 +177,19 @@ impl Request<'_> {
         let Booking { any_of, replaces, .. } = booking;
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
         need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
-        if any_of.len() > 1 && self.may_be_stale() {
-            self = self.fresh();
+        // Fallbacks need a fresh read. While proofs are late, the best choice goes first alone, and its receipt is the proof.
+        let needs_proof = any_of.len() > 1 && self.may_be_stale() && !self.must_be_fresh;
+        if needs_proof {
+            self.is_fresh = self.broker.client.core.prove_promptly().await;
         }
+        let is_unproved = &AtomicBool::new(needs_proof && !self.is_fresh);
         let keys: Vec<_> =
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
         let offer = |tx| async move {
             any_of.iter().flatten().try_for_each(crate::check_bookable)?;
-            booking.offer(&tx, most, holder).await
+            booking.offer(&tx, (most, is_unproved.swap(false, Relaxed)), holder).await
         };
         let evidence = Evidence {
             places: &|found| booking.places(found),

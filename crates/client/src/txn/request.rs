@@ -44,9 +44,9 @@ pub struct Request<'a> {
     pub(crate) is_literal: bool,
     min_height: Height,
     /// Whether the client has had a receipt of a transaction that was made since this request began.
-    is_fresh: bool,
+    pub(crate) is_fresh: bool,
     /// Whether it must be so before anything is sent, even a refusal that is stored without running the body again.
-    must_be_fresh: bool,
+    pub(crate) must_be_fresh: bool,
     needs_lease: bool,
     /// Which of its body's choices has committed.
     pub(crate) chosen: usize,

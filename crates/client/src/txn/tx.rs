@@ -295,6 +295,10 @@ impl Tx {
         if self.0.draft.lock().restless.is_empty() { committed.into() } else { 0 }
     }
 
+    pub(crate) fn withdraw_fallbacks(&self) {
+        self.0.draft.lock().choices.truncate(1);
+    }
+
     pub(crate) fn withdraw_choices(&self) {
         self.0.draft.lock().choices.clear();
     }

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use fixtures::is_nonce;
 use futures::future::join_all;
-use harborline_client::{Client, Error};
+use harborline_client::{Booked, Client, Error};
 use parking_lot::Mutex;
 use proofs::{CertifiedHeader, Hash, Height, Nonces};
 use protocol::Message;
 use protocol::wire::{Answer, AskId, Question};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Federation, PEERS, Wire, get, put};
+use crate::harness::{Federation, PEERS, Wire, booking, get, put, won};
 
 const SLOT: &str = "dock/d/0800";
 /// By then a new federation has sent its heartbeats, and is idle.
@@ -123,6 +123,20 @@ async fn one_honest_member_is_found_and_kept_to() {
         assert!(time_proof(&client).await < Duration::from_secs(4));
         assert!(time_proof(&client).await < Duration::from_millis(500));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_whose_proof_is_late_takes_its_best_choice_unless_it_has_its_fallback_already() {
+    let (federation, fallback) = (idle_federation().await, "dock/d/0900");
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    wire.tamper(|_, message| Vec::from_iter((!is_nonce(&message)).then_some(message)));
+    let book = async |load| broker.request().book(&booking(&[SLOT, fallback], load)).await.unwrap();
+    broker.client().header(put(&rival, SLOT, "L0").await).await.unwrap();
+    assert_eq!(book("L1").await.value, Booked::Choice(1));
+    rival.request().release(&won(SLOT, "L0")).await.unwrap();
+    let again = book("L1").await;
+    assert_eq!((again.value, again.is_repeat), (Booked::Choice(1), true));
+    assert_eq!(book("L2").await.value, Booked::Choice(0));
 }
 
 #[tokio::test(start_paused = true)]

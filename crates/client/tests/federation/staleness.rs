@@ -143,7 +143,7 @@ async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_an
 }
 
 #[tokio::test(start_paused = true)]
-async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
+async fn readers_share_a_proof_and_one_who_comes_later_has_another_nonce() {
     let federation = Federation::start().await;
     let ((broker, wire), (sent, ids)) = (federation.broker(0), mpsc::channel());
     let (client, id) = (broker.client(), federation.genesis.id());
@@ -165,7 +165,7 @@ async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
         client.fresh_height().await
     };
     let (first, second) = futures::join!(client.fresh_height(), later);
-    assert!(first.unwrap() < second.unwrap() && proofs() == 2);
+    assert!(first.unwrap() <= second.unwrap() && proofs() == 2);
 
     client.get(&[key(A)], height).await.unwrap();
     sleep(Duration::from_secs(30)).await;
