@@ -18,6 +18,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [window](decisions/window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [claims](decisions/claims.md) | Reservations that seats decide without rows |
 | [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
+| [shared-freshness](decisions/shared-freshness.md) | One root of nonces in each header, in place of a transaction for each proof |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |

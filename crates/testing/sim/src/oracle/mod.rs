@@ -176,8 +176,8 @@ impl Oracle {
     /// that they lead a round may propose blocks that differ only in their lots.
     fn note_decided(&mut self, now: u64, leaf: &Leaf) {
         let inputs = |leaf: &Leaf| {
-            let Header { round, time, lot, body, .. } = leaf.header;
-            (leaf.parent(), round, time, lot, body)
+            let Header { round, time, lot, body, nonces, .. } = leaf.header;
+            (leaf.parent(), round, time, lot, body, nonces)
         };
         let id = leaf.id();
         if !self.leaves.contains_key(&id) {

@@ -1,0 +1,62 @@
+# Shared proofs of freshness
+
+## The problem
+
+Each fresh read and each lease cost an empty signed transaction, which 133 seats checked and 200 stored. Leases for 200,000 gateways would have been 4,400 transactions a second, so a gateway kept one only after booking,
+and [lost its first race](../measurements/uneven-races.md). A client had one proof on its way at a time, so a booking with a fallback [took two and a half trips](../bugs/client/bookings-behind-proofs.md).
+
+[The design](../../docs/design/storage.md#fresh-reads) is Roughtime's: nonces go into Merkle trees, and one signature covers the root. Here that signature is the block's certificate.
+
+## Why it is linearizable
+
+A read begins, and its client then draws a nonce. Let H be a certified header, at height h, whose root is hashed from that nonce. Let B be any block that was certified before the read began.
+
+1. B and H are both certified, so one extends the other.
+2. A block's identity commits to its own header and to every ancestor's. If B were H or a descendant, seats would have signed a hash of the nonce before it was drawn.
+3. So B is a proper ancestor of H. Rows that are proved at h - 1 or later reflect B.
+
+The read takes effect when the block that it reads was saved, or at its own start if that is later. A client in fact reads at h or later, since its height never goes back.
+
+- **Notarized but uncertified ancestors.** H's parent may have been only notarized when H was proposed. H's certificate saves the parent too, before the read returns, so the read shows nothing that can be lost.
+  H may itself be saved by a descendant's certificate, and the three steps do not change.
+- **Skipped rounds.** The argument names no round. That is why notarization is not enough: seats may vote to skip a round and still notarize its block. Slow seats can do that long after later rounds were certified,
+  for a leader that has put in a new nonce. Such a block is new, has a quorum's votes and an old parent, and can never be certified.
+- **A closing block** is proposed again with no content, so it keeps its root. Its certificate may be new while its root is old, which is why the root is in the header and not beside the votes.
+- **Liars.** Whoever builds a tree can leave a nonce out, and nothing more. So no seat checks the root. The two roots of an equivocating leader make two blocks, as two dates do.
+
+## The cost
+
+These are counts, and were not timed on real peers. A nonce costs its member one SHA-256 node, a few more for its path, and an answer with a header. A member that is no batcher must also have checked that block's certificate, once for all its clients.
+200,000 leases are 4,400 nonces a second: 4.4 for each of 1,000 members, and 70 for each of 64 batchers, where a member's limit is 5,120. A leader then hears about four messages from each batcher and sends one. A header grows by 34 bytes.
+
+## What was chosen
+
+**Members go through batchers.** Straight to the leader, 200,000 leases would bring each leader about 600 messages and as many replies, and every member would have to follow the rounds.
+
+**The root is in the proposal.** 9bfec19d has the other design's timing: with `ROOT_IN_PAYLOAD` set, a block takes no root once its payload is sealed. These are simulated bookings with fallbacks, among 16 members in four sites, on seed 1.
+Each range is of three spells of 5 s. A client then sent a nonce every 50 ms, and always waited for its proof.
+
+| offered a second | root in the payload: p50; p99 | root in the proposal: p50; p99 | literal, with no proof |
+| --- | --- | --- | --- |
+| 2,000 | 529 to 544; 757 to 796 ms | 519 to 532; 753 to 767 ms | 291 to 307; 432 to 449 ms |
+| 7,000 | 725 to 747; 874 to 908 ms | 686 to 696; 821 to 895 ms | |
+
+We had expected more. A light payload is sealed only just ahead of its proposal, and the lead grows with the load. The proposal also needs two copies of each root, where the payload needs four or word of each seal.
+
+**Each root goes to two leaders,** so a root that misses a proposal needs no refusal, and a dead or lying leader costs one round.
+
+**Renewals wake no one.** Otherwise about 50 idle gateways would keep a log at five blocks a second for ever. So the header says whether any nonce was urgent, and only then does the block count as busy.
+
+**A hedge is a new nonce,** which serves every caller so far. With the same nonce, each of a busy client's nonces would have needed a hedge of its own.
+
+**The best choice goes alone while proofs are late.** An offer of one choice needs no proof: the seats check that choice and every key that ruled out another, and the same booking through another client would have written one of those.
+If it loses, its receipt is the proof, so a loser takes the two trips that it took before, and pays one more transaction. While proofs are prompt a booking still waits for one, so that a race ends in one block.
+
+## The load tests
+
+RESULTS
+
+## Tests
+
+`client/tests/federation/freshness.rs` has an idle log, version 1, replayed and forged proofs, members that swallow, epochs' edges, a stall and a flood. The simulation's liars swallow and refuse nonces, replay and forge proofs,
+send them from blocks that are only notarized, and as leaders drop the root. Its oracle holds each proof to be above every block that was saved when the read began. The fuzzer's target is `nonces`.
