@@ -49,8 +49,8 @@ We had expected more. A light payload is sealed only just ahead of its proposal,
 
 **A hedge is a new nonce,** which serves every caller so far. With the same nonce, each of a busy client's nonces would have needed a hedge of its own.
 
-**The best choice goes alone while proofs are late.** An offer of one choice needs no proof: the seats check that choice and every key that ruled out another, and the same booking through another client would have written one of those.
-If it loses, its receipt is the proof, so a loser takes the two trips that it took before, and pays one more transaction. While proofs are prompt a booking still waits for one, so that a race ends in one block.
+**The best choice goes alone while proofs are late.** Such an offer names every other choice's keys as read, so the seats check all that it rests on. Our first version left the free fallbacks out, and by reading could book the best choice beside a fallback that the broker had just taken through another client.
+If it conflicts, its receipt is the proof, so a loser takes the two trips that it took before, and pays one more transaction. While proofs are prompt a booking still waits for one, so that a race ends in one block.
 
 ## The load tests
 

@@ -23,7 +23,7 @@ pub struct Freshness {
     numbers: Mutex<Numbers>,
     asked: Notify,
     pub(super) ended: Notify,
-    /// How long the last nonce to be proved took.
+    /// How long the last urgent nonce to be proved took.
     pub(super) round_trip: Mutex<Duration>,
 }
 

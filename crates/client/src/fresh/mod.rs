@@ -27,8 +27,8 @@ use crate::{Client, Error, Fate, Ticket};
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// A proof that takes longer than this is late, and an operation that can do without it goes ahead.
-const PROMPT: Duration = Duration::from_millis(600);
+/// A proof that takes longer than a block and a half is late, and an operation that can do without it goes ahead.
+const PROMPT: Duration = Duration::from_millis(300);
 
 impl Client {
     /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails

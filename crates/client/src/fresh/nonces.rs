@@ -38,6 +38,7 @@ struct Sent {
     number: u64,
     to: Arc<Remote>,
     at: Instant,
+    urgency: Urgency,
 }
 
 pub(super) struct Sender<'a> {
@@ -127,7 +128,7 @@ impl<'a> Sender<'a> {
             Urgency::Urgent => PATIENCE_MIN.mul_f64(1.25f64.powi(self.timeouts.min(8))).min(PATIENCE_MAX),
             Urgency::Background => PATIENCE_MAX,
         };
-        let sent = Sent { number: core.freshness.number_next(), to, at: now };
+        let sent = Sent { number: core.freshness.number_next(), to, at: now, urgency };
         *self.member = Some(sent.to.key);
         self.send_at = now + self.gap();
         self.owed.push_back((sent.number, now + patience));
@@ -138,10 +139,12 @@ impl<'a> Sender<'a> {
         self.answers.push(answer.boxed());
     }
 
-    fn handle(&mut self, Sent { number, to, at }: Sent, proof: Result<FreshHeader, Trouble>) {
+    fn handle(&mut self, Sent { number, to, at, urgency }: Sent, proof: Result<FreshHeader, Trouble>) {
         match proof {
             Ok(fresh) => {
-                *self.core.freshness.round_trip.lock() = at.elapsed();
+                if urgency == Urgency::Urgent {
+                    *self.core.freshness.round_trip.lock() = at.elapsed();
+                }
                 self.core.freshness.publish(number, Ok(fresh.header().height));
                 self.owed.retain(|(owed, _)| *owed > number);
                 self.failed.clear();

@@ -295,8 +295,12 @@ impl Tx {
         if self.0.draft.lock().restless.is_empty() { committed.into() } else { 0 }
     }
 
+    /// Leaves only the best choice. The others' keys are named as read, so the seats check all that was seen of them.
     pub(crate) fn withdraw_fallbacks(&self) {
-        self.0.draft.lock().choices.truncate(1);
+        let Draft { choices, checked, .. } = &mut *self.0.draft.lock();
+        checked.extend(choices.drain(1..).flatten().map(|write| Read::Key(write.key)));
+        // The best choice names its own keys.
+        choices[0].iter().for_each(|write| _ = checked.remove(&Read::Key(write.key.clone())));
     }
 
     pub(crate) fn withdraw_choices(&self) {

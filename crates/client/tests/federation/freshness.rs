@@ -9,7 +9,7 @@ use harborline_client::{Booked, Client, Error};
 use parking_lot::Mutex;
 use proofs::{CertifiedHeader, Hash, Height, Nonces};
 use protocol::Message;
-use protocol::wire::{Answer, AskId, Question};
+use protocol::wire::{Answer, AskId, Question, keeper};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, PEERS, Wire, booking, get, put, won};
@@ -137,6 +137,26 @@ async fn a_booking_whose_proof_is_late_takes_its_best_choice_unless_it_has_its_f
     let again = book("L1").await;
     assert_eq!((again.value, again.is_repeat), (Booked::Choice(1), true));
     assert_eq!(book("L2").await.value, Booked::Choice(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_with_an_old_read_and_no_proof_is_not_made_beside_its_own_fallback() {
+    let (federation, fallback) = (idle_federation().await, "dock/d/0900");
+    let ((behind, wire), (ahead, _)) = (federation.broker(0), federation.broker(0));
+    let mut stuck = Some(behind.client().latest().await.unwrap().height);
+    wire.tamper(move |_, mut message| {
+        match &mut message {
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+                *at = stuck.map_or(*at, keeper::At::Exactly)
+            }
+            Message::Submit { .. } => stuck = None,
+            _ => {}
+        }
+        Vec::from_iter((stuck.is_none() || !is_nonce(&message)).then_some(message))
+    });
+    ahead.request().book(&booking(&[fallback], "L1")).await.unwrap();
+    let again = behind.request().book(&booking(&[SLOT, fallback], "L1")).await.unwrap();
+    assert_eq!((again.value, again.is_repeat), (Booked::Choice(1), true));
 }
 
 #[tokio::test(start_paused = true)]
