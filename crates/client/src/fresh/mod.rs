@@ -118,7 +118,8 @@ impl Core {
 
     async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
         let is_shared = || self.tip().protocol >= Protocol::V2;
-        if !is_shared() || self.age(&self.tip()) > AWAY {
+        // A question about the tip finds a live member much sooner than a nonce would.
+        if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
             self.recent(self.deadline()).await?;
         }
         if is_shared() {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::client::{Core, RESPITE};
 use crate::fresh::demand::Urgency;
+use crate::light::follow::FRESH;
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
@@ -98,7 +99,8 @@ impl<'a> Sender<'a> {
         let members = self.core.members();
         let present = members.all().iter().find(|each| Some(each.key) == *self.member).cloned();
         present.or_else(|| {
-            let cold = members.all().iter().skip(PROXIES).filter(|_| self.core.height() == self.height);
+            let may_be_stalled = self.core.height() == self.height && self.core.age(&self.core.tip()) > FRESH;
+            let cold = members.all().iter().skip(PROXIES).filter(|_| may_be_stalled);
             members.pick(&Vec::from_iter(cold.map(|each| each.key).chain(self.failed.iter().copied())))
         })
     }

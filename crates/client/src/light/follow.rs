@@ -29,7 +29,7 @@ use crate::rpc::score::{Blame, Order};
 use crate::{Client, Error, Trouble};
 
 /// Even an idle log has a newer block than this, unless it has stalled.
-const FRESH: Duration = Duration::from_secs(2);
+pub const FRESH: Duration = Duration::from_secs(2);
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
 const RECENT: Duration = Duration::from_millis(500);
 /// The pool may have changed beyond recognition since a header this old.
