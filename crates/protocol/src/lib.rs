@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! liar  node                      the only modules that name every role
-//! recovery  archive  seat  keeper  mempool  dissemination  consensus
+//! recovery  archive  seat  keeper  fresh  mempool  dissemination  consensus
 //! gate  runtime                   admission control; time, effects, and the context in which a role runs
 //! recent  seconding  wire         every message, and the proofs of height that go with answers
 //! storage                         what is kept on disk
@@ -20,6 +20,7 @@ pub mod archive;
 pub mod consensus;
 pub mod dissemination;
 pub mod gate;
+mod fresh;
 pub mod keeper;
 pub mod ledger;
 pub mod liar;

@@ -29,7 +29,7 @@ use crate::{Client, Error, Trouble};
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
 const RECENT: Duration = Duration::from_millis(500);
 /// The pool may have changed beyond recognition since a header this old.
-const AWAY: Duration = Duration::from_secs(20);
+pub const AWAY: Duration = Duration::from_secs(20);
 /// The pause before the next contact is asked the way.
 const CONTACT_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.

@@ -18,7 +18,7 @@ use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
 
 /// Even an idle log has a newer block than this, unless it has stalled.
-const FRESH: Duration = Duration::from_secs(2);
+pub const FRESH: Duration = Duration::from_secs(2);
 const WARM_MEMBERS: usize = 3;
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
 /// While the tip stands still, the gap between two polls doubles from the first of these to the second.

@@ -5,6 +5,7 @@ mod answers;
 mod batchers;
 mod doors;
 mod forwarding;
+mod freshness;
 mod harness;
 mod hindrances;
 mod hosted;

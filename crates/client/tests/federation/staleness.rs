@@ -44,7 +44,7 @@ fn freeze(wire: &Wire, height: Height, is_stale: impl Fn(u32) -> bool + Send + '
                 *at = At::Exactly(height)
             }
             Message::Ask { question: question @ Question::Tip, .. } => *question = Question::Header(height),
-            Message::Submit { .. } => return Vec::new(),
+            sent if fixtures::needs_block(sent) => return Vec::new(),
             _ => {}
         }
         vec![message]
@@ -143,13 +143,16 @@ async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_an
 }
 
 #[tokio::test(start_paused = true)]
-async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
+async fn readers_share_a_proof_and_one_who_comes_later_has_another_nonce() {
     let federation = Federation::start().await;
     let ((broker, wire), (sent, ids)) = (federation.broker(0), mpsc::channel());
     let (client, id) = (broker.client(), federation.genesis.id());
     wire.tamper(move |_, message| {
         if let Message::Submit { transactions, .. } = &message {
-            transactions.iter().for_each(|each| sent.send(each.transaction.id(id)).unwrap());
+            transactions.iter().for_each(|each| sent.send(each.transaction.id(id).0).unwrap());
+        }
+        if let Message::Ask { question: Question::Fresh { nonce, .. }, .. } = message {
+            sent.send(nonce).unwrap();
         }
         vec![message]
     });
@@ -162,7 +165,7 @@ async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
         client.fresh_height().await
     };
     let (first, second) = futures::join!(client.fresh_height(), later);
-    assert!(first.unwrap() < second.unwrap() && proofs() == 2);
+    assert!(first.unwrap() <= second.unwrap() && proofs() == 2);
 
     client.get(&[key(A)], height).await.unwrap();
     sleep(Duration::from_secs(30)).await;
@@ -189,6 +192,7 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
     wire.tamper(move |_, message| {
         match &message {
             Message::Submit { .. } => sent.send("submit").unwrap(),
+            nonce if fixtures::is_nonce(nonce) => sent.send("nonce").unwrap(),
             Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
                 sent.send("read").unwrap()
             }
@@ -199,7 +203,7 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
     broker.request().book(&booking(&[A, B], "L1")).await.unwrap();
     let mut order = Vec::from_iter(order.try_iter());
     order.dedup();
-    assert_eq!(order, ["submit", "read", "submit"]);
+    assert_eq!(order, ["nonce", "read", "submit"]);
 }
 
 /// A client has seen a height, loses its header file, and then reaches only peers that are far behind.

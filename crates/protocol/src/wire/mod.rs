@@ -6,6 +6,7 @@ mod allowance;
 pub mod archive;
 mod ask;
 pub mod forward;
+mod fresh;
 pub mod keeper;
 mod mempool;
 mod seat;
@@ -21,6 +22,8 @@ use proofs::{Height, SealedHeader, Shard, Shards};
 
 pub use self::allowance::{Allowance, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
+pub(crate) use self::fresh::NONCE_ROOTS_MAX;
+pub use self::fresh::{NonceRoots, RootsTaken};
 pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
 pub use self::seat::{Content, Proposal, SeatMessage};

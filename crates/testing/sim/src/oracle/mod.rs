@@ -131,6 +131,9 @@ impl Oracle {
                 self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
             }
             Effect::Send(_, Message::Answer { advance, answer, .. }) if !lies => {
+                if let (Some(advance), Answer::Fresh(_)) = (advance, answer) {
+                    self.expect_certified(advance.header.leaf.id(), "a member sent a proof of freshness");
+                }
                 let listed = if let Answer::Headers(headers) = answer { &headers[..] } else { &[] };
                 for header in advance.iter().map(|advance| &advance.header).chain(listed) {
                     let has_votes = CertifiedHeader::trust(header.clone()).is_sealed();
@@ -173,8 +176,8 @@ impl Oracle {
     /// that they lead a round may propose blocks that differ only in their lots.
     fn note_decided(&mut self, now: u64, leaf: &Leaf) {
         let inputs = |leaf: &Leaf| {
-            let Header { round, time, lot, body, .. } = leaf.header;
-            (leaf.parent(), round, time, lot, body)
+            let Header { round, time, lot, body, nonces, .. } = leaf.header;
+            (leaf.parent(), round, time, lot, body, nonces)
         };
         let id = leaf.id();
         if !self.leaves.contains_key(&id) {
