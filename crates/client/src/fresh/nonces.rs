@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::client::{Core, RESPITE};
 use crate::fresh::demand::Urgency;
-use crate::light::follow::FRESH;
+use crate::light::tip::FRESH;
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;

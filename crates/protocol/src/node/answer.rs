@@ -117,7 +117,11 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         | Question::Archive(_) => {
             return None;
         }
-        Question::Outcome { .. } | Question::Fresh { .. } | Question::Keeper(_) | Question::Forward(_) | Question::Handover(_) => {
+        Question::Outcome { .. }
+        | Question::Fresh { .. }
+        | Question::Keeper(_)
+        | Question::Forward(_)
+        | Question::Handover(_) => {
             return Some(Err(Cannot::NotHeld));
         }
     };
