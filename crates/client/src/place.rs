@@ -86,6 +86,11 @@ impl Client {
         self.core.place(header.height, header)
     }
 
+    /// The height of `place`. Unless this log is surely the same up to there, this fails with [`Error::LostPlace`].
+    pub async fn height_of(&self, place: Place) -> Result<Height, Error> {
+        self.core.height_of(place).await
+    }
+
     /// Takes the caller's word that `height` is of this log, as one is that this client has just given out.
     /// Never pass a stored height, which may be of a block that has been lost since: store the place.
     pub fn vouched_place(&self, height: Height) -> Place {

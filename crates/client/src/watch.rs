@@ -232,7 +232,7 @@ impl Core {
     ) -> Result<Step, Error> {
         let (unchanged_to, to) = match watched {
             Watched::Key(key) => self.next_written(key, from, deadline).await?,
-            Watched::Folder(_) => (from, from.plus(REBUILT_MAX)),
+            Watched::Folder(_) | Watched::Copies { .. } => (from, from.plus(REBUILT_MAX)),
         };
         let newest = self.latest(deadline).await?;
         let to = to.min(newest.height).max(unchanged_to);
@@ -276,10 +276,7 @@ impl Core {
 }
 
 fn writes_in(watched: &Watched, header: &CertifiedHeader, body: &Body) -> Vec<Displaced> {
-    let is_watched = |row: &Row| match watched {
-        Watched::Key(key) => row.key == *key,
-        Watched::Folder(folder) => folder.holds(&row.key),
-    };
+    let is_watched = |row: &Row| watched.holds(&row.key);
     let last: BTreeMap<_, _> =
         body.rows(header.height).filter(is_watched).map(|row| (row.key.clone(), row)).collect();
     let write = |row: Row| {

@@ -145,6 +145,7 @@ fn accept(claim: Claim) -> Option<()> {
                 runs.flat_map(|runs| runs.values()).flat_map(|run| run.rows()).filter(|row| match &watched {
                     Watched::Key(key) => row.key == *key,
                     Watched::Folder(folder) => folder.holds(&row.key),
+                    Watched::Copies { .. } => watched.holds(&row.key),
                 });
             assert!(changes.rows().iter().cloned().eq(written));
         }

@@ -368,6 +368,16 @@ impl Copies {
         self.page(Some(owner), *pages.start()).through(self.page(Some(owner), *pages.end()))
     }
 
+    /// Sorts before all that [`Self::by_owner`] has of `owner`, and after all that it has of lower numbers.
+    pub fn before_owner(self, owner: BrokerId) -> Key {
+        self.spelled().text("o").number(owner.0).key()
+    }
+
+    /// The owner that the copy with this `name` is sorted under. There is none if the holder signed the row.
+    pub fn owner_in(name: &str) -> Option<BrokerId> {
+        Reading(name).text("o")?.number().map(BrokerId)
+    }
+
     /// What [`Self::own`] and [`Self::by_owner`] have of one page of one resource.
     pub fn at(self, resource: &Resource, page: Page) -> [KeyRange; 2] {
         [Party::Holder, Party::Owner].map(|party| self.group(resource, page, party).range())

@@ -268,6 +268,7 @@ impl Model {
         let keys = self.writes.iter().filter(|(key, _)| match watched {
             Watched::Key(watched) => *key == watched,
             Watched::Folder(folder) => key.split().0 == folder.as_str(),
+            Watched::Copies { .. } => watched.holds(key),
         });
         let blocks = keys.flat_map(|(_, rows)| rows.chunk_by(|a, b| a.position.height == b.position.height));
         let rows =
