@@ -91,6 +91,8 @@ class Revision:
 
     height: int
     appointment: Appointment
+    unsaved: bool = False
+    """In a feed, a stranding or its end that no one could save as a revision. The sequence is then as before."""
 
 
 @dataclass(frozen=True)

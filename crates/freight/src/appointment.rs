@@ -193,6 +193,10 @@ impl Placed {
         }
     }
 
+    pub fn lacks_plan(&self) -> String {
+        format!("{} no longer has a usable plan", self.site.id())
+    }
+
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
@@ -203,7 +207,7 @@ impl Placed {
                 self.changed,
                 now,
             ),
-            None => Some(format!("{} no longer has a usable plan", self.site.id())),
+            None => Some(self.lacks_plan()),
         };
         if !self.state.holds_door() {
             return self.show(load);
@@ -227,9 +231,16 @@ impl Freight {
 
     /// One of this broker's appointments, in any state.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
-        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
-        let found = vec![self.find(snapshot, id).await?];
-        let (placed, load) = self.open_all(found, header_of(snapshot).height).await?.remove(0);
+        let (id, mut snapshot) = (self.parse_id(id)?, self.snapshot().await?);
+        let mut found = vec![self.find(&snapshot, id).await?];
+        // A read that names a height must go on in a stall, so it writes nothing.
+        if self.floor() == Height(0)
+            && let Some(noted) = self.note_untold(&found).await
+        {
+            snapshot = self.at_least(noted).snapshot().await?;
+            found = vec![self.find(&snapshot, id).await?];
+        }
+        let (placed, load) = self.open_all(found, header_of(&snapshot).height).await?.remove(0);
         Ok(placed.check(load, self.now()))
     }
 

@@ -1,29 +1,48 @@
 //! Following every change to a broker's appointments, whether one of its own peers or a facility's owner made it.
 //!
-//! Seats copy every row about the broker's claims into one folder, so one watch misses nothing.
+//! Seats copy every row about the broker's claims into one folder, so one watch misses no revision. A stranding that its
+//! owner has not noted becomes a revision once the feed's [`Portfolio`] has found it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
-use client::{Place, Watched};
+use client::{Changes, Errand, Place, Snapshot, Watched};
 use proofs::Height;
-use proofs::claims::{Copies, Entry, Fact, Kind, Target};
+use proofs::claims::{Copies, Entry, Fact, Kind, Page, Position, Resource, Tag, Target};
 use proofs::row::Row;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use utoipa::ToSchema;
 
 use crate::follow::Follower;
 use crate::frozen::{self, Recorded};
 use crate::lookup::unsieved;
 use crate::name::Id;
+use crate::portfolio::{Polls, Portfolio, Suspects};
 use crate::{Appointment, Error, Freight};
+
+/// While a feed has suspects, it looks this often whether its watch has passed their plans.
+const SUSPECT_PAUSE: Duration = Duration::from_millis(250);
+
+/// Some claims of some pages, by position. `None` stands for all of the broker's claims in a page.
+pub type Targets = BTreeMap<(Resource, Page), BTreeSet<Option<Position>>>;
+/// The appointments of which a feed has told the opposite of their newest revision, each with that revision's sequence.
+type Unsaved = BTreeMap<Id, u32>;
 
 /// A place in the changes to a broker's appointments. An error or a cancelled call loses no change.
 pub struct ChangeFeed {
     freight: Freight,
     watch: Follower,
     /// Rows that the watch has passed and that have not been told yet, with a place that they follow.
-    pending: Option<(Place, client::Changes)>,
-    telling: client::Errand<Result<Vec<AppointmentChange>, Error>>,
+    pending: Option<(Place, Changes)>,
+    telling: Errand<Result<Vec<AppointmentChange>, Error>>,
+    /// It is loaded once the feed has passed the switch to version 2.
+    portfolio: Option<Arc<Portfolio>>,
+    loading: Errand<Result<Portfolio, Error>>,
+    polls: Polls,
+    suspects: Suspects,
+    unsaved: Unsaved,
 }
 
 /// Every change after the last batch and up to `height`, in the order of the log.
@@ -34,7 +53,7 @@ pub struct AppointmentChanges {
     pub changes: Vec<AppointmentChange>,
 }
 
-/// One change. The appointment's id and sequence together name the change for good.
+/// One change. The appointment's id and sequence together name the change for good, unless it is `unsaved`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AppointmentChange {
     pub kind: ChangeKind,
@@ -42,6 +61,10 @@ pub struct AppointmentChange {
     pub height: u64,
     /// As the change left it.
     pub appointment: Appointment,
+    /// Present, as true, for a stranding or its end that the owner has not noted and that this program may not. That is no
+    /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of the stranding again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsaved: bool,
 }
 
 /// What was done to an appointment.
@@ -73,7 +96,7 @@ impl Appointment {
     }
 
     fn changed_at(self, height: Height) -> AppointmentChange {
-        AppointmentChange { kind: self.change, height: height.0, appointment: self }
+        AppointmentChange { kind: self.change, height: height.0, appointment: self, unsaved: false }
     }
 }
 
@@ -82,7 +105,18 @@ impl Freight {
     /// [`client::Error::LostPlace`].
     pub fn changes(&self, from: impl Into<Place>) -> ChangeFeed {
         let watch = Follower::new(self.client(), frozen::records(self.broker_name()), from.into());
-        ChangeFeed { freight: self.clone(), watch, pending: None, telling: Default::default() }
+        let (pending, telling, portfolio, loading, polls, suspects, unsaved) = Default::default();
+        ChangeFeed {
+            freight: self.clone(),
+            watch,
+            pending,
+            telling,
+            portfolio,
+            loading,
+            polls,
+            suspects,
+            unsaved,
+        }
     }
 
     /// The changes that version 1's `records` tell of, which were written up to height `to`.
@@ -98,10 +132,14 @@ impl Freight {
     }
 
     /// The revisions that `copies` made, which were written up to height `to`.
-    async fn new_changes(&self, copies: &[Row], to: Height) -> Result<Vec<AppointmentChange>, Error> {
+    async fn new_changes(
+        &self,
+        portfolio: &Portfolio,
+        copies: &[Row],
+        to: Height,
+    ) -> Result<Vec<AppointmentChange>, Error> {
         let (mut tags, mut moments) = (BTreeSet::new(), BTreeSet::new());
-        // The claims of each page that are named by position. `None` stands for all of them.
-        let mut amended = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut amended = Targets::new();
         for (resource, entry) in copies.iter().filter_map(Entry::parse_copy) {
             moments.insert(entry.moment());
             _ = match entry.fact {
@@ -115,32 +153,74 @@ impl Freight {
                 Fact::Eviction => amended.entry((resource, entry.page)).or_default().insert(None),
             };
         }
-        let (snapshot, own) = (&self.at_least(to).snapshot().await?, Copies(self.broker_id()));
-        let ranges = amended.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
-        for (rows, ((resource, page), targets)) in
-            snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(&amended)
-        {
-            let is_evicted = targets.contains(&None);
-            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
-                if let Fact::Claim { tag, .. } = entry.fact {
-                    tags.extend((is_evicted || targets.contains(&Some(entry.position))).then_some(tag));
-                }
-            }
-            if is_evicted {
-                tags.extend(Box::pin(self.old_tags(snapshot, resource, *page)).await?);
-            }
-        }
+        let snapshot = &self.at_least(to).snapshot().await?;
+        tags.extend(self.tags_of(snapshot, &amended).await?);
 
         let mut revisions = Vec::new();
         for story in self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await? {
             let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
             revisions.extend(made.map(|(index, _)| story.revision(index)));
+            // A note may be false, or may have been overtaken.
+            if story.newest().is_untold(self.now()) {
+                portfolio.doubt(story.survey.site.resource().clone());
+            }
         }
+        moments.last().into_iter().for_each(|last| portfolio.prune(last.time));
         revisions.sort_by_key(|placed| (placed.moment.position, placed.id));
         let opened = self.open_all(revisions, to).await?.into_iter();
         Ok(opened
             .map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height))
             .collect())
+    }
+
+    /// The tags of this broker's claims among `targets`.
+    pub(crate) async fn tags_of(
+        &self,
+        snapshot: &Snapshot,
+        targets: &Targets,
+    ) -> Result<BTreeSet<Tag>, Error> {
+        let (own, mut tags) = (Copies(self.broker_id()), BTreeSet::new());
+        let ranges = targets.keys().map(|(resource, page)| unsieved(own.at(resource, *page)[0].clone()));
+        for (rows, ((resource, page), targets)) in
+            snapshot.scan(&Vec::from_iter(ranges)).await?.iter().zip(targets)
+        {
+            let wants_all = targets.contains(&None);
+            for (_, entry) in rows.iter().filter_map(Entry::parse_copy) {
+                if let Fact::Claim { tag, .. } = entry.fact {
+                    tags.extend((wants_all || targets.contains(&Some(entry.position))).then_some(tag));
+                }
+            }
+            if wants_all {
+                tags.extend(Box::pin(self.old_tags(snapshot, resource, *page)).await?);
+            }
+        }
+        Ok(tags)
+    }
+
+    /// What the plans in force have done to the appointments `ids`, where a feed that has got to `to` has told otherwise.
+    /// A kiosk may not write, and an owner may have barred the holder, so no revision need ever say so.
+    async fn unsaved_changes(
+        &self,
+        ids: &[Id],
+        unsaved: &Unsaved,
+        to: Height,
+    ) -> Result<Vec<AppointmentChange>, Error> {
+        let (stories, now) = (self.stories(&self.at_least(to).snapshot().await?, ids).await?, self.now());
+        let mut found = Vec::from_iter(stories.iter().map(|story| story.newest()));
+        // A later revision is checked when the feed comes to it.
+        found.retain(|it| {
+            let is_told = unsaved.get(&it.id) == Some(&it.sequence);
+            it.is_subject_to_edits(now)
+                && self.height_of(it.moment) <= Some(to)
+                && it.is_untold(now) != is_told
+        });
+        let change = |(placed, load): (crate::story::Placed, _)| {
+            let appointment = placed.check(load, now);
+            let kind =
+                if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored };
+            AppointmentChange { kind, height: to.0, appointment, unsaved: true }
+        };
+        Ok(self.open_all(found, to).await?.into_iter().map(change).collect())
     }
 }
 
@@ -158,24 +238,73 @@ impl ChangeFeed {
     /// Waits for at least one change.
     pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
         loop {
-            let (_, written) = match &self.pending {
-                Some(pending) => pending,
-                None => {
-                    let (from, copies) = (self.watch.place(), Copies(self.freight.broker_id()).folder());
-                    self.pending.insert((from, self.watch.next(Some(Watched::Folder(copies))).await?))
-                }
-            };
-            let (freight, rows, to) = (self.freight.clone(), written.rows.clone(), written.to.height());
+            if self.pending.is_none() {
+                self.pending = Some(self.step().await?);
+            }
+            let (_, Changes { rows, to }) = self.pending.clone().expect("there has been a step");
+            let (freight, portfolio, to) = (self.freight.clone(), self.portfolio.clone(), to.height());
+            let (suspects, unsaved) = (self.suspects_by(to), self.unsaved.clone());
             let tell = async move {
-                match rows.first() {
-                    Some(row) if !frozen::is_record(&row.key) => freight.new_changes(&rows, to).await,
-                    _ => freight.old_changes(&rows, to).await,
+                let Some(portfolio) = portfolio else { return freight.old_changes(&rows, to).await };
+                let mut changes = freight.new_changes(&portfolio, &rows, to).await?;
+                if !suspects.is_empty() {
+                    changes.extend(freight.unsaved_changes(&suspects, &unsaved, to).await?);
                 }
+                Ok(changes)
             };
             let changes = self.telling.finish(tell).await?;
             self.pending = None;
+            self.suspects.retain(|_, plan| *plan > to);
+            changes.iter().for_each(|change| self.remember(change));
             if !changes.is_empty() {
                 return Ok(AppointmentChanges { height: to.0, changes });
+            }
+        }
+    }
+
+    fn remember(&mut self, AppointmentChange { appointment, unsaved, .. }: &AppointmentChange) {
+        let id = Id::parse(&appointment.id).expect("an appointment has an id");
+        if self.unsaved.remove(&id).is_none() && *unsaved {
+            self.unsaved.insert(id, appointment.sequence);
+        }
+    }
+
+    fn suspects_by(&self, height: Height) -> Vec<Id> {
+        self.suspects.iter().filter(|(_, plan)| **plan <= height).map(|(id, _)| *id).collect()
+    }
+
+    /// Waits for the next rows, or for the watch to pass a suspect's plan. Returns the place that they follow too.
+    async fn step(&mut self) -> Result<(Place, Changes), Error> {
+        loop {
+            let from = self.watch.place();
+            if !self.watch.has_switched() {
+                return Ok((from, self.watch.next(None).await?));
+            }
+            let Some(portfolio) = self.portfolio.clone() else {
+                let loaded = self.loading.finish(Portfolio::load(self.freight.clone(), from)).await?;
+                self.portfolio = Some(loaded.into());
+                continue;
+            };
+            if !self.suspects_by(from.height()).is_empty() {
+                return Ok((from, Changes { rows: Vec::new(), to: from }));
+            }
+            let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());
+            let owners = portfolio.owners();
+            let watched = Watched::Copies { holder: self.freight.broker_id(), owners: owners.clone() };
+            tokio::select! {
+                biased;
+                suspects = self.polls.next(&portfolio, followed) => self.suspects.extend(suspects),
+                changes = self.watch.next(Some(watched)) => {
+                    let changes = changes?;
+                    portfolio.add(&changes.rows);
+                    if changes.rows.is_empty() || portfolio.owners() == owners {
+                        return Ok((from, changes));
+                    }
+                    // A new claim's owner may have amended that claim within these very blocks.
+                    let first = changes.rows[0].position.height;
+                    self.watch.go_back(self.freight.client().vouched_place(first.previous()));
+                }
+                () = sleep(SUSPECT_PAUSE), if !self.suspects.is_empty() => {}
             }
         }
     }

@@ -26,6 +26,11 @@ impl Follower {
         self.watch.as_ref().map_or(self.place, |(_, watch)| watch.place())
     }
 
+    /// Has the changes after `place` returned again.
+    pub fn go_back(&mut self, place: Place) {
+        (self.place, self.watch) = (place, None);
+    }
+
     /// Whether only version 2's rows can change after this place.
     pub fn has_switched(&self) -> bool {
         last_old_height(&self.client).is_some_and(|last| last <= self.place().height())

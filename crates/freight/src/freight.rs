@@ -49,6 +49,11 @@ impl Freight {
         Self { shared: self.shared.clone(), floor: self.floor.max(height) }
     }
 
+    /// The same handle, for reads that need only be as new as all that the client has seen.
+    pub(crate) fn at_tip(&self) -> Self {
+        self.at_least(self.client().tip().height)
+    }
+
     /// The name of the broker that this handle books for.
     pub fn broker_name(&self) -> &str {
         &self.shared.name

@@ -30,6 +30,8 @@ pub struct Known {
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
+    /// The appointments, each with its sequence and its plan's height, whose stranding this program was denied to note.
+    pub refused_notes: Cache<(claims::Tag, u32, Option<proofs::Height>), (), 8192>,
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,

@@ -26,7 +26,7 @@ impl Notice {
         }
     }
 
-    /// An owner that holds the claim itself signs as the holder, so either party's note may be a notice.
+    /// A holder writes the notices that its owner has left out, so either party's note may be one.
     pub fn in_entry(entry: &Entry) -> Option<Self> {
         let Fact::Amendment { edit: Edit::Note(note), .. } = &entry.fact else { return None };
         Self::parse(note)

@@ -156,7 +156,13 @@ impl Story {
             steps: Vec::new(),
             generation,
         };
+        let says_stranded = |step: &Step| matches!(step.notice, Some(Notice::Stranded(_)));
         for (moment, mut step) in steps {
+            // The owner and the holder may both note one edit.
+            let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
+            if is_known && step.notice.is_some() && !step.by_holder && !step.has_moved {
+                continue;
+            }
             (step.moment, step.sequence) =
                 (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
             match story.steps.last().filter(|_| !step.by_holder) {

@@ -79,13 +79,21 @@ impl Terms {
         state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
     }
 
-    /// Whether they strand what is left of `stretch` by the rules that they were saved with, whatever this program's are.
+    /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
+    pub fn strands_by_own_rules(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
+        self.schedule.strands(door, rest).or_else(|| self.shift(span, holder, changed, now))
+    }
+
     fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
-        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..*span };
-        self.schedule
-            .strands(door, rest)
-            .or_else(|| self.shift(*span, *holder, last_changed(claims), now))
-            .is_some()
+        self.strands_by_own_rules(door, *span, *holder, last_changed(claims), now).is_some()
     }
 
     /// What the holder of `stretch` has yet to be told.

@@ -160,8 +160,13 @@ impl Dock {
     }
 
     /// The owner saves a plan that makes no sense.
-    async fn spoil(&self) {
-        let (name, plan) = (resource().name, value("{"));
+    pub async fn spoil(&self) {
+        self.publish("{").await;
+    }
+
+    /// The owner saves `plan` and tells no one, as a modified client would.
+    pub async fn publish(&self, plan: &str) {
+        let (name, plan) = (resource().name, value(plan));
         let plans =
             List::first_of([Publication { name, page: None, plan, listing: None, lanes: List::default() }]);
         self.sign(0, Claims { plans, ..Claims::default() }).await.unwrap();

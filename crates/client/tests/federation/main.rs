@@ -15,5 +15,6 @@ mod requests;
 mod spares;
 mod staleness;
 mod tickets;
+mod untold;
 mod views;
 mod watches;

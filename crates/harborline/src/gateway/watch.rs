@@ -115,6 +115,7 @@ async fn held_at(
             read.rows[0].row().cloned().into_iter().for_each(keep);
             read.header.height
         }
+        Watched::Copies { .. } => unreachable!("a path names a key or a folder"),
         Watched::Folder(folder) => {
             let mut after = None;
             loop {

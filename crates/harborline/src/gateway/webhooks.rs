@@ -354,7 +354,7 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let time = self.gateway.client().await?.block_time(Height(*height)).await?;
         let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
@@ -367,8 +367,10 @@ impl Sender {
         // lost may have had the same sequence.
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
+        // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
+        let suffix = if *unsaved { format!("-{kind}-{height}") } else { String::new() };
         Ok(Message {
-            id: format!("{}-{}{tag}", appointment.id, appointment.sequence),
+            id: format!("{}-{}{suffix}{tag}", appointment.id, appointment.sequence),
             body: body.to_string(),
         })
     }

@@ -19,7 +19,10 @@ pub enum Watched {
     Folder(Folder),
     /// The rows in a holder's [`Copies`] that the holder signed, or that one of `owners` caused. Any broker can cause
     /// rows there, as the owner of a resource that it has made up.
-    Copies { holder: BrokerId, owners: BrokerSet },
+    Copies {
+        holder: BrokerId,
+        owners: BrokerSet,
+    },
 }
 
 /// A bit for each broker's 16-bit number.
@@ -92,7 +95,9 @@ impl Watched {
         let ((mut first, last), mut parts) = (self.bounds(), Vec::new());
         if let Self::Copies { holder, .. } = self {
             let before = |owner| Path::of(&Copies(*holder).before_owner(BrokerId(owner)));
-            parts.extend(skipped.map(|gap| (std::mem::replace(&mut first, before(gap.end)), before(gap.start))));
+            parts.extend(
+                skipped.map(|gap| (std::mem::replace(&mut first, before(gap.end)), before(gap.start))),
+            );
         }
         parts.push((first, last));
         parts
@@ -109,7 +114,8 @@ impl Watched {
     /// Shows all of [`Self::parts`] in `run`. Only owners that have rows there are cut out, so a keeper's work does not grow
     /// with the set that a reader names.
     fn prove_in(&self, run: &Run, bounds: Span) -> RunProof {
-        let skipped = BTreeSet::from_iter(run.within(bounds).filter_map(|(path, _)| self.skipped_owner(path)));
+        let skipped =
+            BTreeSet::from_iter(run.within(bounds).filter_map(|(path, _)| self.skipped_owner(path)));
         let parts = self.bounds_without(skipped.into_iter().map(|owner| owner.0..owner.0.saturating_add(1)));
         run.prove(&Vec::from_iter(parts.iter().map(span)))
     }
@@ -117,8 +123,9 @@ impl Watched {
     /// Whether `view` can show that nothing has changed it after `from`.
     pub fn is_unchanged(&self, view: View, from: Height) -> bool {
         let bounds = self.bounds();
-        let is_clear =
-            |(_, run): &(_, Run)| run.within(span(&bounds)).all(|(path, _)| self.skipped_owner(path).is_some());
+        let is_clear = |(_, run): &(_, Run)| {
+            run.within(span(&bounds)).all(|(path, _)| self.skipped_owner(path).is_some())
+        };
         view.all_runs_after(from).is_some_and(|runs| runs.iter().all(is_clear))
     }
 }

@@ -16,7 +16,7 @@ mod sieve;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use changes::{ChangesProof, ProvenChanges, Watched};
+pub use changes::{BrokerSet, ChangesProof, ProvenChanges, Watched};
 pub use history::{HistoryProof, ProvenHistory};
 pub use holder::HolderProof;
 pub use keys::{ProvenRow, ReadProof};

@@ -189,7 +189,6 @@ fn an_old_cell_that_no_plan_allowed_disputes_no_appointment() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has passed over the stranding")]
 fn a_feed_tells_of_a_stranding_whose_owner_wrote_no_note() {
     let federation = Federation::start("--peers 2 --shards 2");
     let [owner, acme] = &federation.peers[..] else { panic!() };
@@ -247,7 +246,6 @@ async fn an_edit_retracts_a_note_of_stranding_that_landed_while_it_was_on_its_wa
 }
 
 #[test]
-#[should_panic(expected = "bytes of a stranger's notes")]
 fn a_feed_fetches_no_notes_from_an_owner_with_whom_its_broker_has_no_claim() {
     let federation = Federation::start("--peers 3 --shards 2");
     let resource = Resource { name: Name::new(Kind::Facility, "made-up").unwrap(), owner: BrokerId(2) };

@@ -1,0 +1,108 @@
+//! A holder's feed tells of a stranding whatever the owner does.
+
+use std::time::Duration;
+
+use freight::{ChangeFeed, Stranding};
+use proofs::claims::{Change, Edit, Note};
+use proofs::registry::Action;
+use proofs::{BrokerId, Height};
+use tokio::time::{Instant, timeout_at};
+
+use crate::doors::{Dock, desk_of};
+
+impl Dock {
+    /// Broker 1 has an appointment at door B. Returns its id, and a height after its booking.
+    async fn with_an_appointment() -> (Self, String, Height) {
+        let dock = Self::open().await;
+        dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+        let id = dock.book(1, ("B".into(), 600, 60)).await.unwrap().id;
+        let height = dock.brokers[1].client().tip().height;
+        (dock, id, height)
+    }
+
+    async fn publish_doors(&self, doors: &[&str]) {
+        let plan = format!(
+            r#"{{"name": "F", "time_zone": "UTC", "slot_minutes": 30, "doors": {doors:?}, "hours": {{"mon": ["00:00", "24:00"]}}}}"#
+        );
+        self.publish(&format!(r#"{{"id": "F", "plan": {plan}}}"#)).await;
+    }
+}
+
+/// All that `feed` tells within the 15 s that the console promises.
+async fn heard(feed: &mut ChangeFeed) -> Vec<String> {
+    let (deadline, mut heard) = (Instant::now() + Duration::from_secs(15), Vec::new());
+    while let Ok(batch) = timeout_at(deadline, feed.next()).await {
+        for change in batch.unwrap().changes {
+            assert_eq!(change.appointment.stranded.is_some(), change.kind == freight::ChangeKind::Stranded);
+            let unsaved = if change.unsaved { " unsaved" } else { "" };
+            heard.push(format!("{} {}{unsaved}", change.kind, change.appointment.sequence));
+        }
+    }
+    heard
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_gateways_feeds_tell_of_each_silent_edit_as_one_revision() {
+    let (dock, id, from) = Dock::with_an_appointment().await;
+    let colleague = desk_of(&dock.federation.client().0, 1).await;
+    let (mut one, mut other) = (dock.desks[1].changes(from), colleague.changes(from));
+    let mut both_hear = async |expected: &[&str]| {
+        let (first, second) = tokio::join!(heard(&mut one), heard(&mut other));
+        assert!(first == expected && second == expected, "{first:?} and {second:?}");
+    };
+    both_hear(&[]).await;
+    dock.publish_doors(&["A"]).await;
+    both_hear(&["stranded 1"]).await;
+    dock.publish_doors(&["A", "B"]).await;
+    both_hear(&["restored 2"]).await;
+    dock.spoil().await;
+    both_hear(&["stranded 3"]).await;
+    let lie = Change::Of(dock.targets(1).await[0], Edit::Note(Note::first_of([2])));
+    dock.amend(0, 1, vec![lie]).await.unwrap();
+    both_hear(&["restored 4", "stranded 5"]).await;
+    assert_eq!(dock.desks[1].history(&id).await.unwrap().revisions.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_barred_from_noting_a_stranding_still_hears_of_it() {
+    let (dock, _, from) = Dock::with_an_appointment().await;
+    dock.brokers[0].act(Action::Bar { broker: BrokerId(1), is_barred: true }).await.unwrap();
+    let mut feed = dock.desks[1].changes(from);
+    for (doors, expected) in [
+        (&["A"][..], &["stranded 0 unsaved"][..]),
+        (&["C"], &[]),
+        (&["B"], &["restored 0 unsaved"]),
+        (&["A"], &["stranded 0 unsaved"]),
+    ] {
+        dock.publish_doors(doors).await;
+        assert_eq!(heard(&mut feed).await, expected, "{doors:?}");
+    }
+    assert_eq!(heard(&mut dock.desks[1].changes(feed.place())).await, ["stranded 0 unsaved"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_keeps_changing_its_plan_gets_few_notes_from_a_holder_and_hides_no_change() {
+    let (dock, id, from) = Dock::with_an_appointment().await;
+    let mut feed = dock.desks[1].changes(from);
+    for (door, kind) in [("A", "stranded"), ("B", "restored")].repeat(6) {
+        dock.publish_doors(&[door]).await;
+        let heard = heard(&mut feed).await;
+        assert!(heard.len() == 1 && heard[0].starts_with(kind), "{heard:?}");
+    }
+    assert_eq!(dock.desks[1].history(&id).await.unwrap().revisions.len(), 1 + 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_misses_nothing_of_an_owner_whose_first_claim_is_in_the_same_step() {
+    let dock = Dock::open().await;
+    let mut feed = dock.desks[1].changes(dock.brokers[1].client().tip().height);
+    dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+    // The feed learns its owners, and then stops at a booking of pallets.
+    assert_eq!(heard(&mut feed).await, [""; 0]);
+    dock.desks[2].put_trailer("T", crate::doors::DAY, 4, freight::Replaces::Any, None).await.unwrap();
+    let pallets = freight::SpaceRequest { pallets: 1, load: "L".into(), details: None };
+    dock.desks[1].book_space("T", crate::doors::DAY, &pallets, None).await.unwrap();
+    dock.book(1, ("B".into(), 600, 60)).await.unwrap();
+    dock.edit(&["A"], 30, Stranding::Allow).await.unwrap();
+    assert_eq!(heard(&mut feed).await, ["booked 0", "stranded 1"]);
+}

@@ -1,0 +1,220 @@
+//! The facilities where a broker has appointments. A feed fetches rows only from their owners, and polls their plans for
+//! strandings that no note tells of.
+//!
+//! Polling goes on beside the feed's watch, so neither many facilities nor a shard that is down delays any other change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{At, Place};
+use parking_lot::Mutex;
+use proofs::claims::{Copies, Entry, Fact, Kind, Page, Resource};
+use proofs::read::BrokerSet;
+use proofs::row::Row;
+use proofs::{Height, Shard, Time};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::frozen::{self, Recorded};
+use crate::name::Id;
+use crate::story::{Placed, Story};
+use crate::time::{DAY_MINUTES, Minute};
+use crate::{Error, Freight, State};
+
+/// With a read, a trip through the log and the feed's own step, a stranding is then told within 15 s.
+const POLL_PERIOD: Duration = Duration::from_secs(8);
+/// A poll asks one shard after another at this pace, so that it does not crowd out the broker's own reads.
+const SHARD_PAUSE: Duration = Duration::from_millis(2);
+/// An owner's rows are followed for this long after the day of the broker's last claim with that owner.
+const FOLLOWED_MINUTES: u32 = 31 * DAY_MINUTES;
+
+pub struct Portfolio {
+    freight: Freight,
+    facilities: Mutex<BTreeMap<Resource, Held>>,
+}
+
+/// What the broker has, or has had, at one facility.
+struct Held {
+    pages: BTreeSet<Page>,
+    /// The appointments have not been held to a plan that was saved at this height or later.
+    unchecked: Height,
+}
+
+/// Appointments whose notes a poll may have failed to save, each with the height of its plan.
+pub type Suspects = BTreeMap<Id, Height>;
+
+/// A feed's polls. None begins unless someone is waiting for the feed.
+#[derive(Default)]
+pub struct Polls {
+    due: Option<Instant>,
+    running: JoinSet<(Shard, Suspects)>,
+    shards: BTreeSet<Shard>,
+}
+
+impl Polls {
+    /// Polls until there are suspects. A cancelled call loses none.
+    pub async fn next(&mut self, portfolio: &Arc<Portfolio>, followed: Arc<BTreeSet<Id>>) -> Suspects {
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = self.running.join_next() => match ended {
+                    Ok((shard, suspects)) => {
+                        self.shards.remove(&shard);
+                        if !suspects.is_empty() {
+                            return suspects;
+                        }
+                    }
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    // The runtime is shutting down.
+                    Err(_) => {}
+                },
+                () = sleep_until(*self.due.get_or_insert_with(Instant::now)) => self.begin(portfolio, &followed),
+            }
+        }
+    }
+
+    fn begin(&mut self, portfolio: &Arc<Portfolio>, followed: &Arc<BTreeSet<Id>>) {
+        self.due = Some(Instant::now() + POLL_PERIOD);
+        let idle = portfolio.by_shard().into_iter().filter(|(shard, _)| self.shards.insert(*shard));
+        for ((shard, resources), nth) in idle.zip(0..) {
+            let (portfolio, followed) = (portfolio.clone(), followed.clone());
+            self.running.spawn(async move {
+                sleep(SHARD_PAUSE * nth).await;
+                (shard, Box::pin(portfolio.poll(&resources, &followed)).await)
+            });
+        }
+    }
+}
+
+impl Portfolio {
+    /// Reads the claims that matter to a feed that goes on `from` a place after the switch to version 2.
+    pub async fn load(freight: Freight, from: Place) -> Result<Self, Error> {
+        let portfolio = Self { freight: freight.clone(), facilities: Mutex::default() };
+        let (client, from) = (freight.client(), freight.client().height_of(from).await?);
+        let time = if from == Height(0) {
+            Time(0)
+        } else {
+            client.block_time(from.min(client.tip().height)).await?
+        };
+        let (first, height) =
+            (Minute::of_block(time).minus(FOLLOWED_MINUTES).page(), from.max(client.tip().height));
+        let own = Copies(freight.broker_id()).own(first..=Page::LAST);
+        let add = |row| {
+            portfolio.add(&[row]);
+            None::<()>
+        };
+        client.sift(&own.folder, Some((&own.after, &own.before)), At::AtLeast(height), add).await?;
+        if client.may_have_old_rows() {
+            Box::pin(portfolio.add_old(first)).await?;
+        }
+        Ok(portfolio)
+    }
+
+    /// Adds the appointments of version 1 that reach the page `first`. Those have no copies.
+    async fn add_old(&self, first: Page) -> Result<(), Error> {
+        let (freight, folder) = (self.freight.at_tip(), frozen::records(self.freight.broker_name()));
+        let keep = |row| {
+            let old = Recorded::parse(&row).filter(|old| old.record.state == State::Booked)?;
+            (old.span.pages()[1] >= first).then(|| (old.facility, old.span.pages()))
+        };
+        let (old, _) = freight.client().sift(&folder, None, At::AtLeast(freight.floor()), keep).await?;
+        let mut by_label = BTreeMap::new();
+        for (id, pages) in old {
+            by_label.entry(id.label()).or_insert((id, BTreeSet::new())).1.extend(pages);
+        }
+        let (ids, pages): (Vec<_>, Vec<_>) = by_label.into_values().unzip();
+        for (title, pages) in
+            freight.titles(&freight.snapshot().await?, &ids, None).await?.into_iter().zip(pages)
+        {
+            title.into_iter().for_each(|title| self.hold(title.resource, pages.iter().copied(), Height(0)));
+        }
+        Ok(())
+    }
+
+    /// Adds the claims among `copies`.
+    pub fn add(&self, copies: &[Row]) {
+        for row in copies {
+            if let Some((resource, Entry { page, fact: Fact::Claim { .. }, .. })) = Entry::parse_copy(row)
+                && resource.name.kind == Kind::Facility
+            {
+                self.hold(resource, [page], row.position.height);
+            }
+        }
+    }
+
+    fn hold(&self, resource: Resource, pages: impl IntoIterator<Item = Page>, since: Height) {
+        let facilities = &mut *self.facilities.lock();
+        let held = facilities.entry(resource).or_insert(Held { pages: BTreeSet::new(), unchecked: since });
+        held.pages.extend(pages);
+        held.unchecked = held.unchecked.min(since);
+    }
+
+    /// Has the next poll hold the appointments at `resource` to its plan, however old that is.
+    pub fn doubt(&self, resource: Resource) {
+        self.hold(resource, [], Height(0));
+    }
+
+    /// Forgets the claims that no longer matter to a feed which has told of a block of this `time`.
+    pub fn prune(&self, time: Time) {
+        let first = Minute::of_block(time).minus(FOLLOWED_MINUTES).page();
+        self.facilities.lock().retain(|_, held| {
+            while held.pages.first().is_some_and(|page| *page < first) {
+                held.pages.pop_first();
+            }
+            !held.pages.is_empty()
+        });
+    }
+
+    pub fn owners(&self) -> BrokerSet {
+        self.facilities.lock().keys().map(|resource| resource.owner).collect()
+    }
+
+    /// The facilities with an appointment to come. One proof gives the plans in one shard.
+    fn by_shard(&self) -> BTreeMap<Shard, Vec<Resource>> {
+        let (today, mut by_shard) = (self.freight.now().page(), BTreeMap::<_, Vec<_>>::new());
+        let shards = self.freight.client().genesis().federation().settings.shards;
+        for (resource, _) in
+            self.facilities.lock().iter().filter(|(_, held)| held.pages.last() >= Some(&today))
+        {
+            by_shard.entry(shards.of(&resource.folder().hash())).or_default().push(resource.clone());
+        }
+        by_shard
+    }
+
+    /// Notes what new plans of `resources` strand or allow again. The suspects are the appointments there that were untold, or
+    /// are `followed`. What cannot be read is left for the next poll.
+    async fn poll(&self, resources: &[Resource], followed: &BTreeSet<Id>) -> Suspects {
+        let keys = Vec::from_iter(resources.iter().map(|resource| resource.plan_key(None)));
+        let read = async { Ok::<_, Error>(self.freight.at_tip().snapshot().await?.rows(&keys).await?) };
+        let (plans, mut suspects) = (read.await.unwrap_or_default(), Suspects::new());
+        for (resource, plan) in resources.iter().zip(plans) {
+            let Some(saved) = plan.map(|row| row.position.height) else { continue };
+            let Some(pages) = self.begin_check(resource, saved) else { continue };
+            let Ok(found) = self.appointments_at(resource, pages).await else {
+                self.doubt(resource.clone());
+                continue;
+            };
+            self.freight.note_untold(&found).await;
+            let is_suspect = |it: &&Placed| it.is_untold(self.freight.now()) || followed.contains(&it.id);
+            suspects.extend(found.iter().filter(is_suspect).map(|it| (it.id, saved)));
+        }
+        suspects
+    }
+
+    /// The pages to hold to the plan that was `saved` at that height, unless that has been done.
+    fn begin_check(&self, resource: &Resource, saved: Height) -> Option<Vec<Page>> {
+        let facilities = &mut *self.facilities.lock();
+        let held = facilities.get_mut(resource).filter(|held| held.unchecked <= saved)?;
+        held.unchecked = saved.next();
+        Some(held.pages.range(self.freight.now().page()..).copied().collect())
+    }
+
+    async fn appointments_at(&self, resource: &Resource, pages: Vec<Page>) -> Result<Vec<Placed>, Error> {
+        let snapshot = &self.freight.at_tip().snapshot().await?;
+        let all = pages.into_iter().map(|page| ((resource.clone(), page), BTreeSet::from([None]))).collect();
+        let ids =
+            Vec::from_iter(self.freight.tags_of(snapshot, &all).await?.into_iter().filter_map(Id::in_tag));
+        Ok(self.freight.stories(snapshot, &ids).await?.iter().map(Story::newest).collect())
+    }
+}
