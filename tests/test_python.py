@@ -255,6 +255,16 @@ def test_a_saved_request_is_not_disowned_when_no_peer_answers(federation, dock, 
             assert (raised.value.saved, raised.value.ticket) == (None, None)
 
 
+def test_a_repeat_says_whether_its_booking_still_stands(brokers, day):
+    ann, bob, *_ = brokers
+    first, again = (ann.book(day + "0800", "L1", request_key=day) for _ in range(2))
+    assert (first.stands, again.stands) == (True, True)
+    ann.release(first)
+    assert ann.book(day + "0800", "L1", request_key=day).stands is False
+    bob.book(day + "0800", "L1")
+    assert ann.book(day + "0800", "L1", request_key=day).stands is False
+
+
 def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     ann, bob, *_ = brokers
     first, again = (ann.book(day + "0800", "L1", or_else=[day + "0830"], request_key=day) for _ in range(2))

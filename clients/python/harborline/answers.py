@@ -70,6 +70,8 @@ class Booking:
     keys: tuple[str, ...]
     value: bytes
     receipt: Receipt
+    stands: bool | None = True
+    """False for a repeat of a booking that has since been released or replaced, and None if that was not known within 5 s."""
 
 
 @dataclass(frozen=True)

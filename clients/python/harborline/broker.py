@@ -177,7 +177,7 @@ class Broker:
         the same booking already, that one is returned, and its receipt says that this is a repeat. Otherwise it raises
         `NotFound` unless this broker still has all that it `replaces`.
 
-        A repeated `request_key` returns the first booking even if it has since been released. Read its keys to see.
+        A repeated `request_key` returns the first booking even if it has since been released. Its `stands` says so.
         """
         if isinstance(or_else, str):
             raise TypeError("or_else is a list of slots, so put this one in a list")
@@ -187,7 +187,10 @@ class Broker:
         choice, saved, read_height = self._core.book(choices, _bytes(value), writes, old, request_key)
         if choice is None or saved is None:
             raise self._taken([key for keys in choices for key in keys], read_height)
-        return Booking(choices[choice], _bytes(value), Receipt(*saved))
+        keys, receipt = choices[choice], Receipt(*saved)
+        # With no request key, a repeat is a booking that was just found to stand.
+        stands = self._core.still_holds(keys, _bytes(value)) if receipt.repeat and request_key is not None else True
+        return Booking(keys, _bytes(value), receipt, stands)
 
     def move(
         self, booking: Booking, to: Slot, *, or_else: Sequence[Slot] = (), request_key: str | None = None

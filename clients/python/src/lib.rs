@@ -177,6 +177,12 @@ impl Connection {
         Ok((choice, saved(&done), read_height.map(|height| height.0)))
     }
 
+    fn still_holds(&self, py: Python, keys: Vec<String>, value: &[u8]) -> PyResult<Option<bool>> {
+        let won = won(&keys, value)?;
+        let read = async { Ok::<_, client::Error>(self.broker.still_holds(&won).await) };
+        Ok(self.waiter.call(py, read)?.map(|(stands, _)| stands))
+    }
+
     fn release(
         &self,
         py: Python,

@@ -1,12 +1,15 @@
 //! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join};
+use proofs::read::ProvenRow;
 use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
-use proofs::{Key, Position, Value};
+use proofs::{Height, Key, Position, Value};
+use tokio::time::timeout;
 
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
 
@@ -156,6 +159,17 @@ fn has_all(rows: &[Row], writes: &[(Key, Option<Value>)]) -> bool {
 
 fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::BadRequest(otherwise)) }
+}
+
+impl Broker {
+    /// Whether this broker still has all of `won`, and its keys as they are, by a read that is proved fresh. A stalled log cannot
+    /// prove that, and must not hold back a repeat's stored answer, so there is nothing after 5 s.
+    pub async fn still_holds(&self, won: &Won) -> Option<(bool, Vec<ProvenRow>)> {
+        let read = try_join(self.id(), self.client().get(&won.keys, Height(0)));
+        let (own, read) = timeout(Duration::from_secs(5), Box::pin(read)).await.ok()?.ok()?;
+        let is_held = |row: &Row| row.value.as_ref() == Some(&won.value) && row.writer.broker == own;
+        Some((read.rows.iter().all(|proven| proven.row().is_some_and(is_held)), read.rows))
+    }
 }
 
 impl Request<'_> {

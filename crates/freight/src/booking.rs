@@ -138,6 +138,8 @@ impl Freight {
                 return Ok(Decision::storing(Booking::Found(placed.into()), &()));
             }
             id = self.unused_id(tx, &survey, ask, &secret).await?;
+        } else if self.had_booked(&survey.views, wanted.span()) {
+            Box::pin(self.check_for_padded_key(ask)).await?;
         }
         let published = self.bookable(tx, &survey).await?;
         let candidates = Candidates::new(&survey, &published, wanted, self.now())?;

@@ -30,6 +30,7 @@ pub enum Error {
     NotOwner { what: String, owner: String },
     /// The request makes sense, but not together with what is stored.
     #[error("Nothing changed: {0}.")]
+    // Protocol version 1 stored some refused moves under this name.
     #[serde(alias = "NotMoved")]
     Conflict(String),
     #[error("Nothing changed: {}.", would_strand(.0))]
@@ -50,6 +51,11 @@ impl Error {
     /// and the same edit made again finishes it.
     pub(crate) fn unfinished(why: &str) -> Self {
         client::Error::unsettled(format!("the edit is saved, but {why}")).into()
+    }
+
+    /// Whether the seats denied a transaction since its block was past the transaction's deadline.
+    pub(crate) fn is_past_deadline(&self) -> bool {
+        matches!(self, Self::Client(client::Error::ClaimDenied(proofs::claims::Refusal::Lapsed)))
     }
 
     /// What a request key's row keeps of this refusal. That is in the clear, and must fit in a value.
@@ -111,4 +117,15 @@ pub(crate) use require;
 /// Quotes what a caller or a rival wrote, cut short and with anything that could command a terminal escaped.
 pub(crate) fn quoted(text: &str) -> String {
     format!("{:?}", text.chars().take(60).collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_that_version_1_refused_after_rewriting_cells_is_still_refused_in_the_same_words() {
+        let refusal = serde_json::from_str(r#"{"NotMoved": "it has been moved"}"#);
+        assert!(matches!(&refusal, Ok(Error::Conflict(why)) if why == "it has been moved"), "{refusal:?}");
+    }
 }

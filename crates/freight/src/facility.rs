@@ -234,6 +234,9 @@ impl Freight {
         let (dated, old) = (self.date(tx), site.as_ref().and_then(|site| site.published.as_ref()));
         if let Some(site) = &site {
             self.check_owner(what.clone(), site.resource().owner).await?;
+            if site.title.contested_by.is_some() {
+                self.check_no_other_maker(snapshot, edit.id, None, what.clone()).await?;
+            }
         }
         let version = |row: &Row| self.version_of(row.position.height, &old.map(|old| &old.schedule.plan));
         edit.replaces.check(site.as_ref().and_then(|site| site.plan.as_ref()).map(version), &what)?;

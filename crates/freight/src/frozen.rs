@@ -10,9 +10,9 @@ use std::sync::Arc;
 use client::{At, KeyRange, Snapshot, leaves};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::claims::{Area, Label, Lane, LaneNames, Old, Page, Resource, Tag};
+use proofs::claims::{Area, Label, Lane, LaneNames, Old, Page, Resource, Tag, View};
 use proofs::row::Row;
-use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Protocol};
+use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::freight::from_row;
@@ -74,8 +74,8 @@ pub struct Cells {
 pub struct Unmeasured<'a> {
     title: &'a Title,
     plan: Option<Published>,
-    /// Each cell's start, in order.
-    starts: BTreeMap<Whose, Vec<Minute>>,
+    /// Each cell's start, in order, and when the earliest of those rows was written.
+    starts: BTreeMap<Whose, (Vec<Minute>, Position)>,
 }
 
 type Whose = (Page, BrokerId, Option<Id>, Label);
@@ -207,18 +207,26 @@ impl Recorded {
 }
 
 /// What `row` holds, if its key is exactly a cell's. Any broker could write any other key beside the cells.
-pub fn parse_cell(facility: &Name, row: &Row) -> Option<(Whose, Minute)> {
+pub fn parse_cell(facility: &Name, row: &Row) -> Option<(Whose, Minute, Position)> {
     let (start, door) = row.key.name().split_once(' ')?;
     let (door, start) = (Name::of_label(&Label::new(door)?)?, Minute::stored(start)?);
     let whose = (start.page(), row.writer.broker, Id::held_in(row.value.as_ref()?), door.label());
-    (cell_key(facility, &door, start) == row.key && start.floor(5) == start).then_some((whose, start))
+    (cell_key(facility, &door, start) == row.key && start.floor(5) == start).then_some((
+        whose,
+        start,
+        row.position,
+    ))
 }
 
 impl<'a> Unmeasured<'a> {
     /// `cells` are in the order of their keys.
-    pub fn new(title: &'a Title, cells: impl IntoIterator<Item = (Whose, Minute)>) -> Self {
-        let mut starts = BTreeMap::<_, Vec<_>>::new();
-        cells.into_iter().for_each(|(whose, start)| starts.entry(whose).or_default().push(start));
+    pub fn new(title: &'a Title, cells: impl IntoIterator<Item = (Whose, Minute, Position)>) -> Self {
+        let mut starts = BTreeMap::new();
+        for (whose, start, written) in cells {
+            let (its, earliest) = starts.entry(whose).or_insert((Vec::new(), written));
+            its.push(start);
+            *earliest = written.min(*earliest);
+        }
         Self { title, plan: title.old_plan.clone().and_then(|row| Published::parse(&title.id, row)), starts }
     }
 
@@ -235,20 +243,53 @@ impl<'a> Unmeasured<'a> {
 
     /// The appointments whose records [`Self::measure`] needs.
     pub fn in_doubt(&self) -> BTreeSet<(BrokerId, Id)> {
-        self.starts.iter().filter_map(|(whose, starts)| self.doubt(whose, starts)).collect()
+        self.starts.iter().filter_map(|(whose, (starts, _))| self.doubt(whose, starts)).collect()
     }
 
-    /// Gives each cell the length that it was booked with, and joins them. `records` are those in doubt that exist.
+    /// Whether cells that have another length than the frozen plan's cannot have been booked under an earlier plan. An
+    /// import from version 1 keeps no order, and there cells that start off the frozen plan's grid count as such.
+    fn is_unplanned(&self, starts: &[Minute], written: Position) -> bool {
+        let is_off_grid = || starts.iter().any(|start| start.floor(self.planned_minutes(*start)) != *start);
+        // A restore keeps a frozen row's height as its index, and nothing of its order within a block.
+        let block = |at: Position| (at.height, if at.height == Height(0) { at.index } else { 0 });
+        let order = self.plan.as_ref().map(|plan| block(written).cmp(&block(plan.row.position)));
+        order.is_some_and(|order| order.is_gt() || order.is_eq() && is_off_grid())
+    }
+
+    /// Gives each cell the length that it was booked with, and joins them. `records` are those in doubt that exist. A cell
+    /// that no plan allowed gives way to any other.
     pub fn measure<'r>(&self, records: impl IntoIterator<Item = &'r Row>) -> Vec<Cells> {
         let parse =
             |row: &Row| Recorded::parse(row).map(|recorded| ((row.writer.broker, recorded.id), recorded));
-        let (records, mut all) = (BTreeMap::from_iter(records.into_iter().filter_map(parse)), Vec::new());
-        for (whose @ (_, holder, id, door), starts) in &self.starts {
+        let (records, mut measured) =
+            (BTreeMap::from_iter(records.into_iter().filter_map(parse)), Vec::new());
+        for (whose @ (.., door), (starts, written)) in &self.starts {
             let record = self.doubt(whose, starts).and_then(|appointment| records.get(&appointment));
             let record = record.filter(|it| it.facility == self.title.id && it.door.label() == *door);
-            let minutes = record.map_or(self.planned_minutes(starts[0]), |it| it.record.cell_minutes);
+            let planned = self.planned_minutes(starts[0]);
+            let minutes = record.map_or(planned, |it| it.record.cell_minutes);
+            let is_unplanned = minutes != planned && self.is_unplanned(starts, *written);
             let starts =
                 Vec::from_iter(starts.iter().copied().filter(|start| start.floor(minutes) == *start));
+            measured.push((whose, starts, minutes, is_unplanned));
+        }
+        let (mut taken, mut all) = (BTreeSet::new(), Vec::new());
+        if measured.iter().any(|(.., is_unplanned)| *is_unplanned) {
+            for ((.., door), starts, minutes, _) in measured.iter().filter(|(.., is_unplanned)| !is_unplanned)
+            {
+                taken.extend(
+                    starts
+                        .iter()
+                        .flat_map(|start| Span::new(*start, *minutes).cells(5))
+                        .map(|at| (door.clone(), at)),
+                );
+            }
+        }
+        for ((_, holder, id, door), mut starts, minutes, is_unplanned) in measured {
+            let is_taken = |start: &Minute| {
+                Span::new(*start, minutes).cells(5).any(|at| taken.contains(&(door.clone(), at)))
+            };
+            starts.retain(|start| !is_unplanned || !is_taken(start));
             for some in starts.chunk_by(|cell, next| cell.plus(minutes) == *next) {
                 let (tag, span) =
                     (id.map(Id::tag).unwrap_or_default(), Span::new(some[0], minutes * some.len() as u32));
@@ -287,6 +328,13 @@ pub fn claims_of<'a>(
 impl Freight {
     pub(crate) fn era(&self, snapshot: &Snapshot) -> Era {
         Era::of(self.client().genesis(), &snapshot.header().unwrap_or_else(|| self.client().tip()))
+    }
+
+    /// Whether version 1 booked any of `span` for this broker. Its claims come first in each of `views`.
+    pub(crate) fn had_booked(&self, views: &[View], span: Span) -> bool {
+        let mut old =
+            views.iter().flat_map(|view| view.claims().iter().take_while(|claim| claim.time.is_none()));
+        old.any(|claim| claim.holder == self.broker_id() && Span::of_claim(claim.area.span).overlaps(span))
     }
 
     /// Whether version 1 may have left cells or pallets of `title` in their `folder`. They outlast a facility or a run that
@@ -334,7 +382,7 @@ impl Freight {
             None => At::AtLeast(self.client().tip().height),
         };
         let ([after, before], folder) = (around_cells(&title.id, pages), facility(&title.id));
-        let is_wanted = |((_, holder, _, door), _): &(Whose, Minute)| {
+        let is_wanted = |((_, holder, _, door), ..): &(Whose, Minute, Position)| {
             *holder == self.broker_id() || named_by.is_none_or(|site| site.lanes.lane(door).is_some())
         };
         let parse = |row| parse_cell(&title.id, &row).filter(is_wanted);

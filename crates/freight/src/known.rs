@@ -32,6 +32,10 @@ pub struct Known {
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
     /// The appointments, each with its sequence and its plan's height, whose stranding this program was denied to note.
     pub refused_notes: Cache<(claims::Tag, u32, Option<proofs::Height>), (), 8192>,
+    /// The owners of version 1's runs of a trailer, from one day to another.
+    pub old_runs: Cache<(claims::Label, std::ops::RangeInclusive<u32>), Arc<[proofs::BrokerId]>, 8192>,
+    /// Where version 1's markers may lie.
+    pub old_markers: std::sync::OnceLock<crate::naming::EarlierMarkers>,
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,

@@ -94,7 +94,10 @@ impl Freight {
         let filed = rows.iter().filter_map(|(id, rows)| Some((*id, Filed::new(rows)?)));
         let mut stories = self.replay(snapshot, Vec::from_iter(filed)).await?;
         let mut spoilt = rows;
-        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(id)));
+        // An import keeps no deleted row, and no row's position.
+        let first = self.client().genesis().founding().v2.first_generation.0;
+        let lacks_pages = |id: &Id| stories.get(id).is_some_and(|story| story.lacks_rows_before(first));
+        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(id)) || lacks_pages(id));
         if !spoilt.is_empty() {
             let filed = Box::pin(self.refile(snapshot, &spoilt)).await?;
             stories.extend(Box::pin(self.replay(snapshot, filed)).await?);

@@ -55,7 +55,11 @@ impl Freight {
                     "{name} was made by {maker} and deleted, and {holder} has taken its name. Ask {maker} where to book"
                 )
             }
-            Maker::Unknown => too_often(name),
+            Maker::Unknown => format!(
+                "{}, in case {} has taken its name from that maker",
+                too_often(name),
+                self.name_of(owner).await?
+            ),
             _ => return Ok(()),
         }))
     }
@@ -101,10 +105,21 @@ impl Freight {
         for row in rows.iter().rev().filter_map(ProvenRow::row) {
             written.push((row, self.client().history(&row.key, row.position.height).await?));
         }
+        // A plan whose first writes have been forgotten may be older than any deed that was not imported.
+        let is_imported = |history: &ProvenHistory| history.heights().first() == Some(&Height(0));
+        if let [(_, deed), (_, plan)] = &written[..]
+            && !plan.is_whole()
+            && !is_imported(deed)
+        {
+            return Ok(Maker::Unknown);
+        }
+        let are_restored = written.iter().all(|(row, _)| row.position.height == Height(0));
         // One broker wrote both of a pair that began in one block, so a row that is still its first spares that block.
         written.sort_by_key(|(row, history)| {
             let first = history.heights().first().copied();
-            (first, first > Some(Height(0)) && first != Some(row.position.height))
+            // A restore keeps the order of rows in their indexes.
+            let order = if are_restored { row.position.index } else { 0 };
+            (first, first > Some(Height(0)) && first != Some(row.position.height), order)
         });
         let mut first = None;
         for (row, history) in written {

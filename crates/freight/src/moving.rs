@@ -46,6 +46,10 @@ pub struct MoveRequest {
     pub replaces: Option<u64>,
 }
 
+fn ended(id: Id) -> Error {
+    Error::Conflict(format!("appointment {id} has ended, so it can no longer be moved or cancelled"))
+}
+
 /// The parts of `span` before and after `other`.
 fn outside(span: claims::Span, other: claims::Span) -> impl Iterator<Item = claims::Span> {
     let before = claims::Span::between(span.start(), other.start().min(span.end()));
@@ -105,7 +109,11 @@ impl Freight {
         )?
         .after(parsing);
         let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to.replaces).await });
-        match self.write(ask, &PLACED, body).await? {
+        let written = match self.write(ask, &PLACED, body).await {
+            Err(trouble) if trouble.is_past_deadline() => return Err(Box::pin(self.why_late(id)).await),
+            written => written?,
+        };
+        match written {
             Written::Now((placing, load), receipt) => placing.saved(receipt, load),
             Written::Earlier(stored, marker) => {
                 let first = match serde_json::from_slice(&stored) {
@@ -155,7 +163,8 @@ impl Freight {
             None => (self.take_door(tx, &survey, space, &candidates, id).await?, None),
         };
         let amendments = list(taking.amendments.iter().cloned().chain(old.giving_up(kept)))?;
-        let claims = Arc::new(Claims { amendments, ..taking });
+        let deadline = Some(old.span.end.min(wanted.span().start).time());
+        let claims = Arc::new(Claims { amendments, deadline, ..taking });
         tx.claim(claims.clone());
         self.file_pages(tx, &old, span).await?;
         let placing = Placing::new(id, &candidates, claims, old.next_sequence);
@@ -206,11 +215,13 @@ impl Freight {
                         old.site.id()
                     )));
                 }
-                tx.claim(Claims { amendments: list(old.giving_up(None))?, ..Claims::default() });
+                let (amendments, deadline) = (list(old.giving_up(None))?, Some(old.span.end.time()));
+                tx.claim(Claims { amendments, deadline, ..Claims::default() });
             }
             Ok(Decision::storing((), &()))
         };
-        match self.write(ask, &BY_CLAIMS, body).await? {
+        let written = self.write(ask, &BY_CLAIMS, body).await;
+        match written.map_err(|trouble| if trouble.is_past_deadline() { ended(id) } else { trouble })? {
             Written::Now((), receipt) => Ok(Saved::now((), receipt.as_deref())),
             // A cancellation is final, so any height since its marker's can bear it out.
             Written::Earlier(_, marker) => {
@@ -222,13 +233,20 @@ impl Freight {
         }
     }
 
-    /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came.
+    /// Which of its two deadlines a move has missed.
+    async fn why_late(&self, id: Id) -> Error {
+        match async { self.find(&self.at_tip().snapshot().await?, id).await }.await {
+            Ok(placed) if placed.span.end <= self.now() => ended(id),
+            Ok(_) => Error::Invalid(format!("the time that appointment {id} was to move to is in the past")),
+            Err(_) => Error::Conflict(format!("it is too late to move appointment {id} to that time")),
+        }
+    }
+
+    /// An appointment that has ended is the facility's record of what was booked, whether or not a truck came. The client's
+    /// header may be old, so each change also gives the seats that deadline.
     fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Error> {
         if placed.span.end <= self.now() {
-            let id = placed.id;
-            return Err(Error::Conflict(format!(
-                "appointment {id} has ended, so it can no longer be moved or cancelled"
-            )));
+            return Err(ended(placed.id));
         }
         self.check_revision(placed, replaces)
     }

@@ -31,7 +31,22 @@ fn fingerprint(marker: &Key) -> u128 {
     u128::from_le_bytes(*Hash::of("marker", marker.as_str()).0.first_chunk().expect("a hash is longer"))
 }
 
+/// `key` with the white space that a file's line or a field of fixed width leaves around it.
+fn paddings(key: &str) -> impl Iterator<Item = String> {
+    const BLANKS: [&str; 6] = ["", " ", "\t", "\r", "\n", "\u{a0}"];
+    const SPACES_MAX: usize = 255;
+    let short = || BLANKS.into_iter().flat_map(|first| BLANKS.map(|second| format!("{first}{second}")));
+    let around = short().flat_map(move |before| short().map(move |after| format!("{before}{key}{after}")));
+    let filled = (1..=SPACES_MAX)
+        .flat_map(move |width| [format!("{key}{:width$}", ""), format!("{:width$}{key}", "")]);
+    around.chain(filled.flat_map(|field| ["", "\n", "\r\n"].map(|end| format!("{field}{end}"))))
+}
+
 impl EarlierMarkers {
+    fn new(announced: Option<Position>) -> Self {
+        Self { announced, folders: (0..=u8::MAX).map(|_| OnceCell::new()).collect() }
+    }
+
     fn contains(&self, marker: &Key) -> bool {
         let folder =
             keys::marker_folder_of(marker).and_then(|folder| self.folders[usize::from(folder)].get());
@@ -98,7 +113,9 @@ impl Freight {
             // Some of version 1's markers are named by the first key, and digested under the one that was announced.
             let is_first = key.seed() == keyring.keys()[0].seed();
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
-            for spelling in request_key.spellings(self.client().may_have_old_rows()) {
+            let padded = ask.padded_key.get().and_then(Option::as_deref).map(Into::into);
+            for spelling in request_key.spellings(self.client().may_have_old_rows()).into_iter().chain(padded)
+            {
                 places.push(MarkerPlace {
                     key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
                     forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),
@@ -126,13 +143,40 @@ impl Freight {
         let earlier = {
             let kept = &mut *self.kept_markers().lock();
             kept.take_if(|kept| kept.announced != announced);
-            let folders = || (0..=u8::MAX).map(|_| OnceCell::new()).collect();
-            kept.get_or_insert_with(|| Arc::new(EarlierMarkers { announced, folders: folders() })).clone()
+            kept.get_or_insert_with(|| Arc::new(EarlierMarkers::new(announced))).clone()
         };
-        let height = announced.map_or(Height(0), |position| position.height);
-        let lists = Vec::from_iter((0..=u8::MAX).map(|folder| self.list_markers(&earlier, folder, height)));
-        stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE).try_collect::<()>().await?;
+        self.list_all_markers(&earlier, announced.map_or(Height(0), |position| position.height)).await?;
         Ok(earlier)
+    }
+
+    /// Version 1 named a marker by its key as typed, so `ask` may repeat a request whose key had white space around it. If such
+    /// a marker exists, this has the attempt made again, which then finds it.
+    ///
+    /// It lists the broker's markers once, so call it only where version 1 booked what `ask` wants for this broker.
+    pub(crate) async fn check_for_padded_key(&self, ask: &Ask<'_>) -> Result<(), Error> {
+        let Some(request_key) = ask.key.as_ref().filter(|_| ask.padded_key.get().is_none()) else {
+            return Ok(());
+        };
+        let (markers, height) =
+            (self.known().old_markers.get_or_init(|| EarlierMarkers::new(None)), self.client().tip().height);
+        self.list_all_markers(markers, height).await?;
+        let (keyring, read) = (self.keyring(), request_key.spellings(true));
+        let is_marked = |padded: &String| {
+            let marker = |key: &SealingKey| client::marker_key(self.broker_name(), &key.marker_name(padded));
+            !read.contains(&padded.into())
+                && keyring.keys().iter().flat_map(marker).any(|marker| markers.contains(&marker))
+        };
+        match ask.padded_key.get_or_init(|| paddings(request_key.as_str()).find(is_marked)) {
+            Some(_) => {
+                Err(client::Error::Conflict { name: "the request key".into(), changed_at: height }.into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn list_all_markers(&self, markers: &EarlierMarkers, height: Height) -> Result<(), Error> {
+        let lists = Vec::from_iter((0..=u8::MAX).map(|folder| self.list_markers(markers, folder, height)));
+        stream::iter(lists).buffer_unordered(FOLDERS_AT_ONCE).try_collect().await
     }
 
     async fn list_markers(&self, earlier: &EarlierMarkers, folder: u8, height: Height) -> Result<(), Error> {

@@ -1,12 +1,12 @@
 //! Who owns a name. A deed says so for good, and the present state alone proves it.
 //!
-//! Version 1 kept a deed beside each plan and each run, whose writer is the owner. Those rows are frozen. A facility that
-//! has them needs no new deed, and a run that has them keeps its owner whoever comes to own its trailer.
+//! Version 1 kept a deed beside each plan and each run, and the owner wrote the earlier of the two. Those rows are frozen.
+//! A facility that has them needs no new deed, and a run that has them keeps its owner whoever comes to own its trailer.
 
 use client::Snapshot;
 use proofs::claims::{Deed, Kind, Page, Resource};
 use proofs::row::Row;
-use proofs::{Key, Value};
+use proofs::{BrokerId, Key, Value};
 
 use crate::frozen::{self, Era};
 use crate::name::Name;
@@ -21,9 +21,9 @@ pub struct Title {
     pub is_old: bool,
     /// The plan or the run that this owner had under version 1.
     pub old_plan: Option<Row>,
-    /// Whether version 1's deed is later than another broker's plan or run. Nothing is booked there, since its writer may
-    /// be a rival that would read the loads.
-    pub is_contested: bool,
+    /// The writer of version 1's deed, if that is later than this owner's plan or run. Either may be a rival that would read
+    /// the loads, so nothing is booked there until the owner has shown that it is the maker, by saving again.
+    pub contested_by: Option<BrokerId>,
 }
 
 impl Title {
@@ -35,26 +35,25 @@ impl Title {
 
     /// Stands in where no one owns the name yet.
     pub fn unrecorded(id: Name, resource: Resource) -> Self {
-        Self { id, resource, is_old: false, old_plan: None, is_contested: false }
+        Self { id, resource, is_old: false, old_plan: None, contested_by: None }
     }
 
     /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.
     pub fn new(id: &Name, run: Option<Page>, rows: &[Option<Row>]) -> Option<Self> {
         let row = |place: usize| rows.get(place)?.as_ref();
-        let old_owner = row(2).or(row(1)).map(|row| row.writer.broker);
+        let earlier = row(2).into_iter().chain(row(1)).min_by_key(|row| row.position);
+        let old_owner = earlier.map(|row| row.writer.broker);
         let new_owner = row(0).and_then(Deed::parse).map(|Deed(resource)| resource.owner);
         let owner = if run.is_some() { old_owner.or(new_owner) } else { new_owner.or(old_owner) }?;
         let is_old = old_owner == Some(owner);
         let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
-        let is_late =
-            |(plan, deed): (&Row, &Row)| plan.writer.broker != owner && plan.position < deed.position;
-        let is_contested = is_old && row(1).zip(row(2)).is_some_and(is_late);
+        let contested_by = row(2).map(|deed| deed.writer.broker).filter(|writer| is_old && *writer != owner);
         Some(Self {
             id: id.clone(),
             resource: Resource { name: name_of(id, run), owner },
             is_old,
             old_plan,
-            is_contested,
+            contested_by,
         })
     }
 }
@@ -81,18 +80,20 @@ impl Freight {
         Ok(self.titles(snapshot, std::slice::from_ref(id), run).await?.remove(0))
     }
 
-    /// Fails if `title`, which is that of `what`, is contested.
+    /// Fails if `title`, which is that of `what`, is contested, and the `plan` in force is still version 1's.
     pub(crate) async fn check_uncontested(
         &self,
         title: &Title,
+        plan: Option<&Row>,
         what: impl FnOnce() -> String,
     ) -> Result<(), Error> {
-        if !title.is_contested {
+        let Some(rival) = title.contested_by.filter(|_| plan == title.old_plan.as_ref()) else {
             return Ok(());
-        }
-        let (what, rival) = (what(), self.name_of(title.resource.owner).await?);
+        };
+        let (what, owner, rival) =
+            (what(), self.name_of(title.resource.owner).await?, self.name_of(rival).await?);
         Err(Error::Conflict(format!(
-            "another broker made {what}, and {rival} has taken its name. It needs another name"
+            "{owner} saved {what} under protocol version 1, and {rival} has taken its name. Ask {owner} to save it again"
         )))
     }
 

@@ -81,7 +81,7 @@ pub struct Schedule {
     pub plan: Plan,
     pub zone: TimeZone,
     pub doors: Vec<Name>,
-    /// The time zone rules of the program that saved the plan. A plan that the first release saved has none.
+    /// The time zone rules of the program that saved the plan. A plan that has not been saved has none.
     pub zone_rules: Option<ZoneRules>,
     hours: Week,
     closures: Vec<(Span, Option<Name>)>,
@@ -431,7 +431,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "two firms book different instants as 08:00")]
     fn firms_with_different_time_zone_rules_agree_on_a_plan_of_the_first_release() {
         let plan = open_all_week("America/Phoenix", 60, &["06:00", "16:00"]).unwrap().plan;
         let stored: crate::site::StoredPlan =

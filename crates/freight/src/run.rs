@@ -6,7 +6,7 @@ use client::{KeyRange, Snapshot};
 use futures::TryFutureExt;
 use futures::future::try_join;
 use jiff::civil::Date;
-use proofs::claims::{Claim, Lane, Page, Sheet, State, Target, View};
+use proofs::claims::{self, Claim, Entry, Lane, Page, Sheet, State, Target, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Height, Position};
@@ -92,6 +92,8 @@ pub struct Run {
     pub trailer: Name,
     pub pallets: u16,
     pub written: Position,
+    /// The last row of its page that is no later than the run's own.
+    pub after: Option<claims::Position>,
 }
 
 /// Which run a request is about.
@@ -137,7 +139,7 @@ impl Run {
         };
         let StoredRun { trailer, pallets } = old().or_else(|| from_row(row))?;
         let trailer = Name::new("trailer", &trailer).ok().filter(|_| pallets <= PALLETS_MAX)?;
-        Some(Self { trailer, pallets, written: row.position })
+        Some(Self { trailer, pallets, written: row.position, after: None })
     }
 }
 
@@ -171,7 +173,7 @@ impl Freight {
         height: Height,
     ) -> Result<TrailerRun, Error> {
         let mut lanes = BTreeMap::<_, BTreeSet<_>>::new();
-        for claim in self.aboard(run, view) {
+        for claim in Self::aboard(run, view) {
             lanes.entry((claim.holder, Id::in_tag(claim.tag))).or_default().extend(lanes_of(claim));
         }
         let places = Vec::from_iter(lanes.keys().map(|(holder, id)| self.may_open(owner, *holder, *id)));
@@ -200,12 +202,9 @@ impl Freight {
 
     /// The claims that have space on `run`. Its lanes are those still held by claims from before it was saved, and then the
     /// lowest others up to its size. Honest clients take no other lane, and no release takes a held lane from that set.
-    fn aboard<'a>(&self, run: &Run, view: &'a View) -> Vec<&'a Claim> {
-        let first = self.client().genesis().founding().v2.first_generation.0;
+    fn aboard<'a>(run: &Run, view: &'a View) -> Vec<&'a Claim> {
         let is_earlier = |claim: &&Claim| match claim.target {
-            Target::Claim(at) => {
-                at.generation < first || (at.height, at.index) < (run.written.height, run.written.index)
-            }
+            Target::Claim(at) => Some(at) <= run.after,
             Target::Old(_) => true,
         };
         let mut lanes = BTreeSet::from_iter(view.live().filter(is_earlier).flat_map(lanes_of));
@@ -261,16 +260,24 @@ impl Freight {
             [KeyRange::only(&resource.plan_key(Some(page))), counted(resource, [page; 2], 0, Sieve::counted)];
         let (rows, old) =
             try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
-        let plan = rows[0].first().or(title.old_plan.as_ref()).cloned();
+        let (plan, saved) =
+            (rows[0].first().or(title.old_plan.as_ref()).cloned(), rows[0].first().map(|row| row.position));
         let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), old.len()).await?;
+        // A restore keeps the order of a trailer's rows.
+        let earlier = rows.iter().filter(|row| Some(row.position) <= saved).filter_map(Entry::parse);
+        let after = earlier.map(|(_, entry)| entry.position).max();
         let (sheet, header) = (sheets(resource.owner, [page], &[rows], old).remove(0), header_of(snapshot));
-        let run = plan.as_ref().and_then(Run::parse).filter(|run| run.trailer == which.trailer);
+        let run = plan
+            .as_ref()
+            .and_then(Run::parse)
+            .filter(|run| run.trailer == which.trailer)
+            .map(|run| Run { after, ..run });
         Ok(RunSurvey { title, plan, run, view: sheet.at(header.time), sheet, header })
     }
 
     /// The surveyed run, or why it cannot be booked.
     pub(crate) async fn run(&self, which: &Which, survey: &RunSurvey) -> Result<Run, Error> {
-        self.check_uncontested(&survey.title, || which.title()).await?;
+        self.check_uncontested(&survey.title, survey.plan.as_ref(), || which.title()).await?;
         match (&survey.run, &survey.plan) {
             (Some(run), _) => Ok(run.clone()),
             (None, None) => Err(which.not_offered()),

@@ -118,7 +118,8 @@ impl StoredPlan {
         let spelled = Name::new("facility", &self.id).ok().filter(|spelled| spelled == id)?;
         let mut schedule = Schedule::new(spelled, self.plan).ok()?;
         let recuts = self.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::stored(recut));
-        (schedule.recuts, schedule.zone_rules) = (recuts.collect::<Option<_>>()?, self.zone_rules);
+        let zone_rules = self.zone_rules.or_else(|| ZoneRules::of_version_1(&schedule.plan.time_zone));
+        (schedule.recuts, schedule.zone_rules) = (recuts.collect::<Option<_>>()?, zone_rules);
         Some(schedule)
     }
 }
@@ -305,7 +306,7 @@ impl Freight {
 
     /// The site's plan, or why it has none that can be booked.
     pub(crate) async fn published(&self, site: &Site) -> Result<Published, Error> {
-        self.check_uncontested(&site.title, || format!("facility {}", site.id())).await?;
+        self.check_uncontested(&site.title, site.plan.as_ref(), || format!("facility {}", site.id())).await?;
         match (&site.published, &site.plan) {
             (Some(published), _) => Ok(published.clone()),
             (None, None) => Err(no_facility(site.id())),

@@ -3,7 +3,7 @@
 //! Nothing stores an appointment's door, time, state or sequence, so no row can disagree with the claims. Each transaction
 //! that touches a live claim makes one revision, whether the holder or the owner signed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Party, Position, Target};
@@ -191,6 +191,23 @@ impl Story {
     /// When each revision was made, oldest first.
     pub fn moments(&self) -> impl Iterator<Item = Moment> {
         self.steps.iter().map(|step| step.moment)
+    }
+
+    /// Whether one of the holder's transactions before `generation` wrote a row that this story lacks. A move's claims are
+    /// its first rows, so that is how a move to a page that was not read shows.
+    pub fn lacks_rows_before(&self, generation: u32) -> bool {
+        if self.steps[0].moment.position.unwrap_or_default().generation >= generation {
+            return false;
+        }
+        let amendments =
+            self.claims.iter().flat_map(|claim| &claim.amendments).filter(|entry| is_holders(entry));
+        let made =
+            |claim: &Claim| if let Target::Claim(position) = claim.target { Some(position) } else { None };
+        let rows = BTreeSet::from_iter(
+            self.claims.iter().filter_map(made).chain(amendments.map(|entry| entry.position)),
+        );
+        let follows_gap = |at: &Position| at.row > 0 && !rows.contains(&Position { row: at.row - 1, ..*at });
+        rows.iter().filter(|at| at.generation < generation).any(follows_gap)
     }
 
     /// The first moment after revision `index` at which the appointment's time changed.

@@ -48,6 +48,11 @@ impl Minute {
         Self((time.0 / 60_000) as i64).min(Self::NEVER)
     }
 
+    /// The first time of a block that lies in this minute.
+    pub fn time(self) -> proofs::Time {
+        proofs::Time(self.0.max(0) as u64 * 60_000)
+    }
+
     pub fn of(instant: Timestamp) -> Self {
         Self(instant.as_second().div_euclid(60))
     }

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use client::{Evidence, Snapshot, Tx};
 use futures::future::try_join;
-use jiff::tz::TimeZone;
-use proofs::claims::{Against, Claim, Claims, Edit, Guard, Kind, Lane, Page, Publication, View, Wish};
+use proofs::claims::{self, Against, Claim, Claims, Edit, Guard, Kind, Lane, Publication, View, Wish};
 use proofs::codec::List;
 use proofs::row::Row;
 use proofs::{Height, Position};
@@ -16,22 +15,15 @@ use utoipa::ToSchema;
 use crate::booked::Booked;
 use crate::error::{quoted, require};
 use crate::freight::to_value;
-use crate::frozen::Era;
 use crate::load::Load;
 use crate::name::Id;
 use crate::owner::Title;
 use crate::repeat::{BY_CLAIMS, Dated};
 use crate::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
 use crate::taking::{amend, list};
+use crate::time::{Minute, Span};
 use crate::write::{Ask, Decision, Written};
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun, frozen, keys};
-
-/// Version 1 gave a trailer no owner, but only each run. A new deed first heeds its runs within this many days.
-const OLD_RUNS_DAYS: u32 = 31;
-/// If there are none, it heeds those from a year before today to two years after. Each day has its own folder, so no scan
-/// finds them all.
-const OLD_RUNS_DAYS_BEFORE: u32 = 366;
-const OLD_RUNS_DAYS_AFTER: u32 = 731;
 
 /// What an owner offers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -77,6 +69,15 @@ impl Which {
     /// What a request key knows the run by.
     fn canonical(&self) -> String {
         frozen::run_key(&self.trailer, self.page).to_string()
+    }
+
+    /// A run has no time zone, so its day is past only once that day has ended everywhere.
+    fn end(&self) -> Minute {
+        Span::of_claim(self.page.span()).end.plus(12 * 60)
+    }
+
+    fn past(&self) -> Error {
+        Error::Invalid(format!("{} is in the past", self.day))
     }
 }
 
@@ -126,11 +127,11 @@ impl Freight {
         match &title {
             Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
-                self.check_old_runs(snapshot, which).await?;
+                self.check_old_runs(which).await?;
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
-        if title.as_ref().is_none_or(|title| !title.is_old) {
+        if title.as_ref().is_none_or(|title| !title.is_old || title.contested_by.is_some()) {
             self.check_no_other_maker(snapshot, &which.trailer, Some(which.page), which.title()).await?;
         }
         self.check_to_come(which)?;
@@ -160,31 +161,6 @@ impl Freight {
         Ok(Decision::storing(resized.clone(), &resized))
     }
 
-    /// Refuses a trailer's name if version 1 has runs under it, and all are rivals'. Runs near this one or near today
-    /// count before the others.
-    async fn check_old_runs(&self, snapshot: &Snapshot, which: &Which) -> Result<(), Error> {
-        if self.era(snapshot) == Era::OnlyClaims {
-            return Ok(());
-        }
-        let around = |page: Page, before, after| page.day().saturating_sub(before)..=page.day() + after;
-        let (near, today) = (|page| around(page, OLD_RUNS_DAYS, OLD_RUNS_DAYS), self.now().page());
-        let far = around(today, OLD_RUNS_DAYS_BEFORE, OLD_RUNS_DAYS_AFTER);
-        for days in [Vec::from_iter(near(which.page).chain(near(today))), far.collect()] {
-            let deed = |page| frozen::deed_key(&frozen::run_key(&which.trailer, page));
-            let deeds = Vec::from_iter(days.into_iter().filter_map(Page::new).map(deed));
-            let owners = Vec::from_iter(
-                snapshot.rows(&deeds).await?.into_iter().flatten().map(|row| row.writer.broker),
-            );
-            if owners.contains(&self.broker_id()) {
-                break;
-            }
-            if let Some(owner) = owners.first() {
-                return self.check_owner(format!("trailer {}", which.trailer), *owner).await;
-            }
-        }
-        Ok(())
-    }
-
     /// The run as the change at `position` left it.
     async fn run_as_left(
         &self,
@@ -199,7 +175,8 @@ impl Freight {
         let is_unchanged = present.written.height == position.height;
         let moment = resized.dated.map(|dated| dated.moment(position, [&survey.sheet])).unwrap_or_default();
         let view = self.without_expelled(&survey, survey.sheet.replay(moment)).await?;
-        let run = Run { pallets, written: position, ..present };
+        let after = moment.position.map(|at| claims::Position { row: u16::MAX, ..at });
+        let run = Run { pallets, written: position, after, ..present };
         let shown = self.show_run(which, self.broker_id(), &run, &view, position.height).await?;
         let Some(listed) = &resized.bookings else {
             return if resized.dated.is_some() || is_unchanged {
@@ -299,6 +276,9 @@ impl Freight {
         let id = ask.key.as_ref().map_or(random, |request_key| secret.id_for(request_key));
         let (run, resource, span) =
             (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
+        if self.had_booked(std::slice::from_ref(&survey.view), Span::of_claim(span)) {
+            Box::pin(self.check_for_padded_key(ask)).await?;
+        }
         self.check_to_come(which)?;
         tx.depend_on_key(&resource.plan_key(Some(which.page)));
 
@@ -316,6 +296,9 @@ impl Freight {
             let holders = Vec::from_iter(space.views()[0].live().map(|claim| claim.holder));
             return Err(Error::Taken(self.taken(why, holders).await?));
         };
+        if !title.is_old {
+            Box::pin(self.check_deed_against_old_runs(which, resource.owner)).await?;
+        }
         let claims = Arc::new(claims);
         tx.claim(claims.clone());
         Ok(Decision { value: id, stored: self.record(tx, ask, id, load, (&survey.title, &claims)).await? })
@@ -348,10 +331,13 @@ impl Freight {
                 return Err(none());
             }
             self.check_to_come(which)?;
-            tx.claim(Claims { amendments, ..Claims::default() });
+            tx.claim(Claims { amendments, deadline: Some(which.end().time()), ..Claims::default() });
             Ok(Decision::storing((), &()))
         };
-        let (saved, Position { height, .. }) = self.write(ask, &BY_CLAIMS, body).await?.stored(ask)?;
+        let written = self.write(ask, &BY_CLAIMS, body).await;
+        let written =
+            written.map_err(|trouble| if trouble.is_past_deadline() { which.past() } else { trouble });
+        let (saved, Position { height, .. }) = written?.stored(ask)?;
         if saved.is_repeat
             && Box::pin(self.holds_space(which, id, height)).await.map_err(|it| it.under_key(ask.key()))?
         {
@@ -379,10 +365,7 @@ impl Freight {
         Ok(view.without(|claim| expelled.contains(&claim.holder)))
     }
 
-    /// A run has no time zone, so its day is past only once that day has ended everywhere.
     fn check_to_come(&self, which: &Which) -> Result<(), Error> {
-        let earliest_today = self.now().minus(12 * 60).wall_clock(&TimeZone::UTC).date();
-        require!(which.day >= earliest_today, "{} is in the past", which.day);
-        Ok(())
+        if self.now() < which.end() { Ok(()) } else { Err(which.past()) }
     }
 }

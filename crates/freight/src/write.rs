@@ -1,5 +1,7 @@
 //! How every freight write is made. The client owns each retry: a body reads, and gives its claims or a refusal.
 
+use std::sync::OnceLock;
+
 use client::{Evidence, FirstUse, MarkerPlace, RequestKey, Tx};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -38,6 +40,8 @@ pub struct Ask<'a> {
     pub as_typed: String,
     /// Whether the request seals a load, or names a marker, under the sealing key.
     pub uses_sealing_key: bool,
+    /// The key with the white space that version 1 saved around it, once that has been searched for.
+    pub padded_key: OnceLock<Option<String>>,
     /// The answer, unless the request turns out to be a repeat.
     refusal: Option<Error>,
 }
@@ -85,6 +89,7 @@ impl<'a> Ask<'a> {
             parsed: parsed.to_string(),
             as_typed: json(as_typed),
             uses_sealing_key,
+            padded_key: OnceLock::new(),
             refusal: None,
         })
     }

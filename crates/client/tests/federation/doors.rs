@@ -594,3 +594,90 @@ async fn a_note_that_a_move_overtakes_does_not_leave_its_appointment_stranded_in
     let changes = Vec::from_iter(revisions.iter().map(|it| it.appointment.change.to_string()));
     assert_eq!(changes, ["booked", "moved", "stranded", "restored"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_was_signed_in_time_is_refused_in_a_block_that_is_too_late() {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    dock.desks[0].put_trailer("T", DAY, 4, Replaces::Any, None).await.unwrap();
+    let pallets = freight::SpaceRequest { pallets: 4, load: "L".into(), details: None };
+    let space = dock.desks[1].book_space("T", DAY, &pallets, None).await.unwrap().value.id.unwrap();
+    let mut ids = Vec::new();
+    for start in [60, 180, 300, 900] {
+        ids.push(dock.book(1, ("A".into(), start, 60)).await.unwrap().id);
+    }
+    let (shown, (client, wire)) = (dock.shown().await, dock.federation.client());
+    let (acme, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
+    let to = |start| MoveRequest { start: time(start), door: None, minutes: None, replaces: None };
+    let change = async |nth| match nth {
+        0 => acme.cancel(&ids[0], None, None).await.map(drop),
+        1 => acme.cancel(&ids[1], None, Some("off")).await.map(drop),
+        2 => acme.move_to(&ids[2], &to(720), None).await.map(drop),
+        3 => acme.move_to(&ids[3], &to(480), None).await.map(drop),
+        _ => acme.release_space("T", DAY, &space, None).await.map(drop),
+    };
+    let cases = [
+        (120, "has ended"),
+        (240, "has ended"),
+        (360, "has ended"),
+        (480, "in the past"),
+        (36 * 60, "in the past"),
+    ];
+    for (nth, (deadline, words)) in cases.into_iter().enumerate() {
+        let noted = is_held_up.clone();
+        wire.tamper(move |_, message| match &message {
+            Message::Submit { transactions, .. }
+                if transactions.iter().any(|it| it.transaction.claims().is_some()) =>
+            {
+                noted.store(true, Relaxed);
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+        let meanwhile = timeout(Duration::from_secs(60), async {
+            while !is_held_up.load(Relaxed) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            dock.wait_until(deadline).await;
+            wire.tamper(|_, message| vec![message]);
+            is_held_up.store(false, Relaxed);
+        });
+        let (first, held_up) = tokio::join!(change(nth), meanwhile);
+        held_up.expect("the change was not held up");
+        for answer in [first, change(nth).await] {
+            assert!(answer.as_ref().is_err_and(|why| why.to_string().contains(words)), "{nth}: {answer:?}");
+        }
+    }
+    assert_eq!((dock.shown().await, dock.desks[0].trailer("T", DAY).await.unwrap().free), (shown, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_that_no_one_gives() {
+    let dock = Dock::of(Federation::for_freight_on_version_1().await).await;
+    let save_plan = async |doors: &str| {
+        let plan = format!(
+            r#"{{"name": "F", "time_zone": "UTC", "slot_minutes": 5, "doors": {doors}, "hours": {{"mon": ["00:00", "24:00"]}}}}"#
+        );
+        put(&dock.brokers[0], "facility/f/plan", &format!(r#"{{"id": "F", "plan": {plan}}}"#)).await;
+    };
+    save_plan(r#"["A", "B"]"#).await;
+    for (broker, start, minutes) in [(1, time(35), 5), (2, time(30), 15)] {
+        let (id, writer) = (broker.to_string().repeat(20), &dock.brokers[broker]);
+        let record = format!(
+            r#"{{"id": "{id}", "facility": "F", "door": "B", "start": "{start}", "minutes": {minutes},
+                "cell_minutes": {minutes}, "state": "booked", "sequence": 0}}"#
+        );
+        put(writer, &format!("facility/f/{}Z b", &start[..16]), &id).await;
+        put(writer, &format!("@b{broker}/.freight/appointments/{id}"), &record).await;
+    }
+    save_plan(r#"["A"]"#).await;
+
+    let (client, wire) = dock.federation.client();
+    wire.tamper(|_, message| match message {
+        Message::Ask { question: Question::Share(_) | Question::Archive(_), .. } => Vec::new(),
+        message => vec![message],
+    });
+    let owner = desk_of(&client, 0).await;
+    let day = timeout(Duration::from_secs(10), owner.day("F", DAY)).await.expect("the day is held up");
+    assert_eq!(Vec::from_iter(day.unwrap().holdings.iter().map(|it| it.disputed)), [true, true]);
+}

@@ -231,7 +231,7 @@ async fn a_refusal_under_a_key_stands_once_its_cause_has_gone() {
     let (broker, _) = federation.broker(0);
     for name in ["held", "theirs", "add", "body", "submit"] {
         let other = broker.request().key(name).book(&booking(&[B], "L1")).await;
-        assert_eq!(other.err(), Some(Error::key_reused(Some(name), FirstUse::NotSaved)));
+        assert_eq!(other.err(), Some(Error::KeyReused { key: name.into(), first: FirstUse::NotSaved }));
     }
 }
 

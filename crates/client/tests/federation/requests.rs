@@ -219,11 +219,14 @@ async fn a_request_key_books_once_however_it_is_asked() {
 
     let taken = booking(&["dock/a/0800"], "L1");
     let saved = FirstUse::Saved(together[0].position.unwrap().height);
-    assert_eq!(ask("first", &taken).await.unwrap_err(), Error::key_reused(Some("first"), saved));
+    assert_eq!(
+        ask("first", &taken).await.unwrap_err(),
+        Error::KeyReused { key: "first".into(), first: saved }
+    );
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
     assert_eq!(
         ask("second", &slots).await.unwrap_err(),
-        Error::key_reused(Some("second"), FirstUse::NotSaved)
+        Error::KeyReused { key: "second".into(), first: FirstUse::NotSaved }
     );
     federation.broker(1).0.request().put(&[(key("dock/a/0800"), None)]).await.unwrap();
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
@@ -244,7 +247,7 @@ async fn a_repeat_is_known_in_any_order_of_also_that_writes_the_same() {
     // The last write to a key is the one that stands.
     assert_eq!(
         ask([driver, seal, draft]).await.unwrap_err(),
-        Error::key_reused(Some("L1"), FirstUse::Saved(first.position.unwrap().height))
+        Error::KeyReused { key: "L1".into(), first: FirstUse::Saved(first.position.unwrap().height) }
     );
 }
 

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use proofs::claims::{Kind, Resource};
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, Position, Protocol, Shard, Shards, Value, Writer};
@@ -38,6 +39,9 @@ enum Entry {
     /// When a deed was last written or deleted. If that is after a replaced plan was first written, a thief may have
     /// deleted both and a rival taken the name. No export says who wrote first, so the deed is [`freight::doubted`].
     Deeded(Key, Height),
+    /// The deed of a trailer, for a broker that had one of its runs under version 1. It is written if the import has no deed
+    /// of that name, and no other broker had a run. Nothing else can find every run.
+    Trailer(Row),
 }
 
 impl Entry {
@@ -55,9 +59,15 @@ impl Entry {
         [replaced, freight::is_deed(&row.key).then(|| Self::Deeded(row.key.clone(), last))]
     }
 
+    fn of_trailer(&self) -> Option<Self> {
+        let Self::Row(Row { key, writer, value: Some(_), .. }, _) = self else { return None };
+        let (key, value) = (freight::trailer_in(key)?.deed_key(), Value::new(encode(&writer.broker)).ok());
+        Some(Self::Trailer(first_row(key, value, writer.broker)))
+    }
+
     fn key(&self) -> &Key {
         match self {
-            Self::Row(row, _) | Self::Due(row, _) | Self::Replaced(row, _) => &row.key,
+            Self::Row(row, _) | Self::Due(row, _) | Self::Replaced(row, _) | Self::Trailer(row) => &row.key,
             Self::Deeded(key, _) => key,
         }
     }
@@ -76,8 +86,26 @@ fn keeping_order(mut row: Row, was: Position) -> Row {
             Height(0) => was.index,
             Height(height) => height.try_into().unwrap_or(u32::MAX),
         };
+    } else if is_of_trailer(&row.key) {
+        row.position = was;
     }
     row
+}
+
+fn is_of_trailer(key: &Key) -> bool {
+    Resource::of(key).is_some_and(|resource| resource.name.kind == Kind::Trailer)
+}
+
+/// A claim beyond a run's size counts only if it is earlier than the run's row. So each trailer's rows, which come with their
+/// old positions, get their ranks as their indexes.
+fn rank_runs_and_claims(rows: &mut [Row]) {
+    let mut ranked = Vec::from_iter(rows.iter_mut().filter(|row| is_of_trailer(&row.key)));
+    ranked.sort_by(|a, b| (a.key.split().0, a.position).cmp(&(b.key.split().0, b.position)));
+    for trailer in ranked.chunk_by_mut(|a, b| a.key.split().0 == b.key.split().0) {
+        for (transaction, index) in trailer.chunk_by_mut(|a, b| a.position == b.position).zip(0..) {
+            transaction.iter_mut().for_each(|row| row.position = Position { height: Height(0), index });
+        }
+    }
 }
 
 impl Listed {
@@ -121,7 +149,8 @@ impl Listed {
     }
 
     fn add(&mut self, entries: [Option<Entry>; 2], shards: Shards) -> Result<()> {
-        for entry in entries.iter().flatten() {
+        let trailer = entries.iter().flatten().find_map(Entry::of_trailer);
+        for entry in entries.iter().flatten().chain(&trailer) {
             if let Some(scratch) = &mut self.0[usize::from(shards.of(&entry.key().folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
                 file.write_all(&encode(entry)).context("cannot write a scratch file")?;
@@ -138,12 +167,16 @@ impl ByShard for Listed {
         let mut bytes = encode(count);
         file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
         let (mut rows, mut due, mut keys) = (Vec::new(), HashMap::new(), HashSet::new());
-        let (mut replaced, mut deeded) = (HashMap::new(), HashMap::new());
+        let (mut replaced, mut deeded, mut trailers) = (HashMap::new(), HashMap::new(), HashMap::new());
         for entry in decode::<Vec<Entry>>(&bytes)? {
             match entry {
                 Entry::Due(deed, made) => _ = due.insert(deed.key.clone(), (deed, made)),
                 Entry::Replaced(deed, made) => _ = replaced.insert(deed.key.clone(), (deed, made)),
                 Entry::Deeded(key, written) => _ = deeded.insert(key, written),
+                Entry::Trailer(deed) => {
+                    let sole = trailers.entry(deed.key.clone()).or_insert_with(|| Some(deed.clone()));
+                    sole.take_if(|sole| *sole != deed);
+                }
                 Entry::Row(row, written) => rows.push((row, written)),
             }
         }
@@ -151,6 +184,7 @@ impl ByShard for Listed {
             bail!("{key} is in the import twice, and can have only one value and one holder: leave one out");
         }
         for (row, written) in &mut rows {
+            trailers.remove(&row.key);
             if let Some((deed, made)) = due.remove(&row.key)
                 && deed.writer.broker != row.writer.broker
                 && written.zip(made).is_none_or(|(written, made)| written > made)
@@ -164,7 +198,8 @@ impl ByShard for Listed {
         };
         let mut rows = Vec::from_iter(rows.into_iter().chain(due.into_values()).map(settled));
         let lacking = replaced.into_values().map(|(deed, _)| deed).filter(|deed| deed.value.is_some());
-        rows.extend(lacking.map(freight::doubted));
+        rows.extend(lacking.map(freight::doubted).chain(trailers.into_values().flatten()));
+        rank_runs_and_claims(&mut rows);
         Ok(Box::new(in_order(rows).into_iter()))
     }
 }

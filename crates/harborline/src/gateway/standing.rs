@@ -1,12 +1,9 @@
 //! What has become of a booking of plain keys since its request key was first answered.
 
-use client::Broker;
-use proofs::row::Row;
-use proofs::{Height, Key, Value};
-use tokio::time::timeout;
+use client::{Broker, Won};
+use proofs::{Key, Value};
 
 use super::Gateway;
-use super::reads::STUCK_AFTER;
 use super::shapes::{self, Answer};
 
 pub enum Standing {
@@ -17,18 +14,14 @@ pub enum Standing {
 }
 
 impl Standing {
-    /// The read is proved fresh. A stalled log cannot prove that, and must not hold back the stored answer.
     pub async fn read(gateway: &Gateway, broker: &Broker, keys: &[Key], value: &Value) -> Self {
-        let Ok(Ok(read)) = timeout(STUCK_AFTER, broker.client().get(keys, Height(0))).await else {
-            return Self::Unknown;
+        let read = match broker.still_holds(&Won { keys: keys.to_vec(), value: value.clone() }).await {
+            None => return Self::Unknown,
+            Some((true, _)) => return Self::Whole,
+            Some((false, read)) => read,
         };
-        let rows = Vec::from_iter(read.rows.iter().filter_map(|row| row.row().cloned()));
-        let is_held = |row: &Row| row.value.as_ref() == Some(value) && row.writer.broker == gateway.broker;
-        if rows.len() == keys.len() && rows.iter().all(is_held) {
-            return Self::Whole;
-        }
-        _ = gateway.meet_writers(&rows).await;
-        Self::Changed(read.rows.iter().map(|row| gateway.row(row.key(), row.row())).collect())
+        _ = gateway.meet_writers(&Vec::from_iter(read.iter().filter_map(|row| row.row().cloned()))).await;
+        Self::Changed(read.iter().map(|row| gateway.row(row.key(), row.row())).collect())
     }
 
     pub fn add_to(self, first: Answer) -> Answer {

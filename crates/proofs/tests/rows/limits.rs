@@ -1,6 +1,6 @@
 //! The bounds that hold whatever is written, and whether or not folds come.
 
-use harborline_proofs::Value;
+use harborline_proofs::claims::Copies;
 use harborline_proofs::codec::{decode, encoded_len};
 use harborline_proofs::fold::FoldResult;
 use harborline_proofs::genesis::Settings;
@@ -9,6 +9,7 @@ use harborline_proofs::row::Past;
 use harborline_proofs::run::{RunSummary, weight};
 use harborline_proofs::table::{CUT_WEIGHT_MAX, CUTS_MAX, UNFOLDED_RUNS_MAX};
 use harborline_proofs::trie::PartialTree;
+use harborline_proofs::{BrokerId, Value};
 
 use super::*;
 
@@ -158,5 +159,29 @@ fn large_values_end_a_page_and_a_watch_early() {
         let proof = ListProof::prove(world.view(), &folder, None, 1000).unwrap();
         assert_eq!(proof.check(world.root(), &folder, None).unwrap().next(), Some(&key("scan/063")));
         fold_everything(&mut world);
+    }
+}
+
+#[test]
+fn a_watch_of_copies_has_exactly_the_rows_of_its_holder_and_of_the_owners_that_it_names() {
+    const OWNERS: [u32; 6] = [0, 1, 15, 16, 256, 65_535];
+    let (holder, mut world) = (BrokerId(3), World::new());
+    let (own, of) = (key("~held/B3/hB1"), |owner| key(&format!("{}B1", Copies(holder).before_owner(owner))));
+    let by_owners = || OWNERS.map(|owner| (of(BrokerId(owner)), Some("note".to_owned())));
+    world.block(by_owners().into_iter().chain([(own.clone(), Some("claim".into()))]), false);
+    world.block(by_owners(), false);
+    let chosen = |bits: u32| (0..6).filter(move |nth| bits >> nth & 1 == 1).map(|nth| BrokerId(OWNERS[nth]));
+    let watching = |bits| Watched::Copies { holder, owners: chosen(bits).collect() };
+    for bits in 0..64 {
+        let proof = ChangesProof::prove(world.view(), &watching(bits), Height(0)).unwrap();
+        let changes = proof.check(world.root(), &watching(bits), Height(0)).unwrap();
+        let mut keys = Vec::from_iter(changes.rows().iter().map(|row| row.key.clone()));
+        keys.sort();
+        let twice = chosen(bits).flat_map(|owner| [of(owner), of(owner)]);
+        assert_eq!(keys, Vec::from_iter([own.clone()].into_iter().chain(twice)));
+        assert_eq!(watching(bits).is_unchanged(world.view(), Height(1)), bits == 0);
+        for other in (0..6).map(|nth| bits ^ 1 << nth) {
+            assert!(proof.check(world.root(), &watching(other), Height(0)).is_err());
+        }
     }
 }

@@ -63,7 +63,6 @@ fn no_load_is_sealed_to_a_rival_with_a_late_deed() {
 }
 
 #[test]
-#[should_panic(expected = "a load is sealed to the rival")]
 fn no_load_is_sealed_to_a_rival_with_a_late_deed_however_often_it_writes_the_plan() {
     book_at_a_rival_with_a_late_deed(Past::HEIGHTS_MAX + 100);
 }

@@ -203,7 +203,6 @@ fn neither_a_rivals_earlier_deletions_nor_a_token_that_books_takes_a_facility_be
 }
 
 #[test]
-#[should_panic(expected = "its name is lost")]
 fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
     let old = Version1::open();
     let [owner, _, rogue, _] = &old.federation.peers[..] else { panic!() };
@@ -211,4 +210,14 @@ fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
     rogue.put(json!({"facility/f/plan/deed": "{}"}));
     old.federation.switch();
     assert_eq!(owner.ask("PUT /v1/facilities/F", &[], &plan(&["A"]).to_string()).0, 200, "its name is lost");
+    let check = |log: &Federation, clock| {
+        log.peers[2].refuses(403, "PUT /v1/facilities/F", plan(&["A"]), "belongs to b0");
+        log.peers[1].appoint(wish("F", clock, 30, "L"));
+        let load = |nth: usize| {
+            log.peers[nth].get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"][0]["load"].clone()
+        };
+        assert_eq!([0, 2].map(load), [json!("L"), Value::Null]);
+    };
+    check(&old.federation, "09:00");
+    check(&heir_of(old.federation.close()), "08:00");
 }

@@ -12,10 +12,11 @@ use protocol::keeper;
 use protocol::message::{Message, Question};
 use serde_json::{Value, json};
 
-use super::frozen::{old_appointment, old_facility};
+use super::frozen::{as_text, old_appointment, old_facility};
 use super::owners::{page, publishing};
 use super::{DAY, at, columns, plan, record_key, wish, with};
 use crate::harness::{Federation, eventually, has};
+use crate::upgrade::fixture::Version1;
 
 impl Federation {
     /// Has `broker` claim `lane` of b0's facility F or trailer T, for all of [`DAY`].
@@ -141,7 +142,6 @@ fn a_claim_on_the_lane_that_an_old_door_borrows_is_not_at_that_door() {
 }
 
 #[test]
-#[should_panic(expected = "the run shows more pallets than it has")]
 fn a_claim_beyond_a_runs_size_is_no_booking_after_a_restore() {
     let (old, run) = (Federation::start("--peers 3 --shards 2"), format!("/v1/trailers/T/{DAY}"));
     old.peers[0].expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
@@ -153,7 +153,6 @@ fn a_claim_beyond_a_runs_size_is_no_booking_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "its holder's list lacks the appointment")]
 fn a_deleted_list_of_pages_hides_no_appointment_after_a_restore() {
     const LATER: &str = "2100-01-11";
     let old = Federation::start("--peers 2 --shards 2");
@@ -173,7 +172,6 @@ fn a_deleted_list_of_pages_hides_no_appointment_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the honest appointment is disputed")]
 fn an_old_cell_that_no_plan_allowed_disputes_no_appointment() {
     let rows = [
         ("b0", old_facility(plan(&["A"]))),
@@ -309,7 +307,6 @@ fn assert_b0_may_offer_t(federation: &Federation) {
 }
 
 #[test]
-#[should_panic(expected = "the trailer's name is lost")]
 fn an_old_run_three_years_ahead_keeps_a_trailers_name() {
     let federation = Federation::with_rows("--peers 2 --shards 2", &[("b0", old_run("t", 1100))]);
     federation.peers[1].ask(&format!("PUT /v1/trailers/t/{}", day_in(1)), &[], r#"{"pallets": 4}"#);
@@ -317,10 +314,72 @@ fn an_old_run_three_years_ahead_keeps_a_trailers_name() {
 }
 
 #[test]
-#[should_panic(expected = "the trailer's name is lost")]
 fn a_modified_client_cannot_take_the_name_of_a_trailer_with_old_runs() {
     let federation = Federation::with_rows("--peers 2 --shards 2", &[("b0", old_run("t", 5))]);
     let deeds = List::first_of([Name::new(Kind::Trailer, "t").unwrap()]);
     _ = federation.sign(1, &proofs::claims::Claims { deeds, ..Default::default() });
     assert_b0_may_offer_t(&federation);
+}
+
+/// A federation that has switched in place, where b0 had a run of each trailer so many days after today.
+fn switched_with_old_runs(runs: &[(&str, i64)]) -> Version1 {
+    let old = Version1::open();
+    for rows in runs.iter().map(|(trailer, days)| old_run(trailer, *days)) {
+        old.federation.peers[0]
+            .put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+    }
+    old.federation.switch();
+    old
+}
+
+/// Has b2 take the deed of `trailer` by a modified client and offer a run, and returns the answer to b1's booking there.
+fn book_with_a_usurper(federation: &Federation, trailer: &str) -> Value {
+    let deeds = List::first_of([Name::new(Kind::Trailer, trailer).unwrap()]);
+    federation.sign(2, &proofs::claims::Claims { deeds, ..Default::default() }).unwrap();
+    let run = format!("/v1/trailers/{trailer}/{}", day_in(2));
+    federation.peers[2].expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
+    federation.peers[1].ask(&format!("POST {run}/space"), &[], r#"{"pallets": 1, "load": "L"}"#).1
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_that_took_a_trailers_name_after_an_upgrade_in_place() {
+    let runs = [("near", 5), ("past", -364), ("ahead", 729)];
+    let old = switched_with_old_runs(&runs);
+    for (trailer, _) in runs {
+        let offer = format!("PUT /v1/trailers/{trailer}/{}", day_in(150));
+        old.federation.peers[2].refuses(403, &offer, json!({"pallets": 4}), "belongs to b0");
+        let answer = book_with_a_usurper(&old.federation, trailer);
+        assert!(answer["error"].to_string().contains("b2 has taken its name"), "{answer}");
+    }
+    has(&book_with_a_usurper(&old.federation, "new"), json!({"result": "booked"}));
+}
+
+#[test]
+#[should_panic(expected = "a load is sealed to the rival")]
+fn an_old_run_three_years_ahead_keeps_a_trailers_loads_from_a_rival_after_an_upgrade_in_place() {
+    let answer = book_with_a_usurper(&switched_with_old_runs(&[("t", 1100)]).federation, "t");
+    assert_ne!(answer["result"], "booked", "a load is sealed to the rival");
+}
+
+#[test]
+fn a_long_cell_that_was_written_under_a_plan_of_short_ones_disputes_no_appointment() {
+    let old = Version1::open();
+    let rows = [
+        old_facility(with(plan(&["A"]), json!({"slot_minutes": 5}))),
+        old_appointment("b1", '1', "A", &at("08:05"), 1, 5),
+        old_appointment("b2", '2', "A", &at("08:00"), 1, 15),
+    ];
+    for (peer, rows) in old.federation.peers.iter().zip(rows) {
+        peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+    }
+    old.federation.switch();
+    let check = |log: &Federation| {
+        let day = log.peers[0].get(&format!("/v1/facilities/F/day?day={DAY}"));
+        assert_eq!(columns(&day["holdings"], &["holder", "disputed"]), json!([["b1", null]]));
+        assert!(log.peers[2].get(&format!("/v1/appointments/{}", "2".repeat(20)))["stranded"].is_string());
+        log.out(&format!("appointment receipt {} honest --broker b1", "1".repeat(20)));
+        log.run(&format!("appointment receipt {} forged --broker b2", "2".repeat(20))).says(1, "no receipt");
+    };
+    check(&old.federation);
+    check(&old.federation.restored());
 }

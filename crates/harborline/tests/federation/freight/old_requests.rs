@@ -76,7 +76,6 @@ fn a_repeat_finds_what_version_1_saved_under_a_quoted_key_or_in_text_that_is_now
 }
 
 #[test]
-#[should_panic(expected = "the bare key has booked a second door")]
 fn a_key_that_version_1_saved_with_spaces_around_it_is_found_without_them() {
     let old = Version1::open();
     let (federation, [owner, _, acme, _]) = (&old.federation, &old.federation.peers.as_chunks().0[0]);
