@@ -54,6 +54,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
@@ -200,6 +201,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 
 **Freight and the console**
 
+- [Leaks and wrong answers that version 1 left](bugs/freight/what-version-1-left.md)
 - [An edit that undid a colleague's](bugs/freight/edit-over-a-colleagues.md)
 - [A second tab booked a load again](bugs/gateway/second-tab.md)
 - [The console showed what was not so](bugs/gateway/console-showed-what-was-not-so.md)

@@ -66,6 +66,8 @@ A trailer's deed takes no old run from its owner, however far off that run is.
 
 ## What is left
 
+All but the last of these have since been taken up, in [untold strandings](untold-strandings.md) and [what version 1 left](../bugs/freight/what-version-1-left.md).
+
 - A rival's frozen deed keeps the name from its maker, since seats see no history and deny the maker a new deed. 882db9df let the maker go on.
 - An import keeps no position for a run's row, so a liar's claim beyond the size shows as a booking after a restore. It also drops a list of pages that a thief had deleted, which hides that moved appointment from its holder's lists.
   An honest user could delete that list by a plain write, so gateways now refuse such writes, as they do for markers.

@@ -9,8 +9,8 @@ import { doubt, session } from "./session.js";
 import { remedy } from "./states.js";
 import { where } from "./time.js";
 
-/** The feed tells of a stranding at once. The list covers every day to come, so it is read seldom: for an owner that
- * strands and does not say so, and sooner once the feed has missed something. */
+/** The feed tells of every stranding. The list covers every day to come, so it is read seldom, and sooner
+ * once the feed has missed something. */
 const LISTED_MS = 300_000;
 const MISSED_MS = 10_000;
 
