@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Changes, Errand, Place, Snapshot, Watched};
+use client::{Changes, Errand, Place, Snapshot};
 use proofs::Height;
 use proofs::claims::{Copies, Entry, Fact, Kind, Page, Position, Resource, Tag, Target};
 use proofs::row::Row;
@@ -289,15 +289,14 @@ impl ChangeFeed {
                 return Ok((from, Changes { rows: Vec::new(), to: from }));
             }
             let followed = Arc::new(self.unsaved.keys().chain(self.suspects.keys()).copied().collect());
-            let owners = portfolio.owners();
-            let watched = Watched::Copies { holder: self.freight.broker_id(), owners: owners.clone() };
+            let watched = portfolio.watched();
             tokio::select! {
                 biased;
                 suspects = self.polls.next(&portfolio, followed) => self.suspects.extend(suspects),
-                changes = self.watch.next(Some(watched)) => {
+                changes = self.watch.next(Some(watched.clone())) => {
                     let changes = changes?;
                     portfolio.add(&changes.rows);
-                    if changes.rows.is_empty() || portfolio.owners() == owners {
+                    if changes.rows.is_empty() || portfolio.watched() == watched {
                         return Ok((from, changes));
                     }
                     // A new claim's owner may have amended that claim within these very blocks.

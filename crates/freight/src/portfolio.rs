@@ -7,17 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{At, Place};
+use client::{At, Place, Watched};
 use parking_lot::Mutex;
-use proofs::claims::{Copies, Entry, Fact, Kind, Page, Resource};
-use proofs::read::BrokerSet;
+use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Resource};
 use proofs::row::Row;
 use proofs::{Height, Shard, Time};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::frozen::{self, Recorded};
-use crate::name::Id;
+use crate::name::{Id, Name};
 use crate::story::{Placed, Story};
 use crate::time::{DAY_MINUTES, Minute};
 use crate::{Error, Freight, State};
@@ -32,6 +31,8 @@ const FOLLOWED_MINUTES: u32 = 31 * DAY_MINUTES;
 pub struct Portfolio {
     freight: Freight,
     facilities: Mutex<BTreeMap<Resource, Held>>,
+    /// The pages of version 1's appointments at facilities that were deleted with their deeds, and may be made again.
+    unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
 }
 
 /// What the broker has, or has had, at one facility.
@@ -48,8 +49,9 @@ pub type Suspects = BTreeMap<Id, Height>;
 #[derive(Default)]
 pub struct Polls {
     due: Option<Instant>,
-    running: JoinSet<(Shard, Suspects)>,
-    shards: BTreeSet<Shard>,
+    running: JoinSet<(Option<Shard>, Suspects)>,
+    /// The shards that are being polled. `None` stands for a search for the owners of deleted facilities.
+    shards: BTreeSet<Option<Shard>>,
 }
 
 impl Polls {
@@ -76,12 +78,19 @@ impl Polls {
 
     fn begin(&mut self, portfolio: &Arc<Portfolio>, followed: &Arc<BTreeSet<Id>>) {
         self.due = Some(Instant::now() + POLL_PERIOD);
-        let idle = portfolio.by_shard().into_iter().filter(|(shard, _)| self.shards.insert(*shard));
+        if !portfolio.unowned.lock().is_empty() && self.shards.insert(None) {
+            let portfolio = portfolio.clone();
+            self.running.spawn(async move {
+                _ = Box::pin(portfolio.find_owners()).await;
+                (None, Suspects::new())
+            });
+        }
+        let idle = portfolio.by_shard().into_iter().filter(|(shard, _)| self.shards.insert(Some(*shard)));
         for ((shard, resources), nth) in idle.zip(0..) {
             let (portfolio, followed) = (portfolio.clone(), followed.clone());
             self.running.spawn(async move {
                 sleep(SHARD_PAUSE * nth).await;
-                (shard, Box::pin(portfolio.poll(&resources, &followed)).await)
+                (Some(shard), Box::pin(portfolio.poll(&resources, &followed)).await)
             });
         }
     }
@@ -90,7 +99,8 @@ impl Polls {
 impl Portfolio {
     /// Reads the claims that matter to a feed that goes on `from` a place after the switch to version 2.
     pub async fn load(freight: Freight, from: Place) -> Result<Self, Error> {
-        let portfolio = Self { freight: freight.clone(), facilities: Mutex::default() };
+        let portfolio =
+            Self { freight: freight.clone(), facilities: Mutex::default(), unowned: Mutex::default() };
         let (client, from) = (freight.client(), freight.client().height_of(from).await?);
         let time = if from == Height(0) {
             Time(0)
@@ -119,15 +129,18 @@ impl Portfolio {
             (old.span.pages()[1] >= first).then(|| (old.facility, old.span.pages()))
         };
         let (old, _) = freight.client().sift(&folder, None, At::AtLeast(freight.floor()), keep).await?;
-        let mut by_label = BTreeMap::new();
         for (id, pages) in old {
-            by_label.entry(id.label()).or_insert((id, BTreeSet::new())).1.extend(pages);
+            self.unowned.lock().entry(id.label()).or_default().extend(pages);
         }
-        let (ids, pages): (Vec<_>, Vec<_>) = by_label.into_values().unzip();
-        for (title, pages) in
-            freight.titles(&freight.snapshot().await?, &ids, None).await?.into_iter().zip(pages)
-        {
-            title.into_iter().for_each(|title| self.hold(title.resource, pages.iter().copied(), Height(0)));
+        self.find_owners().await
+    }
+
+    async fn find_owners(&self) -> Result<(), Error> {
+        let ids = Vec::from_iter(self.unowned.lock().keys().filter_map(Name::of_label));
+        let titles = self.freight.titles(&self.freight.at_tip().snapshot().await?, &ids, None).await?;
+        let unowned = &mut *self.unowned.lock();
+        for title in titles.into_iter().flatten() {
+            self.hold(title.resource, unowned.remove(&title.id.label()).unwrap_or_default(), Height(0));
         }
         Ok(())
     }
@@ -158,6 +171,7 @@ impl Portfolio {
     /// Forgets the claims that no longer matter to a feed which has told of a block of this `time`.
     pub fn prune(&self, time: Time) {
         let first = Minute::of_block(time).minus(FOLLOWED_MINUTES).page();
+        self.unowned.lock().retain(|_, pages| pages.last() >= Some(&first));
         self.facilities.lock().retain(|_, held| {
             while held.pages.first().is_some_and(|page| *page < first) {
                 held.pages.pop_first();
@@ -166,8 +180,16 @@ impl Portfolio {
         });
     }
 
-    pub fn owners(&self) -> BrokerSet {
-        self.facilities.lock().keys().map(|resource| resource.owner).collect()
+    /// The copies that a feed must fetch.
+    pub fn watched(&self) -> Watched {
+        let holder = self.freight.broker_id();
+        if !self.unowned.lock().is_empty() {
+            return Watched::Folder(Copies(holder).folder());
+        }
+        Watched::Copies {
+            holder,
+            owners: self.facilities.lock().keys().map(|resource| resource.owner).collect(),
+        }
     }
 
     /// The facilities with an appointment to come. One proof gives the plans in one shard.

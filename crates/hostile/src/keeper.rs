@@ -213,7 +213,10 @@ pub fn questions() -> Vec<Question> {
         Question::Chunk { shard, tree: entry.tree, after: None },
         Question::Runs { shard, after: entry.folded.height, last: entry.head },
         Question::Changes {
-            watched: Watched::Copies { holder: proofs::BrokerId(1), owners: [proofs::BrokerId(0)].into_iter().collect() },
+            watched: Watched::Copies {
+                holder: proofs::BrokerId(1),
+                owners: [proofs::BrokerId(0)].into_iter().collect(),
+            },
             from: Height(TIP - 1),
         },
     ]

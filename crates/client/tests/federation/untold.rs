@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use freight::{ChangeFeed, Stranding};
+use freight::{ChangeFeed, Freight, Secret, Stranding};
 use proofs::claims::{Change, Edit, Note};
-use proofs::registry::Action;
-use proofs::{BrokerId, Height};
-use tokio::time::{Instant, timeout_at};
+use proofs::registry::{Action, Card, Order};
+use proofs::{BrokerId, Height, SecretKey};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::doors::{Dock, desk_of};
+use crate::harness::root_of;
 
 impl Dock {
     /// Broker 1 has an appointment at door B. Returns its id, and a height after its booking.
@@ -97,7 +98,7 @@ async fn a_feed_misses_nothing_of_an_owner_whose_first_claim_is_in_the_same_step
     let dock = Dock::open().await;
     let mut feed = dock.desks[1].changes(dock.brokers[1].client().tip().height);
     dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
-    // The feed learns its owners, and then stops at a booking of pallets.
+    // The feed starts with no owners. Its watch then stops at the pallets, so its next step has all that follows.
     assert_eq!(heard(&mut feed).await, [""; 0]);
     dock.desks[2].put_trailer("T", crate::doors::DAY, 4, freight::Replaces::Any, None).await.unwrap();
     let pallets = freight::SpaceRequest { pallets: 1, load: "L".into(), details: None };
@@ -105,4 +106,19 @@ async fn a_feed_misses_nothing_of_an_owner_whose_first_claim_is_in_the_same_step
     dock.book(1, ("B".into(), 600, 60)).await.unwrap();
     dock.edit(&["A"], 30, Stranding::Allow).await.unwrap();
     assert_eq!(heard(&mut feed).await, ["booked 0", "stranded 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kiosk_that_may_not_write_hears_of_a_silent_edit() {
+    let (dock, _, from) = Dock::with_an_appointment().await;
+    let (key, client) = (SecretKey::from_seed([7; 32]), dock.federation.client().0);
+    let card =
+        Card::sign((dock.federation.genesis.id(), BrokerId(1)), &key, "kiosk".parse().unwrap(), None, None);
+    let root = dock.federation.client().0.broker(root_of(1));
+    root.order(BrokerId(1), Order::Enrol { card, may_write: false }).await.unwrap();
+    let kiosk = Freight::open(client.broker(key.clone()), Secret::new(&key, None)).await.unwrap();
+    let mut feed = kiosk.changes(from);
+    assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());
+    dock.publish_doors(&["A"]).await;
+    assert_eq!(heard(&mut feed).await, ["stranded 0 unsaved"]);
 }

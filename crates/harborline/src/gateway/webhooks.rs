@@ -358,11 +358,14 @@ impl Sender {
     ) -> Result<Message, Refusal> {
         let time = self.gateway.client().await?.block_time(Height(*height)).await?;
         let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
-        let body = serde_json::json!({
+        let mut body = serde_json::json!({
             "type": format!("appointment.{kind}"),
             "timestamp": format!("{timestamp:.3}"),
             "data": {"height": height, "appointment": appointment},
         });
+        if *unsaved {
+            body["data"]["unsaved"] = true.into();
+        }
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
         // lost may have had the same sequence.
         let genesis = &self.gateway.config.genesis;

@@ -220,3 +220,26 @@ fn a_facility_that_was_deleted_with_its_deed_and_is_made_again_gives_no_door_twi
     acme.expect(200, &format!("DELETE {path}"), Value::Null);
     has(&book(), json!({"result": "booked"}));
 }
+
+#[test]
+fn a_feed_follows_a_deleted_facility_that_is_made_again() {
+    let rows = [("b1", old_appointment("b1", '1', "A", &utc("08:00"), 4, 15))];
+    let federation = Federation::with_rows("--peers 3 --shards 2", &rows);
+    let [owner, acme, other] = &federation.peers[..] else { panic!() };
+    other.expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
+    acme.appoint(wish("G", "08:00", 30, "L"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut feed = runtime.block_on(async {
+        let client = client::Client::connect(federation.client_config()).unwrap();
+        federation.program(&client, 1).await.1.changes(client.vouched_place(proofs::Height(0)))
+    });
+    let mut next = || {
+        let batch =
+            runtime.block_on(async { tokio::time::timeout(crate::harness::PATIENCE, feed.next()).await });
+        batch.unwrap().unwrap().changes[0].kind.to_string()
+    };
+    assert_eq!(next(), "booked");
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    federation.sign(0, &super::owners::publishing(proofs::claims::Kind::Facility, &json!("shut"))).unwrap();
+    assert_eq!(next(), "stranded");
+}
