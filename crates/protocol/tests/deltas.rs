@@ -3,22 +3,20 @@
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
-use harborline_protocol::effect::Effect;
-use harborline_protocol::keeper::{self, Feed};
+use harborline_protocol::keeper;
 use harborline_protocol::ledger::Step;
-use harborline_protocol::mempool::Part;
-use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage};
-use harborline_protocol::node::{Config, Input};
-use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::node::{Config, Effect, Input};
+use harborline_protocol::runtime::{Now, Tick, ms};
+use harborline_protocol::wire::keeper::Feed;
+use harborline_protocol::wire::{Answer, AskId, Message, Part, Question, SeatMessage};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
-use proofs::genesis::Settings;
-use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
 use proofs::registry::{Action, Decree, Deed, Resolution};
 use proofs::row::Row;
 use proofs::run::Run;
-use proofs::transaction::Transaction;
+use proofs::settings::Settings;
+use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, Transaction};
 use proofs::{BrokerId, Epoch, Height, PeerKey, Round, Shard, Value};
 use store::{Simulated, Store};
 

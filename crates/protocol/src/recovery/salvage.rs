@@ -8,15 +8,14 @@ use proofs::certificate::Aggregate;
 use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::succession::LAST_BLOCKS_MAX;
+use proofs::registry::LAST_BLOCKS_MAX;
 use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };
 
 use crate::archive::{Inventory, pieces_at};
 use crate::ledger::{Snapshot, State, Step};
-use crate::record::Record;
-use crate::resume::Doubt;
+use crate::storage::{Doubt, Record};
 use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.

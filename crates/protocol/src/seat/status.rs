@@ -2,12 +2,12 @@
 
 use proofs::Round;
 use proofs::certificate::Evidence;
-use proofs::committee::Seats;
 use proofs::registry::Name;
+use proofs::seats::Seats;
 
 use super::Seat;
 use super::standing::Standing;
-use crate::resume::Doubt;
+use crate::storage::Doubt;
 
 #[derive(Clone, Debug, Default)]
 pub struct SeatStatus {

@@ -1,0 +1,69 @@
+//! Laptops upgrade late, so an encoding changes only on purpose. If one of the newest protocol version must, see
+//! `proofs::version`, and run this with `HARBORLINE_REPIN=1` to store the new digests.
+
+use fixtures::Log;
+use harborline_hostile::TARGETS;
+use proofs::codec::encode;
+use proofs::{Hash, Protocol};
+use protocol::storage::{Record, Shelved};
+
+const PINNED: &str = "tests/encodings.txt";
+
+/// Release 882db9df made these digests. They are never stored again: its users' folders and files depend on them.
+#[test]
+fn version_1_is_frozen() {
+    assert_eq!(digests(stored(Protocol::V1)), include_str!("encodings-v1.txt"));
+}
+
+#[test]
+fn what_is_sent_signed_or_stored_keeps_its_encoding() {
+    let messages = TARGETS.iter().find(|target| target.name == "messages").unwrap();
+    let digests =
+        digests([stored(Protocol::NEWEST), vec![("messages", (messages.seeds)().concat())]].concat());
+    if std::env::var_os("HARBORLINE_REPIN").is_some() {
+        std::fs::write(PINNED, &digests).unwrap();
+    }
+    let pinned = std::fs::read_to_string(PINNED).unwrap();
+    assert!(digests == pinned, "read the top of this file, for they are now:\n{digests}");
+}
+
+fn digests(encodings: Vec<(&str, Vec<u8>)>) -> String {
+    encodings.iter().map(|(name, bytes)| format!("{:?} {name}\n", Hash::of("pinned", bytes))).collect()
+}
+
+/// A sample of all that is signed or stored under `protocol`.
+fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
+    let mut log = Log::new(fixtures::found_on(protocol, &[(1, 1); 4], fixtures::settings()));
+    (0..7).for_each(|_| log.push(log.decide(&log.traffic()).block));
+    let (block, ran) = (log.block(7), log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]));
+    let offer =
+        log.draft(0, "dock/ dock/a @b0/a=").choosing(["held/a:=1"]).showing("held/a", log.prove("held/a"));
+    let votes = log.sealed(7).votes;
+    let records = [
+        Record::Complete,
+        Record::Doubted(protocol::storage::Doubt::Lost),
+        Record::Floor(proofs::Height(7)),
+        Record::Vote(votes.statement),
+        Record::Certificate(votes),
+        Record::Snapshot(Box::new(block.state.snapshot())),
+        Record::Step(block.step.clone()),
+    ];
+    let shelved = [
+        Shelved::Header(Box::new(log.sealed_by(5, 7))),
+        Shelved::Roster(Box::new(log.pool(7).roster().clone())),
+        Shelved::Share(
+            Box::new(ran.block.state.leaf.clone()),
+            ran.coded.share([3, 150].into_iter().collect()),
+        ),
+    ];
+    vec![
+        ("genesis", log.genesis.to_file()),
+        ("transaction", encode(offer.sign().transaction())),
+        ("journal records", encode(&records)),
+        ("shelved items", encode(&shelved)),
+        ("body", encode(&ran.coded.coding())),
+        ("search", encode(&log.search(block.step.changes.outcomes.all()[0].id, 5, 7))),
+        ("read proof", encode(&log.prove("dock/1"))),
+        ("fold", encode(&log.fold("dock/1", 7))),
+    ]
+}
