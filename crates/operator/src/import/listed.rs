@@ -202,7 +202,7 @@ fn settle(entries: Vec<Entry>) -> Result<Vec<Row>> {
     for (deed, of_runs) in trailers {
         let owners = BTreeSet::from_iter(settle(of_runs)?.iter().map(|row| row.writer.broker));
         if let [owner] = Vec::from_iter(owners)[..] {
-            rows.push(first_row(deed, Some(Value::new(encode(&owner))?), owner));
+            rows.push(first_row(deed, Some(proofs::Value::new(encode(&owner))?), owner));
         }
     }
     Ok(rows)
