@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Federation, broker_of, key, put, root_of, value};
+use crate::harness::{Federation, Wire, broker_of, key, put, root_of, value};
 
 pub const DAY: &str = "1970-01-05";
 const DAY_BEGINS: u64 = 4 * 24 * 60;
@@ -290,14 +290,8 @@ async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_chan
     }
 }
 
-/// Moves a long appointment, and holds the move's transaction back until `meanwhile` is done. The move must then be refused
-/// and write no claim, and a repeat must end the same.
-async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(&mut Dock, &str)) -> Error {
-    let mut dock = Dock::open().await;
-    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
-    let before = dock.book(1, ("B".into(), 35, 480)).await.unwrap();
-    let (client, wire) = dock.federation.client();
-    let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
+/// Drops each transaction with claims, and says so in `is_held_up`.
+fn hold_up_claims(wire: &Wire, is_held_up: &Arc<AtomicBool>) {
     let noted = is_held_up.clone();
     wire.tamper(move |_, message| match &message {
         Message::Submit { transactions, .. }
@@ -308,6 +302,17 @@ async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(
         }
         _ => vec![message],
     });
+}
+
+/// Moves a long appointment, and holds the move's transaction back until `meanwhile` is done. The move must then be refused
+/// and write no claim, and a repeat must end the same.
+async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(&mut Dock, &str)) -> Error {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+    let before = dock.book(1, ("B".into(), 35, 480)).await.unwrap();
+    let (client, wire) = dock.federation.client();
+    let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
+    hold_up_claims(&wire, &is_held_up);
     let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: Some(before.version) };
     let meanwhile = timeout(Duration::from_secs(60), async {
         while !is_held_up.load(Relaxed) {
@@ -624,16 +629,7 @@ async fn a_change_that_was_signed_in_time_is_refused_in_a_block_that_is_too_late
         (36 * 60, "in the past"),
     ];
     for (nth, (deadline, words)) in cases.into_iter().enumerate() {
-        let noted = is_held_up.clone();
-        wire.tamper(move |_, message| match &message {
-            Message::Submit { transactions, .. }
-                if transactions.iter().any(|it| it.transaction.claims().is_some()) =>
-            {
-                noted.store(true, Relaxed);
-                Vec::new()
-            }
-            _ => vec![message],
-        });
+        hold_up_claims(&wire, &is_held_up);
         let meanwhile = timeout(Duration::from_secs(60), async {
             while !is_held_up.load(Relaxed) {
                 sleep(Duration::from_millis(10)).await;

@@ -18,7 +18,7 @@ use crate::ops::load::Load;
 use crate::ops::story::Placed;
 use crate::ops::survey::header_of;
 use crate::ops::version;
-use crate::{ChangeKind, Details, Error, Freight};
+use crate::{Details, Error, Freight};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -62,6 +62,28 @@ pub enum State {
     Cancelled,
     /// The facility's owner has taken its door back.
     Evicted,
+}
+
+/// What was done to an appointment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    #[default]
+    Booked,
+    Moved,
+    Cancelled,
+    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
+    Stranded,
+    /// The facility's owner saved a plan that allows it again.
+    Restored,
+    /// The facility's owner took its door back.
+    Evicted,
+}
+
+impl std::fmt::Display for ChangeKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// The appointments that start on one day, by each facility's own clocks.

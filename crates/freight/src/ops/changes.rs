@@ -20,7 +20,7 @@ use crate::ops::follow::Follower;
 use crate::ops::frozen::{self, Recorded};
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
-use crate::{Appointment, Error, Freight};
+use crate::{Appointment, ChangeKind, Error, Freight};
 
 /// While a feed has suspects, it looks this often whether its watch has passed their plans.
 const SUSPECT_PAUSE: Duration = Duration::from_millis(250);
@@ -65,28 +65,6 @@ pub struct AppointmentChange {
     /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of the stranding again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsaved: bool,
-}
-
-/// What was done to an appointment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ChangeKind {
-    #[default]
-    Booked,
-    Moved,
-    Cancelled,
-    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
-    Stranded,
-    /// The facility's owner saved a plan that allows it again.
-    Restored,
-    /// The facility's owner took its door back.
-    Evicted,
-}
-
-impl std::fmt::Display for ChangeKind {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(f)
-    }
 }
 
 impl Appointment {
