@@ -42,3 +42,14 @@ A keeper cuts out only the strangers that have rows in a run, so its work does n
 
 - Copies are sorted by day, so finding every owner there ever was would read all of a broker's past. An owner is dropped 31 days after the day of the last claim with it. What it does to those ended appointments is only in their histories.
 - An owner with whom the broker has booked can still send it notes without end.
+
+## What was tried against it
+
+| attempt | result |
+| --- | --- |
+| 50 look-ups at once of one silently stranded appointment, as a token of scope `read` can make | **50 transactions were signed.** A facility now has one on its way at most, which a caller cannot end by hanging up, and those who waited find the note settled |
+| A note's transaction is held up until the client gives up | **The feed told of it as `unsaved`, and never tried again**, so no sequence rose and no calendar changed. The next poll now tries again |
+| A feed is cancelled after 1 ms to 2 s, and resumed from its place at random, amid bookings, moves, and told and silent edits | It told each revision once, in order |
+| A keeper's proof for one set of owners is offered for another | Refused, by the test that was there. By reading, the client asks each run for every range that it wants, and so does not rely on the keeper's cuts |
+
+The outside check now allows no excuse for an edit whose owner died, and requires that no edit make two revisions. Three records of earlier programs break the second rule, since the owner's gateways noted one edit twice.

@@ -291,7 +291,7 @@ async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_chan
 }
 
 /// Drops each transaction with claims, and says so in `is_held_up`.
-fn hold_up_claims(wire: &Wire, is_held_up: &Arc<AtomicBool>) {
+pub fn hold_up_claims(wire: &Wire, is_held_up: &Arc<AtomicBool>) {
     let noted = is_held_up.clone();
     wire.tamper(move |_, message| match &message {
         Message::Submit { transactions, .. }

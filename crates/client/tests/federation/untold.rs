@@ -1,14 +1,21 @@
 //! A holder's feed tells of a stranding whatever the owner does.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use freight::{ChangeFeed, Freight, Secret, Stranding};
+use freight::{ChangeFeed, Freight, MoveRequest, Secret, Stranding};
+use futures::future::join_all;
+use parking_lot::Mutex;
 use proofs::claims::{Change, Edit, Note};
 use proofs::registry::{Action, Card, Order};
 use proofs::{BrokerId, Height, SecretKey};
+use protocol::wire::Message;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::doors::{Dock, desk_of};
+use crate::doors::{Dock, desk_of, hold_up_claims, time};
 use crate::harness::root_of;
 
 impl Dock {
@@ -121,4 +128,106 @@ async fn a_kiosk_that_may_not_write_hears_of_a_silent_edit() {
     assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());
     dock.publish_doors(&["A"]).await;
     assert_eq!(heard(&mut feed).await, ["stranded 0 unsaved"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_that_could_not_be_sent_is_saved_once_it_can_be() {
+    let (dock, id, from) = Dock::with_an_appointment().await;
+    let (client, wire) = dock.federation.client();
+    let mut feed = desk_of(&client, 1).await.changes(from);
+    hold_up_claims(&wire, &Arc::default());
+    dock.publish_doors(&["A"]).await;
+    let batch = timeout(Duration::from_secs(120), feed.next()).await.expect("the feed tells nothing");
+    assert!(batch.unwrap().changes[0].unsaved);
+    assert_eq!(heard(&mut feed).await, [""; 0]);
+    wire.tamper(|_, message| vec![message]);
+    assert_eq!(heard(&mut feed).await, ["stranded 1"], "the note is never saved");
+    assert_eq!(dock.desks[1].history(&id).await.unwrap().revisions.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_look_ups_sign_one_transaction_for_a_silent_edit() {
+    for is_barred in [false, true] {
+        let (dock, id, _) = Dock::with_an_appointment().await;
+        let (client, wire) = dock.federation.client();
+        let (reader, signed) = (desk_of(&client, 1).await, Arc::new(Mutex::new(BTreeSet::new())));
+        if is_barred {
+            dock.brokers[0].act(Action::Bar { broker: BrokerId(1), is_barred }).await.unwrap();
+        }
+        dock.publish_doors(&["A"]).await;
+        let noted = signed.clone();
+        wire.tamper(move |_, message| {
+            if let Message::Submit { transactions, .. } = &message {
+                noted.lock().extend(
+                    transactions
+                        .iter()
+                        .filter(|it| it.transaction.claims().is_some())
+                        .map(|it| proofs::codec::encode(&it.transaction)),
+                );
+            }
+            vec![message]
+        });
+        for _ in 0..2 {
+            for shown in join_all((0..50).map(|_| reader.appointment(&id))).await {
+                let shown = shown.unwrap();
+                assert_eq!((shown.stranded.is_some(), shown.sequence), (true, u32::from(!is_barred)));
+            }
+        }
+        assert_eq!(signed.lock().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_is_cancelled_and_resumed_at_random_tells_each_revision_once_and_in_order() {
+    for seed in 0..4 {
+        let (dock, mut random) = (Dock::open().await, ChaCha8Rng::seed_from_u64(seed));
+        let follower = desk_of(&dock.federation.client().0, 1).await;
+        let mut feed = follower.changes(dock.brokers[1].client().tip().height);
+        dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+        let (mut ids, mut told) = (Vec::<String>::new(), Vec::new());
+        for step in 0..40 {
+            let (door, start) = (["A", "B"][random.random_range(0..2)], 120 + 30 * step);
+            let id = ids.get(random.random_range(0..=ids.len()));
+            let to = MoveRequest { start: time(start), door: None, minutes: None, replaces: None };
+            match (random.random_range(0..5), id) {
+                (0, Some(id)) => _ = dock.desks[1].move_to(id, &to, None).await,
+                (1, Some(id)) if step % 2 == 0 => _ = dock.desks[1].cancel(id, None, None).await,
+                (2, _) => dock.publish_doors(&[door]).await,
+                (3, _) => _ = dock.edit(&[door], 30, Stranding::Allow).await.unwrap(),
+                _ => ids.extend(dock.book(1, (door.into(), start, 30)).await.map(|it| it.id)),
+            }
+            for _ in 0..random.random_range(0..4) {
+                if let Ok(batch) =
+                    timeout(Duration::from_millis(1 << random.random_range(0..12)), feed.next()).await
+                {
+                    told.extend(batch.unwrap().changes);
+                }
+                if random.random_bool(0.3) {
+                    feed = follower.changes(feed.place());
+                }
+            }
+        }
+        while let Ok(batch) = timeout(Duration::from_secs(15), feed.next()).await {
+            told.extend(batch.unwrap().changes);
+        }
+        assert!(told.is_sorted_by_key(|change| change.height) && told.len() > 10, "{told:?}");
+        for id in ids {
+            let revisions = dock.desks[1].history(&id).await.unwrap().revisions;
+            let its = told.iter().filter(|change| change.appointment.id == id);
+            assert_eq!(
+                Vec::from_iter(its.map(|change| (
+                    change.height,
+                    change.appointment.sequence,
+                    change.unsaved
+                ))),
+                Vec::from_iter(revisions.iter().map(|it| (it.height, it.appointment.sequence, false))),
+            );
+            let shown = dock.desks[1].appointment(&id).await.unwrap();
+            assert_eq!(
+                shown.sequence as usize + 1,
+                revisions.len(),
+                "a stranding was left for a look-up to note"
+            );
+        }
+    }
 }

@@ -258,10 +258,9 @@ impl Freight {
         let (id, mut snapshot) = (self.parse_id(id)?, self.snapshot().await?);
         let mut found = vec![self.find(&snapshot, id).await?];
         // A read that names a height must go on in a stall, so it writes nothing.
-        if self.floor() == Height(0)
-            && let Some(noted) = self.note_untold(&found).await
-        {
-            snapshot = self.at_least(noted).snapshot().await?;
+        if self.floor() == Height(0) && found[0].is_untold(self.now()) {
+            self.note_untold(&found).await;
+            snapshot = self.at_tip().snapshot().await?;
             found = vec![self.find(&snapshot, id).await?];
         }
         let (placed, load) = self.open_all(found, header_of(&snapshot).height).await?.remove(0);

@@ -61,7 +61,7 @@ pub struct AppointmentChange {
     pub height: u64,
     /// As the change left it.
     pub appointment: Appointment,
-    /// Present, as true, for a stranding or its end that the owner has not noted and that this program may not. That is no
+    /// Present, as true, for a stranding or its end that the owner has not noted and that this program cannot. That is no
     /// revision: the sequence is as before, `height` is where the feed had got to, and a new feed tells of the stranding again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsaved: bool,

@@ -1,6 +1,6 @@
 //! What a handle has read, and need not read or parse again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -30,8 +30,10 @@ pub struct Known {
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
     /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
-    /// The appointments, each with its sequence and its plan's height, whose stranding this program was denied to note.
-    pub refused_notes: Cache<(claims::Tag, u32, Option<proofs::Height>), (), 8192>,
+    /// The strandings that this program has noted, or has found that it may not note.
+    pub settled_notes: Cache<Occasion, (), 8192>,
+    /// The facilities where it is noting some.
+    noting: Mutex<BTreeMap<claims::Resource, Arc<tokio::sync::Mutex<()>>>>,
     /// The owners of version 1's runs of a trailer, from one day to another.
     pub old_runs: Cache<(claims::Label, std::ops::RangeInclusive<u32>), Arc<[proofs::BrokerId]>, 8192>,
     /// Where version 1's markers may lie.
@@ -39,6 +41,18 @@ pub struct Known {
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
+}
+
+/// An appointment, with its sequence and the height of its facility's plan.
+pub type Occasion = (claims::Tag, u32, Option<proofs::Height>);
+
+impl Known {
+    /// The lock that is held while notes are written at `resource`.
+    pub fn turn_to_note(&self, resource: &claims::Resource) -> Arc<tokio::sync::Mutex<()>> {
+        let noting = &mut *self.noting.lock();
+        noting.retain(|_, turn| Arc::strong_count(turn) > 1);
+        noting.entry(resource.clone()).or_default().clone()
+    }
 }
 
 /// When its newer half has `HALF` entries, it drops the older half.

@@ -205,7 +205,7 @@ impl Portfolio {
     }
 
     /// Notes what new plans of `resources` strand or allow again. The suspects are the appointments there that were untold, or
-    /// are `followed`. What cannot be read is left for the next poll.
+    /// are `followed`. What cannot be read or noted is left for the next poll.
     async fn poll(&self, resources: &[Resource], followed: &BTreeSet<Id>) -> Suspects {
         let keys = Vec::from_iter(resources.iter().map(|resource| resource.plan_key(None)));
         let read = async { Ok::<_, Error>(self.freight.at_tip().snapshot().await?.rows(&keys).await?) };
@@ -218,6 +218,9 @@ impl Portfolio {
                 continue;
             };
             self.freight.note_untold(&found).await;
+            if found.iter().any(|placed| self.freight.owes_note(placed)) {
+                self.doubt(resource.clone());
+            }
             let is_suspect = |it: &&Placed| it.is_untold(self.freight.now()) || followed.contains(&it.id);
             suspects.extend(found.iter().filter(is_suspect).map(|it| (it.id, saved)));
         }

@@ -3,21 +3,22 @@
 //! Whichever of the holder's programs first sees one writes the note itself, as read repair does in a replicated store. The
 //! stranding is then a revision like any other, with one sequence and one height in every feed.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use client::{Ending, Tx};
-use proofs::Height;
 use proofs::claims::{Amendment, Claims, Edit, Party};
+use tokio::time::timeout;
 
 use crate::model::name::Id;
 use crate::model::notice::Notice;
 use crate::model::time::Minute;
 use crate::ops::holding::page_of;
+use crate::ops::known::Occasion;
 use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::story::{Placed, Story};
 use crate::ops::taking::{amend, list};
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::{Ask, Decision};
 use crate::{Error, Freight};
 
 /// How many appointments one transaction notes.
@@ -26,6 +27,8 @@ const NOTED_AT_ONCE: usize = 128;
 const OWN_NOTES_MAX: usize = 8;
 /// An owner could make every guarded attempt conflict. A later attempt's note may be out of date, and is then corrected.
 const GUARDED_ATTEMPTS: usize = 2;
+/// A read waits this long for others' notes, which may be held up.
+const TURN_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Placed {
     /// Why the plan in force does not allow this newest revision. The owner's time zone rules decide, so that all of the
@@ -54,6 +57,10 @@ impl Placed {
     pub fn is_untold(&self, now: Minute) -> bool {
         self.is_subject_to_edits(now) && self.stranding(now).is_some() != self.notice.is_some()
     }
+
+    fn occasion(&self) -> Occasion {
+        (self.id.tag(), self.sequence, self.site.plan.as_ref().map(|row| row.position.height))
+    }
 }
 
 impl Story {
@@ -70,32 +77,40 @@ impl Story {
 }
 
 impl Freight {
-    /// Notes those of the newest revisions `found` that are untold, as far as this program may write. Returns a height at
-    /// which to read them again, if they may have changed. Nothing fails, since every view shows a stranding anyway.
-    pub(crate) async fn note_untold(&self, found: &[Placed]) -> Option<Height> {
-        let (now, refused, mut height) = (self.now(), &self.known().refused_notes, None);
-        let state =
-            |it: &Placed| (it.id.tag(), it.sequence, it.site.plan.as_ref().map(|row| row.position.height));
-        // Each facility has its own transactions, since an owner's bar denies a whole one.
-        let mut untold = BTreeMap::<_, Vec<_>>::new();
-        for placed in found.iter().filter(|it| it.is_untold(now) && refused.get(&state(it)).is_none()) {
-            untold.entry(placed.site.resource()).or_default().push(state(placed));
-        }
-        let batches = Vec::from_iter(untold.values().flat_map(|all| all.chunks(NOTED_AT_ONCE)));
-        for some in batches {
-            let ids = Vec::from_iter(some.iter().map(|(tag, ..)| Id::of_tag(*tag)));
-            match Box::pin(self.at_tip().write_own_notes(&ids)).await {
-                Ok(reached) => height = Some(reached),
-                Err(Error::Client(trouble)) if trouble.ending() == Ending::Denied => {
-                    some.iter().for_each(|state| refused.put(*state, ()));
-                }
-                Err(_) => break,
-            }
-        }
-        height
+    /// Whether the newest revision `placed` is untold, and this program has yet to find out whether it can note that.
+    pub(crate) fn owes_note(&self, placed: &Placed) -> bool {
+        placed.is_untold(self.now()) && self.known().settled_notes.get(&placed.occasion()).is_none()
     }
 
-    async fn write_own_notes(&self, ids: &[Id]) -> Result<Height, Error> {
+    /// Notes those of the newest revisions `found` that are untold, as far as this program may write. They are all at one
+    /// facility. Nothing fails, since every view shows a stranding anyway.
+    ///
+    /// Any number of callers that may only read can get here, so a facility has one such transaction on its way at most.
+    pub(crate) async fn note_untold(&self, found: &[Placed]) {
+        let Some(first) = found.iter().find(|placed| self.owes_note(placed)) else { return };
+        let turn = self.known().turn_to_note(first.site.resource());
+        let Ok(turn) = timeout(TURN_PATIENCE, turn.lock_owned()).await else { return };
+        let owed = Vec::from_iter(found.iter().filter(|placed| self.owes_note(placed)).map(Placed::occasion));
+        let freight = self.clone();
+        // The task keeps the turn, or a caller could have another transaction signed by hanging up.
+        let noting = tokio::spawn(async move {
+            for some in owed.chunks(NOTED_AT_ONCE) {
+                let ids = Vec::from_iter(some.iter().map(|(tag, ..)| Id::of_tag(*tag)));
+                match Box::pin(freight.at_tip().write_own_notes(&ids)).await {
+                    Ok(()) => {}
+                    Err(Error::Client(trouble)) if trouble.ending() == Ending::Denied => {}
+                    Err(_) => break,
+                }
+                some.iter().for_each(|occasion| freight.known().settled_notes.put(*occasion, ()));
+            }
+            drop(turn);
+        });
+        if let Some(panic) = noting.await.err().and_then(|error| error.try_into_panic().ok()) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+
+    async fn write_own_notes(&self, ids: &[Id]) -> Result<(), Error> {
         let attempts = &AtomicUsize::new(0);
         let body = |tx: Tx| async move {
             let (stories, now) = (Box::pin(self.stories(&tx.snapshot(), ids)).await?, self.now());
@@ -110,9 +125,6 @@ impl Freight {
             }
             Ok(Decision::storing((), &()))
         };
-        Ok(match self.write(&Ask::new(None, &(), &())?, &BY_CLAIMS, body).await? {
-            Written::Now((), Some(receipt)) => receipt.position().height,
-            _ => self.client().tip().height,
-        })
+        self.write(&Ask::new(None, &(), &())?, &BY_CLAIMS, body).await.map(drop)
     }
 }
