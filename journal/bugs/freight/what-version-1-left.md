@@ -33,3 +33,21 @@ Seats hold no rows, and a transaction cannot carry those proofs. Only an import 
 | A cell that no plan allowed disputed an appointment | A cell of another length that was written after the frozen plan gives way. Where an import has kept no order, one that starts off the plan's grid does | Cells from before the last plan stay disputed, since only old blocks show which plan they were under |
 | A cancellation judged "ended" by an old header | Moves, cancellations and releases give the seats a deadline, for 8 bytes | A proof of freshness doubles the wait, and a transaction can still be held up after it |
 | Python's repeat of a plain booking did not say that it had gone | `stands`, from the read that the gateway makes | |
+
+## What was tried against it
+
+`old_names.rs` writes every history of up to three writes or deletions of a plan and its deed, by the maker or a rival, after a start with or without a deed. That is 170 facilities.
+Both then try to save each, and a third broker books there: after a switch in place, after a restore of that log, and after an import from version 1.
+
+| | result |
+| --- | --- |
+| A load is sealed to the rival after a switch | Never |
+| A restore hides a booking | Never |
+| The maker loses its name in a switch | In 29 histories. In the shortest that involves no deletion, it saves its plan again after the rival's deed, which makes that deed the earlier row. Two rows cannot tell that from a rival's plan beside the maker's deed, and a receipt has only those rows to go by. So this is still a known issue |
+| A load is sealed to the rival after an import | In 22. In 19 both rows were deleted, so the name is free. In 3 the rival replaced a plan that never had a deed, which an export cannot tell from an honest second save. Neither is new, and both are now a known issue |
+
+By reading only:
+
+- The writer of a late deed cannot take a deed of version 2, which would outrank the plan. Seats refuse that while another broker holds either old row.
+- An honest cell gives way only if its owner wrote a plan by hand, with false `recuts` or with another length under standing appointments; or, after an import from version 1, at a door that the plan had dropped. Its holder is shown a stranding, and no door goes twice.
+- A move's deadline is no earlier than what the client already required, since a move cannot start in the past.

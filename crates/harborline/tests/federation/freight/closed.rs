@@ -10,7 +10,7 @@ use crate::harness::{Federation, Peer, has};
 use crate::upgrade::fixture::Version1;
 
 /// `old` must be closed.
-fn heir_of(old: &Federation) -> Federation {
+pub fn heir_of(old: &Federation) -> Federation {
     old.out("export last.snapshot");
     Federation::start(&format!("--peers 4 --shards 2 --import {}", old.path("last.snapshot").display()))
 }
@@ -96,7 +96,7 @@ fn claims_their_amendments_bars_and_expulsions_outlast_two_restores() {
     assert_eq!(holdings(&federation).as_array().unwrap().len(), 6);
 }
 
-fn old_plan(id: &str) -> String {
+pub fn old_plan(id: &str) -> String {
     json!({"id": id, "plan": plan(&["A"])}).to_string()
 }
 
