@@ -19,7 +19,7 @@ from model import NEVER, Model, Plan, Stamp, at, fold, instant
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
-TELLING = 30  # seconds in which the holders must hear of an edit that no one saw confirmed
+TELLING = 30  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release")
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
@@ -48,6 +48,10 @@ def is_passing(call):
     return call["status"] == 503 or call["status"] == 200 and call["answer"].get("result") == "failed"
 
 
+def is_undecided(call):
+    return call["kind"] in WRITES and (verdict(call) == UNKNOWN or is_passing(call))
+
+
 def awaits_the_switch(call):
     """Whether a write was refused because freight is read-only until the log has switched. Its key may then be used again."""
     return call["status"] == 409 and "upgrade ready" in words(call)
@@ -71,6 +75,14 @@ def plain(appointment):
 
 def run_of(call):
     return f"space/{call['about']['day']}/{fold(call['about']['trailer'])}"
+
+
+def fits(spaces, size):
+    """Version 1 sells only the positions that a run names. Version 2 sells only the lowest that earlier bookings leave, up to the run's size."""
+    held = lambda counts: {position for space in filter(counts, spaces) for position in space.positions}
+    old, earlier = held(lambda space: space.is_old), held(lambda space: space.is_old or space.height <= size.height)
+    lowest = [position for position in range(1, size.pallets + 1) if position not in earlier][: size.pallets - len(earlier)]
+    return len(held(bool)) <= size.pallets and held(bool) <= earlier.union(lowest) and (size.positions is None or old <= size.positions)
 
 
 class Checker:
@@ -137,16 +149,28 @@ class Checker:
                 else:
                     is_right = each.shown["change"] == holders_change(each.shown)
                 self.expect(is_right, "a revision names the wrong change", f"{each.shown} at height {each.height}")
+                # The owner and each of the holder's gateways may all note one edit.
+                is_doubled = before and each.is_owners and each.shown["change"] == before.shown["change"]
+                self.expect(not is_doubled, "one edit made two revisions", f"{id} at height {each.height}")
 
     def holders_are_told(self, plan, saved):
-        """By the time that an edit is confirmed, each appointment's last revision says whether it is stranded. An edit that replaces it sooner takes that over."""
+        """By the time that an edit is confirmed, each appointment's last revision says whether it is stranded. An edit that replaces it sooner takes that over.
+
+        If no one saw the edit confirmed, its owner may have died before its notes, and the holder writes them.
+        """
         facility = next(id for id, plans in self.model.plans.items() if plan in plans)
         replaced = min((each.time for each in self.model.plans[facility] if each.height > plan.height), default=NEVER)
-        due = min(each["ended"] for each in saved) + SLACK if saved else plan.time + TELLING
-        for revisions in self.model.by_facility[facility] if due < replaced else ():
+        for revisions in self.model.by_facility[facility]:
             if (was := at(revisions, plan.height)) and was.is_booked and plan.strands(was) != (was.shown["change"] == "stranded"):
                 kind = f"a holder was not told that its appointment was {'stranded' if plan.strands(was) else 'restored'}" + " [by an edit that was left unknown]" * (not saved)
-                self.expect(any(each.height > plan.height and each.time <= due for each in revisions), kind, f"{was.id} at height {plan.height}")
+                due = min(each["ended"] for each in saved) + SLACK if saved else self.noting_is_due(was.broker, plan)
+                is_told = any(each.height > plan.height and each.time <= due for each in revisions)
+                self.expect(is_told or replaced <= due and replaced < NEVER, kind, f"{was.id} at height {plan.height}")
+
+    def noting_is_due(self, broker, plan):
+        """Only seconds in which one of the broker's gateways answered a call count. With too few, the note is due by the record's end."""
+        served = sorted({int(call["ended"]) for call in self.calls if call["broker"] == broker and call["status"] == 200 and call["began"] > plan.time and not is_undecided(call)})
+        return served[TELLING] if len(served) > TELLING else NEVER
 
     def pallets(self):
         for detail in self.model.overwrites:
@@ -156,9 +180,7 @@ class Checker:
         for run, sizes in self.model.sizes.items():
             self.expect(len({size.owner for size in sizes}) == 1, "a run changed hands", run)
             for height in {each.height for each in sizes + [space for space in self.model.spaces.values() if space.run == run]}:
-                sold = {position for space in self.model.sold(run, height) for position in space.positions}
-                size = at(sizes, height)
-                self.expect(len(sold) <= size.pallets and (size.positions is None or sold <= size.positions), "a run was oversold", f"{run} at height {height}")
+                self.expect(fits(self.model.sold(run, height), at(sizes, height)), "a run was oversold", f"{run} at height {height}")
 
     def cells(self):
         """Version 1's cells are those of the appointments that stood at its end, whatever has become of them since."""
@@ -626,11 +648,27 @@ class Checker:
 
     # ---- What is told of changes
 
+    def is_true_unsaved(self, broker, height, kind, shown):
+        """An unsaved change shows the revision of its height, as a plan judged it while that revision was the newest."""
+        revisions = self.model.appointments.get(shown["id"], [])
+        if not ((revision := at(revisions, height)) and revision.broker == broker and revision.is_booked and plain(shown) == plain(revision.shown)):
+            return False
+        plans, is_stranded = self.model.plans[revision.facility], bool(shown["stranded"])
+        judges = [at(plans, height)] + [plan for plan in plans if plan.height > height and at(revisions, plan.height) is revision]
+        is_news = not (is_stranded and revision.shown["change"] == "stranded")
+        return is_news and kind == ("stranded" if is_stranded else "restored") and any(plan.strands(revision) == is_stranded for plan in judges)
+
     def in_order(self, name, broker, changes):
-        """`changes` are heights, kinds and appointments, and must be all of the broker's, once each and in order."""
+        """Each of `changes` is a height, a kind, an appointment and whether it is unsaved. The saved ones must be all of the broker's, once each and in order."""
         wanted = {(each.id, each.sequence): (each.height, each.shown["change"], each.shown) for revisions in self.model.by_broker[broker] for each in revisions}
-        found = [((change[2]["id"], change[2]["sequence"]), change) for change in changes]
-        what = name.split()[0]
+        found = [((change[2]["id"], change[2]["sequence"]), change[:3]) for change in changes if not change[3]]
+        what, told_stranded = name.split()[0], set()
+        for height, kind, shown, is_unsaved in changes:
+            if is_unsaved:
+                is_right = self.is_true_unsaved(broker, height, kind, shown) and (kind == "stranded" or (shown["id"], shown["sequence"]) in told_stranded)
+                self.expect(is_right, f"a {what} told of an unsaved change that never was", f"{name}: {kind} at height {height}: {shown}")
+            if kind == "stranded":
+                told_stranded.add((shown["id"], shown["sequence"]))
         self.expect(not (missed := wanted.keys() - dict(found).keys()), f"a {what} missed a change", f"{name}: {sorted(missed)}")
         self.expect(len(found) == len(dict(found)), f"a {what} told of a change twice", name)
         self.expect(not (wrong := [change for key, change in found if wanted.get(key) != change]), f"a {what} told of a change wrongly", f"{name}: {wrong[:2]}")
@@ -645,17 +683,20 @@ class Checker:
                 signature = hmac.digest(secret, f"{post['id']}.{post['timestamp']}.{post['body']}".encode(), "sha256")
                 self.expect(f"v1,{base64.b64encode(signature).decode()}" in post["signature"].split(), "a webhook's signature is wrong", post)
                 body = post["told"]
-                bodies[body["data"]["appointment"]["id"], body["data"]["appointment"]["sequence"]].add(post["id"])
+                height, kind, shown, is_unsaved = change = body["data"]["height"], body["type"].removeprefix("appointment."), body["data"]["appointment"], body["data"].get("unsaved")
+                bodies[shown["id"], shown["sequence"], is_unsaved and (kind, height)].add(post["id"])
                 if post["taken"]:
-                    taken.setdefault(post["id"], (body["data"]["height"], body["type"].removeprefix("appointment."), body["data"]["appointment"]))
+                    taken.setdefault(post["id"], change)
             self.in_order(f"webhook of {hook['peer']}", self.broker_of[hook["peer"]], list(taken.values()))
         for change, ids in bodies.items():
             self.expect(len(ids) == 1, "one change has two webhook ids", change)
+        for id, count in Counter(id for ids in bodies.values() for id in ids).items():
+            self.expect(count == 1, "two changes have one webhook id", id)
 
     def feeds(self):
         for broker in set(self.broker_of.values()):
             changes = [change for event in self.all("feed") if event["broker"] == broker for change in event["changes"]]
-            self.in_order(f"feed of {broker}", broker, [(change["height"], change["kind"], change["appointment"]) for change in changes])
+            self.in_order(f"feed of {broker}", broker, [(change["height"], change["kind"], change["appointment"], change.get("unsaved")) for change in changes])
 
 
 def load(path):
@@ -670,7 +711,8 @@ def main(path):
     print(f"{len(checker.calls)} calls. Of the writes, {writes[SAVED]} were confirmed, {writes[NO]} refused and {writes[UNKNOWN]} left unknown.")
     print(
         f"The log has {len(model.appointments)} appointments with {sum(map(len, model.appointments.values()))} revisions,",
-        f"{sum(map(len, model.plans.values()))} plans and {len(model.spaces)} bookings of space. {len(checker.all('webhook'))} webhooks came.",
+        f"{sum(map(len, model.plans.values()))} plans and {len(model.spaces)} bookings of space. {len(checker.all('webhook'))} webhooks came,",
+        f"{sum('unsaved' in post['told']['data'] for post in checker.all('webhook'))} of them unsaved.",
     )
     print("Faults:", ", ".join(f"{count} {kind}" for kind, count in Counter(fault["kind"] for fault in checker.all("fault")).items()) or "none")
     if not model.appointments or not model.spaces:

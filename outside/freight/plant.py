@@ -117,6 +117,14 @@ def shrink_a_run(events):
         write["value"] = json.dumps({"pallets": 0})
 
 
+def sell_beyond_a_runs_size(events):
+    rewrite(holders_rows(events, "~trailer/t7/", is_claim=True)[0], FIRST_LANE, (1000).to_bytes(2, "little"))
+
+
+for needs_upgrade in (False, True):
+    catches("a run was oversold", needs_upgrade)(sell_beyond_a_runs_size)
+
+
 @catches("a run was oversold", needs_upgrade=True)
 def shrink_an_old_run(events):
     write = next(each for each in every(events, "key") if each["key"].endswith("/t7"))["writes"][0]
@@ -317,6 +325,56 @@ def strand_with_no_revision(events):
 @catches("a holder was not told that its appointment was restored")
 def restore_with_no_revision(events):
     list.remove(*revision(events, "restored"))
+
+
+@catches("a holder was not told that its appointment was stranded [by an edit that was left unknown]")
+def have_no_holder_note_what_a_dead_owner_stranded(events):
+    next(each["revisions"] for each in every(events, "history") if each["revisions"][-1]["appointment"]["change"] == "stranded").pop()
+    for each in (each for each in every(events, "call") if each["kind"] == "edit"):
+        each.update(status=None, answer="RemoteDisconnected")
+
+
+@catches("one edit made two revisions")
+def count_the_holders_note_beside_the_owners(events):
+    revisions, stranded = revision(events, "stranded")
+    revisions.insert(revisions.index(stranded), stranded)
+
+
+def in_feed(events, kind):
+    """A batch of a feed, and a change of this kind in it."""
+    return next((each["changes"], change) for each in every(events, "feed") for change in each["changes"] if change["kind"] == kind)
+
+
+def add_unsaved(events, after, kind):
+    changes, change = in_feed(events, after)
+    shown = change["appointment"] | {"stranded": "its door has gone" if kind == "stranded" else None}
+    changes.insert(changes.index(change) + 1, change | {"kind": kind, "appointment": shown, "unsaved": True})
+
+
+@catches("a feed told of an unsaved change that never was")
+def tell_of_an_unsaved_stranding_that_no_plan_made(events):
+    add_unsaved(events, "booked", "stranded")
+
+
+@catches("a feed told of an unsaved change that never was")
+def end_an_unsaved_stranding_that_was_never_told(events):
+    add_unsaved(events, "booked", "restored")
+
+
+@catches("a feed told of an unsaved change that never was")
+def tell_of_a_saved_stranding_again_as_unsaved(events):
+    add_unsaved(events, "stranded", "stranded")
+
+
+@catches("a feed missed a change")
+def call_a_revision_unsaved(events):
+    in_feed(events, "stranded")[1]["unsaved"] = True
+
+
+@catches("two changes have one webhook id")
+def post_an_unsaved_change_under_its_revisions_id(events):
+    post = posts(events)[-1]
+    events.append(post | {"body": json.dumps(post["told"] | {"data": post["told"]["data"] | {"unsaved": True}})})
 
 
 @catches("a feed missed a change")
