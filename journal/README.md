@@ -62,6 +62,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
@@ -210,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 
 **Freight and the console**
 
+- [Leaks and wrong answers that version 1 left](bugs/freight/what-version-1-left.md)
 - [An edit that undid a colleague's](bugs/freight/edit-over-a-colleagues.md)
 - [A second tab booked a load again](bugs/gateway/second-tab.md)
 - [The console showed what was not so](bugs/gateway/console-showed-what-was-not-so.md)
@@ -278,6 +280,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [What the fixes cost on a booking's path](measurements/cost-of-the-fixes.md)
 - [Two false alarms of the outside check](testing/outside-check.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
+- [A disk that stalled, and a run that was not oversold](testing/stalled-disk-and-pallet-positions.md)
 - [The old reproductions, tried again after an upgrade](testing/audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)

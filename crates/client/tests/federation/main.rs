@@ -19,5 +19,6 @@ mod requests;
 mod spares;
 mod staleness;
 mod tickets;
+mod untold;
 mod views;
 mod watches;

@@ -18,7 +18,7 @@ use crate::ops::load::Load;
 use crate::ops::story::Placed;
 use crate::ops::survey::header_of;
 use crate::ops::version;
-use crate::{ChangeKind, Details, Error, Freight};
+use crate::{Details, Error, Freight};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -62,6 +62,28 @@ pub enum State {
     Cancelled,
     /// The facility's owner has taken its door back.
     Evicted,
+}
+
+/// What was done to an appointment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    #[default]
+    Booked,
+    Moved,
+    Cancelled,
+    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
+    Stranded,
+    /// The facility's owner saved a plan that allows it again.
+    Restored,
+    /// The facility's owner took its door back.
+    Evicted,
+}
+
+impl std::fmt::Display for ChangeKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// The appointments that start on one day, by each facility's own clocks.
@@ -195,6 +217,10 @@ impl Placed {
         }
     }
 
+    pub fn lacks_plan(&self) -> String {
+        format!("{} no longer has a usable plan", self.site.id())
+    }
+
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
@@ -205,7 +231,7 @@ impl Placed {
                 self.changed,
                 now,
             ),
-            None => Some(format!("{} no longer has a usable plan", self.site.id())),
+            None => Some(self.lacks_plan()),
         };
         if !self.state.holds_door() {
             return self.show(load);
@@ -229,9 +255,15 @@ impl Freight {
 
     /// One of this broker's appointments, in any state.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
-        let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
-        let found = vec![self.find(snapshot, id).await?];
-        let (placed, load) = self.open_all(found, header_of(snapshot).height).await?.remove(0);
+        let (id, mut snapshot) = (self.parse_id(id)?, self.snapshot().await?);
+        let mut found = vec![self.find(&snapshot, id).await?];
+        // A read that names a height must go on in a stall, so it writes nothing.
+        if self.floor() == Height(0) && found[0].is_untold(self.now()) {
+            self.note_untold(&found).await;
+            snapshot = self.at_tip().snapshot().await?;
+            found = vec![self.find(&snapshot, id).await?];
+        }
+        let (placed, load) = self.open_all(found, header_of(&snapshot).height).await?.remove(0);
         Ok(placed.check(load, self.now()))
     }
 
