@@ -227,7 +227,11 @@ impl Proxy {
         };
         for id in decided.clone() {
             if let Some(Forwarded { sender: ((), broker, key), since, .. }) = self.forget(&id) {
-                self.delays.note(height, (broker, key), height.since(since.plus(PROMPT_BLOCKS)));
+                self.delays.note(
+                    header.height,
+                    (broker, key),
+                    header.height.since(since.plus(PROMPT_BLOCKS)),
+                );
             }
         }
         self.waiting.send_receipts(cx, &header, decided, |ids| outcomes.prove(ids));
