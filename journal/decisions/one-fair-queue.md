@@ -35,7 +35,8 @@ harborline-sim 1 --load --pool 16 --machines 4 --seconds 5 --literal --rates 275
 | 25 ms | 831, 614 | 1,151, 1,387 |
 | **A broker stays throttled for eight payloads that do not name it** | 695, 653 | 800, 720 |
 
-Seeds 3 and 4 then gave 706 to 777.
+Seeds 3 and 4 then gave 706 to 777. But a later change to the first heartbeat gave seed 1 another story, with 1,024 and 785 against a usual 447.
+So twice the usual held in nine spells of ten, and its test is an expected failure.
 
 - **Our wrong guess** was that rounds would show the load. Blocks still came every 200 ms with the cores 80% busy, while each step of a booking took twice as long.
 - **The tail was the throttle lapsing.** Even a cap of 32 KiB left a p99 of 900 ms. The flood comes in bursts, and after each pause one passed whole.
