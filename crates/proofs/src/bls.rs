@@ -4,15 +4,26 @@
 
 use std::fmt;
 use std::io::{self, Read, Write};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use blst::{BLST_ERROR, MultiPoint, min_sig};
+use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, memo};
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A batch with a false signature passes once in 2^128 tries.
+const WEIGHT_BITS: usize = 128;
+
+/// The negated generator of G2, which is the public key of the secret 1 with its sign bit flipped.
+static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
+    let one: [u8; 32] = std::array::from_fn(|index| u8::from(index == 31));
+    let mut point = min_sig::SecretKey::from_bytes(&one).expect("1 is a secret key").sk_to_pk().compress();
+    point[0] ^= 0x20;
+    min_sig::PublicKey::uncompress(&point).expect("a point's negation is a point").into()
+});
 
 /// A simulation sees each signature made, so it needs a pairing only for one that is not what it is said to be.
 const MADE_BY: &str = "made by";
@@ -108,11 +119,7 @@ impl BlsSignature {
     /// Whether this is the sum of exactly these keys' signatures of `digest`.
     pub fn is_by<'a>(&self, keys: impl IntoIterator<Item = &'a VotingKey>, digest: &Hash) -> bool {
         let keys: Vec<_> = keys.into_iter().collect();
-        let check = || {
-            sum_of(&keys).zip(self.point()).is_some_and(|(sum, point)| {
-                point.verify(true, &digest.0, SIGNING, &[], &sum, false) == BLST_ERROR::BLST_SUCCESS
-            })
-        };
+        let check = || all_hold(&[(*self, keys.clone(), *digest)]).is_some();
         self.was_seen_made_by(&keys, digest) || memo::of("is by", &(self, &keys, digest), check)
     }
 
@@ -124,30 +131,44 @@ impl BlsSignature {
 
     /// Whether each [`Self::is_by`] its keys. All after the first cost half as much.
     pub fn are_by(claims: &[(Self, Vec<&VotingKey>, Hash)]) -> bool {
-        let all_hold = || {
-            let sums = claims.iter().map(|(_, keys, _)| sum_of(keys)).collect::<Option<Vec<_>>>()?;
-            let points =
-                claims.iter().map(|(signature, ..)| signature.point()).collect::<Option<Vec<_>>>()?;
-            let digests: Vec<_> = claims.iter().map(|(.., digest)| &digest.0[..]).collect();
-            // The weights come from the claims themselves, so no one can make two errors that cancel.
-            let seed = Hash::of("weights", claims);
-            let weight = |place: u64| blst::blst_scalar { b: Hash::of("weight", &(seed, place)).0 };
-            let weights: Vec<_> = (0..claims.len() as u64).map(weight).collect();
-            let (sums, points) = (Vec::from_iter(&sums), Vec::from_iter(&points));
-            let verify = min_sig::Signature::verify_multiple_aggregate_signatures;
-            Some(
-                verify(&digests, SIGNING, &sums, false, &points, true, &weights, 128)
-                    == BLST_ERROR::BLST_SUCCESS,
-            )
-        };
         match claims {
             [(signature, keys, digest)] => signature.is_by(keys.iter().copied(), digest),
             _ if claims.iter().all(|(signature, keys, digest)| signature.was_seen_made_by(keys, digest)) => {
                 true
             }
-            _ => all_hold() == Some(true),
+            _ => all_hold(claims).is_some(),
         }
     }
+}
+
+/// Checks that the product of `e(weight * H(digest), keys)` over all claims is `e(sum of weight * signature, G2)`.
+/// All the pairs share one Miller loop's squarings, and one final exponentiation.
+///
+/// The weights are a hash of all the claims, so no one can choose errors that cancel. The first claim's weight is 1,
+/// since an error there alone has nothing to cancel it.
+fn all_hold(claims: &[(BlsSignature, Vec<&VotingKey>, Hash)]) -> Option<()> {
+    // G1's cofactor has small factors, so a stray component could vanish from the sum. Each point is checked alone.
+    let points =
+        claims.iter().map(|(signature, ..)| signature.point().filter(|it| it.validate(true).is_ok()));
+    let points = points.collect::<Option<Vec<_>>>()?;
+    let (first, others) = points.split_first()?;
+    let mut sum = min_sig::AggregateSignature::from_signature(first);
+    let mut weights = vec![0; others.len() * WEIGHT_BITS / 8];
+    if !others.is_empty() {
+        blake3::Hasher::new_keyed(&Hash::of("weights", claims).0).finalize_xof().fill(&mut weights);
+        sum.add_aggregate(&others.mult(&weights, WEIGHT_BITS));
+    }
+    let mut pairing = Pairing::new(true, SIGNING);
+    // The library takes a weight of no bits as 1, and `()` as no signature.
+    let weights = std::iter::once(&[][..]).chain(weights.chunks(WEIGHT_BITS / 8));
+    for ((_, keys, digest), weight) in claims.iter().zip(weights) {
+        let key = blst_p2_affine::from(sum_of(keys)?);
+        let added =
+            pairing.mul_n_aggregate(&key, false, &(), false, weight, 8 * weight.len(), &digest.0, &[]);
+        (added == BLST_ERROR::BLST_SUCCESS).then_some(())?;
+    }
+    pairing.raw_aggregate(&MINUS_GENERATOR, &sum.to_signature().into());
+    (pairing.as_fp12().final_exp() == blst_fp12::default()).then_some(())
 }
 
 /// Added all at once, keys share their divisions.

@@ -8,7 +8,6 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::certificate::Aggregate;
 use crate::codec::List;
 use crate::log::ConsistencyProof;
 use crate::pieces::{Coded, Coding};
@@ -16,12 +15,15 @@ use crate::pool::{Pool, Roster};
 use crate::registry::{Bundle, LAST_BLOCKS_MAX, former_digest};
 use crate::settings::Settings;
 use crate::table::EntryProof;
-use crate::{BadProof, CertifiedHeader, Descendant, Federation, Hash, Header, Height, Leaf, SealedHeader};
+use crate::{BadProof, BareHeader, CertifiedHeader, Federation, Hash, Header, Height, Leaf, SealedHeader};
 
 /// Items travel and rest in stripes: as many blocks together as these allow, or a larger one alone. A chunk is
 /// always alone.
 pub const STRIPE_ITEMS_MAX: usize = 64;
 const STRIPE_BYTES: u64 = 1 << 20;
+
+/// A larger batch of certificates would cost under 2% less for each, and waste more if one is false.
+const BATCH_HEADERS: usize = 64;
 
 pub const CHUNKS_MAX: usize = 1 << 16;
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
@@ -36,7 +38,7 @@ pub enum Contents {
         /// The block before the first, which names the roster.
         opening: Box<Leaf>,
         roster: Roster,
-        blocks: List<(Header, Aggregate, Option<Box<Descendant>>), { 1 << 20 }>,
+        blocks: List<BareHeader, { 1 << 20 }>,
     },
     Snapshot {
         entry: Box<EntryProof>,
@@ -74,7 +76,7 @@ impl Contents {
     }
 
     pub fn of_epoch(opening: Leaf, roster: Roster, headers: impl IntoIterator<Item = SealedHeader>) -> Self {
-        let blocks = headers.into_iter().map(|sealed| (sealed.leaf.header, sealed.votes, sealed.descendant));
+        let blocks = headers.into_iter().map(SealedHeader::bare);
         Self::Epoch { opening: opening.into(), roster, blocks: List::first_of(blocks) }
     }
 
@@ -187,18 +189,11 @@ impl Catalog {
 
     /// An epoch's blocks, with votes that are yet to be checked.
     pub fn headers(&self) -> impl Iterator<Item = SealedHeader> {
-        let (mut log, blocks) = match &self.contents {
+        let (log, blocks) = match &self.contents {
             Contents::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
             Contents::Snapshot { .. } | Contents::Former { .. } => Default::default(),
         };
-        blocks.iter().cloned().map(move |(header, votes, descendant)| {
-            let after = log.with(header.leaf_hash());
-            SealedHeader {
-                leaf: Leaf { header, before: std::mem::replace(&mut log, after) },
-                votes,
-                descendant,
-            }
-        })
+        SealedHeader::following(log, blocks.iter().cloned())
     }
 
     /// The blocks of an epoch, be it this federation's or a former one's.
@@ -228,8 +223,13 @@ impl Catalog {
         Ok(Walked { opening, pool: pool.clone(), closing, tie })
     }
 
-    pub fn check_votes(&self) -> Result<(), BadProof> {
+    /// Checks the votes of an epoch's headers, but for those that the caller `has_checked` before.
+    pub fn check_votes(&self, has_checked: impl Fn(&SealedHeader) -> bool) -> Result<(), BadProof> {
         let Some(pool) = &self.pool else { return Ok(()) };
-        self.headers().try_for_each(|sealed| sealed.verify(pool).map(drop))
+        let mut unchecked = self.headers().filter(|header| !has_checked(header)).peekable();
+        while unchecked.peek().is_some() {
+            SealedHeader::verify_all(unchecked.by_ref().take(BATCH_HEADERS).collect(), pool)?;
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::BlsSignature;
 use crate::certificate::{Aggregate, Certificate, Motion, Statement};
 use crate::header::{BlockId, Header, Leaf};
-use crate::log::ConsistencyProof;
+use crate::log::{ConsistencyProof, Frontier};
 use crate::pool::{Pool, Roster};
 use crate::{BadProof, Epoch, Federation, Genesis};
 
@@ -28,6 +28,9 @@ pub struct Descendant {
     pub extends: ConsistencyProof,
 }
 
+/// A [`SealedHeader`] without the log before it, for a reader that has the header before.
+pub type BareHeader = (Header, Aggregate, Option<Box<Descendant>>);
+
 /// A header that is saved: it will never be lost or reversed.
 #[derive(Clone, Debug)]
 pub struct CertifiedHeader(Arc<(SealedHeader, BlockId, Option<UncheckedVotes>)>);
@@ -36,6 +39,26 @@ pub struct CertifiedHeader(Arc<(SealedHeader, BlockId, Option<UncheckedVotes>)>)
 type UncheckedVotes = (Aggregate, Option<Box<Descendant>>);
 
 impl SealedHeader {
+    pub fn bare(self) -> BareHeader {
+        (self.leaf.header, self.votes, self.descendant)
+    }
+
+    /// Appends `headers` to `log`, one after another.
+    pub fn following(
+        mut log: Frontier,
+        headers: impl IntoIterator<Item = BareHeader>,
+    ) -> impl Iterator<Item = Self> {
+        headers.into_iter().map(move |(header, votes, descendant)| {
+            let after = log.with(header.leaf_hash());
+            Self { leaf: Leaf { header, before: std::mem::replace(&mut log, after) }, votes, descendant }
+        })
+    }
+
+    /// Like [`CertifiedHeader::vouched`], but keeps the votes, to be checked if someone asks for them.
+    pub fn vouched(self, block: BlockId) -> Result<CertifiedHeader, BadProof> {
+        Ok(CertifiedHeader::vouched(self.leaf.clone(), block)?.with_unchecked(self))
+    }
+
     pub fn verify(self, pool: &Arc<Pool>) -> Result<CertifiedHeader, BadProof> {
         Ok(Self::verify_all(vec![self], pool)?.remove(0))
     }
@@ -60,7 +83,7 @@ impl SealedHeader {
         let mut newest_first = Vec::from_iter(all.pop().map(|newest| newest.verify(pool)).transpose()?);
         for older in all.into_iter().rev() {
             let parent = newest_first.last().expect("the newest is there").leaf().parent();
-            newest_first.push(CertifiedHeader::vouched(older.leaf.clone(), parent)?.with_unchecked(older));
+            newest_first.push(older.vouched(parent)?);
         }
         newest_first.reverse();
         Ok(newest_first)

@@ -26,6 +26,7 @@ pub mod landmark;
 pub mod lanes;
 pub mod legacy;
 pub mod log;
+#[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
 mod numbers;
 pub mod outcome;
@@ -48,7 +49,7 @@ pub mod trie;
 mod twig;
 pub mod version;
 
-pub use certified::{CertifiedHeader, Descendant, SealedHeader};
+pub use certified::{BareHeader, CertifiedHeader, Descendant, SealedHeader};
 pub use genesis::Genesis;
 pub use hash::{FederationId, Hash};
 pub use header::{BlockId, Header, Leaf};

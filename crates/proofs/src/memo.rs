@@ -1,6 +1,7 @@
-//! Lets a simulation work out once what each of its peers would work out alike. A real peer never turns it on.
+//! Lets a simulation work out once what each of its peers would work out alike.
 //!
 //! Only what follows from a function's inputs is remembered, under a digest of them all, so no result changes.
+//! Only the test fixtures turn on the `memo` feature. The program is built with `no_memo.rs` in this file's place.
 
 use std::any::Any;
 use std::cell::RefCell;

@@ -741,7 +741,7 @@ fn no_damaged_contents_say_anything_else_of_an_epoch() {
         let catalog = contents
             .check(federation, bundle, digest)
             .ok()
-            .filter(|catalog| catalog.check_votes().is_ok())?;
+            .filter(|catalog| catalog.check_votes(|_| false).is_ok())?;
         Some((catalog.pool()?.digest(), Vec::from_iter(catalog.headers().map(|sealed| sealed.leaf))))
     };
     let truth = (log.pool(3).digest(), vec![log.sealed(3).leaf, log.sealed(4).leaf]);

@@ -138,3 +138,41 @@ fn certificates_that_are_checked_together_cannot_cover_for_each_other() {
     let swapped = [a, Aggregate { signature: c.signature, ..b }, Aggregate { signature: b.signature, ..c }];
     assert!(Aggregate::verify_all(&swapped, &pool).is_err());
 }
+
+/// The library multiplies its pairs eight at a time, and the first claim has no weight.
+#[test]
+fn a_batch_of_any_size_fails_for_a_false_signature_at_any_place() {
+    let (secret, digest) = (voting("b0.0"), |nth: usize| Hash::of("statement", &(nth as u64)));
+    let key = secret.key();
+    for size in [1, 2, 7, 8, 9, 17, 40] {
+        let claims =
+            Vec::from_iter((0..size).map(|nth| (secret.sign(&digest(nth)), vec![&key], digest(nth))));
+        assert!(BlsSignature::are_by(&claims));
+        for place in 0..size {
+            let mut wrong = claims.clone();
+            wrong[place].0 = secret.sign(&Hash::ZERO);
+            assert!(!BlsSignature::are_by(&wrong));
+            (wrong[place].0, wrong[0].0) = (claims[0].0, claims[place].0);
+            assert_eq!(BlsSignature::are_by(&wrong), place == 0);
+        }
+    }
+}
+
+/// A pairing cannot see a point of small order, so a leader could otherwise choose among many lots.
+#[test]
+fn a_signature_outside_the_group_or_at_infinity_is_refused() {
+    use blst::MultiPoint;
+    let (secret, other) = (voting("b0.0"), Hash([1; 32]));
+    let key = secret.key();
+    let encoded = |flags, x| std::array::from_fn(|index| [flags, 0, x][(index + 45) / 46]);
+    let stray = (1..).find_map(|x| blst::min_sig::Signature::uncompress(&encoded(0x80, x)).ok()).unwrap();
+    let mut order = hex::decode("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001").unwrap();
+    order.reverse();
+    let torsion = BlsSignature([stray].mult(&order, 255).to_signature().compress());
+    let shifted = BlsSignature::aggregate([&secret.sign(&Hash::ZERO), &torsion]).unwrap();
+    for signature in [shifted, BlsSignature(encoded(0xc0, 0))] {
+        assert!(!signature.is_by([&key], &Hash::ZERO));
+        let claims = [(secret.sign(&other), vec![&key], other), (signature, vec![&key], Hash::ZERO)];
+        assert!(!BlsSignature::are_by(&claims));
+    }
+}

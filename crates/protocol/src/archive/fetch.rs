@@ -403,13 +403,13 @@ impl Fetcher {
             match answer {
                 _ if !is_awaited => {}
                 Answer::Contents(contents) if own.catalog.is_none() && own.checks < CHECKS_MAX => {
-                    let digest = own.digest;
+                    let (digest, stored) = (own.digest, cx.chain.stored.clone());
                     own.checks += 1;
                     cx.out.work(Urgency::Archive, move || {
                         let catalog = contents.check(federation, bundle, digest).ok();
                         Done::Catalogued(
                             bundle,
-                            catalog.filter(|catalog| catalog.check_votes().is_ok()).map(Arc::new),
+                            catalog.filter(|catalog| has_true_votes(&stored, catalog)).map(Arc::new),
                         )
                     });
                 }
@@ -431,6 +431,13 @@ impl Fetcher {
 }
 
 /// Votes that this peer has checked before are not checked again.
+fn has_true_votes(stored: &Stored, catalog: &Catalog) -> bool {
+    let has_checked = |claim: &proofs::SealedHeader| {
+        stored.header(claim.leaf.header.height).is_some_and(|own| own.is_sealed() && own.sealed() == claim)
+    };
+    catalog.check_votes(has_checked).is_ok()
+}
+
 fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog> {
     let mut is_checked = true;
     let contents = contents(stored, bundle, |header| {
@@ -438,7 +445,7 @@ fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog>
         true
     })?;
     let catalog = contents.check(stored.federation, bundle, digest).ok()?;
-    (is_checked || catalog.check_votes().is_ok()).then_some(catalog)
+    (is_checked || has_true_votes(stored, &catalog)).then_some(catalog)
 }
 
 /// Only the members of an epoch's own pool are sure to have checked all of its votes.
