@@ -87,7 +87,9 @@ impl Kind {
             Message::Seat(Shred { .. } | WantShreds { .. }) => Self::Shreds,
             Message::Seat(_) => Self::Steps,
             Message::Feed { .. }
-            | Message::Ask { question: Question::Feed { .. }, .. }
+            | Message::WantFeed(_)
+            | Message::Backlog { .. }
+            | Message::Ask { question: Question::Feed { .. } | Question::Segments { .. }, .. }
             | Message::Answer { answer: Answer::Feed { .. }, .. } => Self::Feeds,
             Message::Ask { question: Question::Share(_) | Question::Inherited(_), .. }
             | Message::Answer { answer: Answer::Share(_) | Answer::Inherited(..), .. } => Self::Pieces,

@@ -241,7 +241,8 @@ impl Post {
             if let Message::Ask { id, .. } = message {
                 to.iter().for_each(|peer| self.asked.lock().note(*peer, id));
             }
-            let is_reply = matches!(message, Message::Answer { .. } | Message::Feed { .. });
+            let is_reply =
+                matches!(message, Message::Answer { .. } | Message::Feed { .. } | Message::Backlog { .. });
             let send = if is_reply { Links::reply } else { Links::send };
             let count = others.map(|peer| send(&self.links, peer, lane, bytes.clone())).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());

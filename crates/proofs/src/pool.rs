@@ -28,6 +28,9 @@ const ABSENT_BATCHERS_MAX: usize = 16;
 /// this many batchers that are slight: with under a quarter of the places in crews that the usual member has.
 const SLIGHT_BATCHERS_MAX: usize = 5;
 
+/// How many seats a keeper may choose among, to be fed every block.
+pub const FEEDING_SEATS: usize = 3;
+
 /// A transaction that is sent within this many blocks of an epoch's end may miss the last payload. So the next pool's
 /// batchers get a copy, and have it ready for their first.
 pub const HANDOVER_BLOCKS: u64 = 3;
@@ -323,6 +326,18 @@ impl Pool {
     /// The members that take clients' transactions and pass them to the leaders. Those known to be present come first.
     pub fn batchers(&self) -> &[MemberId] {
         &self.batchers
+    }
+
+    /// Whether it has more members than are batchers. Only then is it worth sparing some peers some blocks.
+    pub fn is_large(&self) -> bool {
+        self.roster.members.len() > PRESENT_BATCHERS_MAX
+    }
+
+    /// The `nth` choice of a seat for `keeper` to subscribe to, in a large pool. These are the seats for which the
+    /// batchers were drawn, since a batcher checks every certificate anyway.
+    pub fn feeding_seat(keeper: PeerId, nth: usize) -> usize {
+        let stride = PRESENT_BATCHERS_MAX / FEEDING_SEATS;
+        spread((keeper.0 as usize + nth % FEEDING_SEATS * stride) % PRESENT_BATCHERS_MAX)
     }
 
     /// Whether `member` is one of the [`Self::batchers`].

@@ -14,6 +14,7 @@ use proofs::read::KnownRuns;
 use proofs::registry::Topic;
 use proofs::{Contact, Shard, Shards};
 use protocol::wire::Cannot;
+use protocol::wire::keeper::FRONT_KEEPERS as FRONT;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -27,9 +28,6 @@ use crate::{Error, Trouble};
 const REFRESH_GAP: Duration = Duration::from_millis(500);
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESHES_MAX: usize = 32;
-/// Clients spread over this many of a shard's keepers, and turn to the others only when those fail them. A keeper
-/// that is asked checks a certificate for each block, which is most of what a peer outside the pool ever does.
-const FRONT: usize = 2;
 
 pub struct Keepers {
     shards: Vec<Listed>,

@@ -1,16 +1,18 @@
 //! What all of a keeper's shards share: the certified headers, the pool, the disk and the way out.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod feeds;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use proofs::codec::List;
 use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
+pub use self::feeds::{FEED_BLOCKS, FEED_PATIENCE, FETCHED_BLOCKS, Feeds, REMINDER_GAP};
 use super::disk::Disk;
 use super::job::Spell;
-use super::{Effect, FEED_BLOCKS, FEED_PATIENCE, Lane};
+use super::{Effect, Lane};
 use crate::recent::Recent;
 use crate::runtime::Tick;
 use crate::wire;
@@ -48,10 +50,7 @@ pub struct Context {
     pub pool: Arc<Pool>,
     pub origin: Height,
     pub rebuilding: BTreeSet<Height>,
-    /// The recent blocks whose feeds were missed, each with how long its seat is waited for, once that has been asked.
-    pub missed_feeds: BTreeMap<Height, Option<Tick>>,
-    /// The greatest height whose feed has been asked for because a reader was waiting, and the greatest that is to be.
-    pub hurried: (Height, Height),
+    pub feeds: Feeds,
     /// Numbers spells and questions.
     pub serial: u64,
     pub now: Tick,
@@ -98,69 +97,6 @@ impl Context {
         });
         if let Some(member) = member {
             self.send(self.pool.member(member).contact.clone(), message);
-        }
-    }
-
-    /// Asks for a recent block's feed. A seat that decided the block has its runs too, which saves asking a fellow for
-    /// each shard's. So the first try goes to the one who was on duty in our second crew.
-    pub fn ask_for_feed(&mut self, height: Height, tries: usize, shards: List<Shard, { Shards::COUNT_MAX }>) {
-        let (_, question) = self.question(wire::Question::Feed { height, shards });
-        match self.recent.get(height).filter(|header| tries == 0 && header.epoch == self.pool.epoch()) {
-            Some(header) => {
-                let holder = self.pool.committee(header.round).holders()[seat_of(self.id, 1)];
-                self.send(self.pool.member(holder).contact.clone(), question);
-            }
-            None => self.send_to_pool(tries.saturating_sub(1), question),
-        }
-    }
-
-    /// Seats still have the runs of the blocks after this height.
-    pub fn oldest_fed(&self) -> Height {
-        self.tip().minus(FEED_BLOCKS + FEED_BLOCKS / 4)
-    }
-
-    /// Whether a seat may yet send the feed of this block, which was missed. One is asked if none has been.
-    pub fn awaits_feed(&mut self, height: Height) -> bool {
-        match *self.missed_feeds.entry(height).or_default() {
-            Some(until) if until <= self.now => return false,
-            Some(until) => self.wake_by(until),
-            None => {}
-        }
-        true
-    }
-
-    /// A reader waits for the block at `height`. A receipt takes a hop more than a feed, so our own is late.
-    pub fn is_awaited(&mut self, height: Height) {
-        if (self.tip()..=self.tip().next()).contains(&height) {
-            self.hurried.1 = self.hurried.1.max(height);
-        }
-    }
-
-    /// Asks two other seats for the feed that a reader waits for, unless we are deciding that block ourselves.
-    pub fn hurry(&mut self, shards: impl Iterator<Item = Shard> + Clone) {
-        let (height, tip) = (self.hurried.1, self.recent.tip());
-        if std::mem::replace(&mut self.hurried.0, height) == height || tip.epoch != self.pool.epoch() {
-            return;
-        }
-        let committee = self.pool.committee(tip.round.plus(height.since(tip.height) as u32));
-        if self.pool.find(&self.key).is_none_or(|me| !committee.has(me)) {
-            for holder in committee.holders_of([seat_of(self.id, 1), seat_of(self.id, 2)]) {
-                let (_, question) =
-                    self.question(wire::Question::Feed { height, shards: List::first_of(shards.clone()) });
-                self.send(self.pool.member(holder).contact.clone(), question);
-            }
-        }
-    }
-
-    /// Asks once for each missed feed, for all of `shards` together.
-    pub fn ask_for_missed_feeds(&mut self, shards: impl Iterator<Item = Shard> + Clone) {
-        self.hurry(shards.clone());
-        self.missed_feeds = self.missed_feeds.split_off(&self.oldest_fed());
-        let unasked = self.missed_feeds.iter().filter(|(_, until)| until.is_none());
-        for height in Vec::from_iter(unasked.map(|(height, _)| *height)) {
-            self.missed_feeds.insert(height, Some(self.now + FEED_PATIENCE));
-            self.wake_by(self.now + FEED_PATIENCE);
-            self.ask_for_feed(height, 0, List::first_of(shards.clone()));
         }
     }
 

@@ -22,12 +22,12 @@ use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::registry::Rebuildable;
-use proofs::table::Table;
+use proofs::table::{EntryProof, Table};
 use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
-pub(crate) use self::context::{CARRIER_CREWS, crew_of};
-use self::context::{Context, Request};
+pub(crate) use self::context::{CARRIER_CREWS, FEED_BLOCKS, FETCHED_BLOCKS, REMINDER_GAP, crew_of};
+use self::context::{Context, FEED_PATIENCE, Request};
 pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
 pub use self::holding::is_ample;
 use self::holding::{Holding, Stage};
@@ -39,19 +39,15 @@ pub use self::snapshot::{Commission, Restored};
 use crate::recent::Recent;
 use crate::runtime::{Now, Tick, ms};
 use crate::wire;
-use crate::wire::keeper::Feed;
+use crate::wire::keeper::{Feed, Question, Segment};
 use crate::wire::{Cannot, Message};
 
 /// How far below the tip a read may be.
-const HEIGHTS_SERVED: u64 = 64;
+pub(crate) const HEIGHTS_SERVED: u64 = 64;
 /// What a crash loses must be fetched again, but each flush costs two syncs and a merge.
 const FLUSH_PERIOD: Duration = ms(5000);
 /// How long the shards rest after the disk has refused a write.
 const DISK_PAUSE: Duration = ms(10_000);
-/// How long after a header its feed is asked for, and then asked for again.
-const FEED_PATIENCE: Duration = ms(200);
-/// A peer that no one asks leaves this many feeds unopened, and only then finds out which ones it missed.
-pub(crate) const FEED_BLOCKS: u64 = 16;
 /// How many feeds may wait for their headers. A sender gets one place at each height.
 const EARLY_FEEDS_MAX: usize = 32;
 /// Past this much memory the largest is dropped. If it was true, it is asked for again.
@@ -88,6 +84,8 @@ pub enum Input {
     },
     /// Answers [`Effect::Open`].
     Opened,
+    /// Whether this peer now goes without feeds, so that its keeper must fetch the runs itself.
+    Resting(bool),
     /// Answers [`Effect::Rebuild`].
     Rebuilt {
         height: Height,
@@ -111,7 +109,7 @@ pub enum Effect {
     Learn(Contact),
     /// Runs the job, and hands its result back to this same keeper as [`Input::Done`].
     Work(Job),
-    /// Has the node check the headers that it has put off, since someone is waiting for the newest rows.
+    /// Has the node fetch and check the headers that it has put off, since someone is waiting for the newest rows.
     Open,
     /// Rebuilds a block from its pieces, trying until it succeeds.
     Rebuild(Height),
@@ -158,8 +156,7 @@ impl Keeper {
             pool: genesis.pool().clone(),
             origin: table.height(),
             rebuilding: BTreeSet::new(),
-            missed_feeds: BTreeMap::new(),
-            hurried: Default::default(),
+            feeds: Default::default(),
             serial: 0,
             now: Tick::default(),
             wake_at: None,
@@ -214,11 +211,16 @@ impl Keeper {
     }
 
     fn hear(&mut self, request: Request) {
-        if !self.has_early_feed() || self.put_off.len() >= PUT_OFF_MAX {
+        let is_read = !matches!(request.question, Question::Chunk { .. } | Question::Runs { .. });
+        let is_behind = if self.context.feeds.is_resting { is_read } else { self.has_early_feed() };
+        if !is_behind || self.put_off.len() >= PUT_OFF_MAX {
+            if is_read {
+                self.context.stay_fed();
+            }
             return self.asked(request);
         }
         if self.put_off.is_empty() {
-            self.context.effects.push(Effect::Open);
+            self.context.open();
         }
         self.put_off.push(request);
     }
@@ -243,7 +245,8 @@ impl Keeper {
             Input::Opened => {
                 std::mem::take(&mut self.put_off).into_iter().for_each(|request| self.asked(request))
             }
-            Input::Pool(pool) => context.pool = pool,
+            Input::Resting(is_resting) => context.feeds.is_resting = is_resting,
+            Input::Pool(pool) => context.feeds.last_pool = Some(std::mem::replace(&mut context.pool, pool)),
             Input::Assigned { me, shards, is_current, rebuildable } => {
                 self.must_free |= rebuildable != self.rebuildable;
                 (self.is_current, self.rebuildable) = (is_current, rebuildable);
@@ -265,11 +268,13 @@ impl Keeper {
             Input::Fed { from, height, feed }
             | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
                 let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());
-                // If this feed lacks a run, there is no point in waiting for another.
-                context.missed_feeds.entry(height).and_modify(|until| *until = Some(context.now));
+                context.was_fed(height);
                 self.fed(from, height, feed, is_fed);
-                if self.has_early_feed() && (is_awaited || !self.is_serving()) {
-                    self.context.effects.push(Effect::Open);
+                if self.has_early_feed()
+                    && !self.context.feeds.is_resting
+                    && (is_awaited || !self.is_serving())
+                {
+                    self.context.open();
                 }
             }
             Input::Rebuilt { height, runs } => {
@@ -345,15 +350,25 @@ impl Keeper {
                 let largest = self.early_feeds.iter().max_by_key(|(_, feed)| feed.bytes());
                 largest.map(|(place, _)| *place).and_then(|place| self.early_feeds.remove(&place));
             }
-        } else if let Some((header, holdings)) = self.context.recent.get(height).zip(self.holdings.as_mut()) {
-            for (proof, run) in feed.0 {
-                if let Some(holding) = holdings.get_mut(&proof.shard)
-                    && proof.check(header.table).is_ok()
-                {
+        } else {
+            for Segment { before, runs, proof } in feed.segments {
+                if let Some(holding) = self.proved_for(&proof) {
+                    holding.chain.offer(before, &runs, proof.entry.head);
+                    holding.fed(proof, None, false);
+                }
+            }
+            for (proof, run) in feed.entries {
+                if let Some(holding) = self.proved_for(&proof).filter(|_| proof.height == height) {
                     holding.fed(proof, run, is_fed);
                 }
             }
         }
+    }
+
+    /// The holding that `proof` is about, if a certified header proves that entry.
+    fn proved_for(&mut self, proof: &EntryProof) -> Option<&mut Holding> {
+        let holding = self.holdings.as_mut()?.get_mut(&proof.shard)?;
+        proof.check(self.context.recent.get(proof.height)?.table).is_ok().then_some(holding)
     }
 
     fn assign(&mut self, me: PeerId, shards: Vec<(Shard, Vec<Contact>)>) {
@@ -387,12 +402,33 @@ impl Keeper {
     fn settle(&mut self) {
         self.context.wake_at = None;
         self.holdings.iter_mut().flatten().for_each(|(_, holding)| holding.settle(&mut self.context));
-        let shards = self.holdings.iter().flatten().map(|(shard, _)| *shard);
+        let is_fetching = self.context.feeds.is_resting && self.fetch_up_to_tip();
+        let shards = self.holdings.iter().flatten().map(|(shard, holding)| (*shard, holding.chain.through()));
         self.context.ask_for_missed_feeds(shards);
-        self.ask_for_feed();
+        if is_fetching {
+            self.unfed = None
+        } else {
+            self.ask_for_feed()
+        }
+        if self.context.pool.is_large() && self.progress().any(|(_, progress)| progress != Progress::Serving)
+        {
+            self.context.stay_fed();
+        }
         if !self.is_storing {
             self.store();
         }
+    }
+
+    /// A resting member gets headers without entries, so it cannot tell which blocks had runs for it, and asks about
+    /// them all. Returns whether seats may yet answer for every shard.
+    fn fetch_up_to_tip(&mut self) -> bool {
+        let (tip, context) = (self.context.tip(), &mut self.context);
+        let mut unfed =
+            self.holdings.iter().flatten().filter(|(_, holding)| !holding.entries.contains_key(&tip));
+        unfed.all(|(_, holding)| {
+            holding.chain.through() >= context.oldest_fed()
+                && holding.unfed(tip).filter(|height| context.awaits_feed(*height)).count() > 0
+        })
     }
 
     fn ask_for_feed(&mut self) {

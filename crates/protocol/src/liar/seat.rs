@@ -44,6 +44,7 @@ impl Liar {
             Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
             | Message::Seat(SeatMessage::Recalled { .. } | SeatMessage::WantShreds { .. })
             | Message::Feed { .. }
+            | Message::Backlog { .. }
             | Message::Receipts { .. }
             | Message::Parcel(_)
             | Message::Answer { .. } => &[Garbled],

@@ -37,12 +37,16 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
     };
     let reply = match question {
         Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
-        Question::Feed { .. } if seat.state().registry.find(&asker.key).is_none() => {
+        Question::Feed { .. } if seat.feeder.registry(seat.state()).find(&asker.key).is_none() => {
             Some(Err(Cannot::NotHeld))
         }
         // An answer would go to the asker's keeper, which can do nothing with it until its node has the header.
         Question::Feed { height, .. } if height > asker.known => {
-            seat.feed(cx, asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
+            seat.feeder.feed_again(cx, &asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
+        }
+        Question::Segments { after, height, shards } => {
+            let feed = seat.feeder.blocks(&asker.key, (after, height), &shards, height >= asker.known);
+            Some(feed.map(|feed| (None, Answer::Feed { height, feed })).ok_or(Cannot::NotHeld))
         }
         question => from_memory(cx, seat, asker.known, &question).or_else(|| {
             let pool = cx.chain.latest_pool().clone();
@@ -100,12 +104,9 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         Question::Next => Answer::Far,
         Question::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
-            let feed = match seat.certified_block(height) {
-                Some(block) => Feed::new(&block.table, block.runs.as_deref().unwrap_or(&Runs::new()), shards),
-                None => match state {
-                    Some(state) => Feed::new(&state.table, &Runs::new(), shards),
-                    None => return Some(Err(Cannot::NotHeld)),
-                },
+            let entries = || state.map(|state| Feed::new(&state.table, &Runs::new(), shards));
+            let Some(feed) = seat.feeder.block(height, shards).or_else(entries) else {
+                return Some(Err(Cannot::NotHeld));
             };
             Answer::Feed { height, feed }
         }
@@ -117,7 +118,10 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         | Question::Archive(_) => {
             return None;
         }
-        Question::Outcome { .. } | Question::Keeper(_) | Question::Handover(_) => {
+        Question::Outcome { .. }
+        | Question::Keeper(_)
+        | Question::Handover(_)
+        | Question::Segments { .. } => {
             return Some(Err(Cannot::NotHeld));
         }
     };

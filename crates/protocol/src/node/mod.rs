@@ -10,6 +10,7 @@ mod mend;
 mod place;
 mod pruner;
 mod rebuild;
+mod subscription;
 mod unopened;
 mod warm;
 
@@ -26,6 +27,7 @@ use self::mend::{MEND_ASK, Mender};
 use self::place::{PLACE_ASK, Place};
 use self::pruner::Pruner;
 use self::rebuild::Rebuilder;
+use self::subscription::Subscription;
 use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
 use crate::Stored;
@@ -65,7 +67,7 @@ pub enum Input {
     Done(Done),
     /// The keeper wants this block's runs.
     Rebuild(Height),
-    /// The keeper wants the headers that have come. It is told [`keeper::Input::Opened`] after them.
+    /// The keeper wants the newest headers, and each block at once for a while. It is then told [`keeper::Input::Opened`].
     Open,
     /// The peer is about to stop, and should say so.
     Leave,
@@ -168,6 +170,7 @@ struct Roles {
     seat: Seat,
     rebuilder: Rebuilder,
     mender: Mender,
+    subscription: Subscription,
     unopened: Unopened,
     warmer: Warmer,
     joiner: Joiner,
@@ -216,6 +219,7 @@ impl Node {
                 seat,
                 rebuilder: Rebuilder::default(),
                 mender: Mender::default(),
+                subscription: Subscription::default(),
                 unopened: Unopened::default(),
                 warmer: Warmer::default(),
                 joiner: Joiner::default(),
@@ -273,12 +277,8 @@ impl Node {
             out,
             wake_at: now.tick + ms(60_000),
         };
-        let is_awaited = matches!(input, Input::Open);
         self.roles.take(cx, input);
         self.roles.advance(cx);
-        if is_awaited {
-            cx.out.push(Effect::Keeper(keeper::Input::Opened));
-        }
         (self.handled_at, self.wake_at) = (now.tick, cx.wake_at);
     }
 }
@@ -314,8 +314,12 @@ impl Roles {
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_former(height),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
-            Input::Open => self.unopened.open(cx, &mut self.place),
+            Input::Open => {
+                self.unopened.open(cx, &mut self.place);
+                self.subscription.open(cx, &self.place)
+            }
             Input::Leave => {
+                self.subscription.want(cx.now.tick);
                 self.unopened.open(cx, &mut self.place);
                 self.herald.leave()
             }
@@ -345,6 +349,15 @@ impl Roles {
                 let is_urgent = self.seat.follows_at(cx, header.leaf.header.height);
                 let fed = Fed { from, header: *header, feed: Some(feed), changed };
                 self.unopened.hear(cx, &mut self.place, fed, is_urgent)
+            }
+            Message::WantFeed(request) => _ = self.seat.feeder.hear(cx, from, request),
+            Message::Backlog { headers, feed, changed } => {
+                self.subscription.hear_backlog(
+                    cx,
+                    &mut self.place,
+                    from,
+                    (headers.into_vec(), feed, changed),
+                );
             }
             Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
             Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),
@@ -445,7 +458,9 @@ impl Roles {
             }
         }
         self.rebuilder.advance(cx);
-        if self.unopened.is_empty() {
+        let will_follow = self.seat.follows_at(cx, cx.chain.tip().height.plus(keeper::FETCHED_BLOCKS));
+        self.subscription.advance(cx, &self.place, will_follow, !self.unopened.is_empty());
+        if self.unopened.is_empty() && !self.subscription.is_hopeful(cx, &self.place) {
             let poll_at = cx.chain.poll(cx.now.tick, cx.out);
             cx.wake_by(poll_at);
         }

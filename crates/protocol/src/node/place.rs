@@ -14,6 +14,7 @@ use super::Context;
 use crate::keeper;
 use crate::ledger::State;
 use crate::runtime::{Effect, Enrolled, Tick, ms};
+use crate::wire::keeper::FRONT_KEEPERS;
 use crate::wire::{AskId, Message, Question};
 
 pub const PLACE_ASK: AskId = AskId(3);
@@ -28,6 +29,8 @@ const FEED_BLOCKS: u64 = 32;
 #[derive(Default)]
 pub struct Place {
     pub enrolled: Option<Arc<Enrolled>>,
+    /// Whether clients ask this peer first for one of its shards.
+    pub is_front: bool,
     /// As of the last registry that was read.
     pub archive: Health,
     pub safe_epochs: Orders,
@@ -164,6 +167,8 @@ impl Place {
         if entry.presence != Presence::Never {
             let shards: Vec<(_, Vec<_>)> =
                 entry.shards.iter().map(|shard| (*shard, registry.keepers(*shard).collect())).collect();
+            let mut fronts = shards.iter().flat_map(|(_, keepers)| keepers.iter().take(FRONT_KEEPERS));
+            self.is_front = fronts.any(|keeper| keeper.key == cx.me.key);
             let mut met = BTreeSet::new();
             let fellows =
                 shards.iter().flat_map(|(_, keepers)| keepers).filter(|fellow| met.insert(fellow.key));

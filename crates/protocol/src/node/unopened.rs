@@ -129,7 +129,7 @@ impl Fed {
     }
 
     /// Hands over all but the header.
-    fn pass_on(mut self, cx: &mut Context, place: &mut Place) {
+    pub fn pass_on(mut self, cx: &mut Context, place: &mut Place) {
         self.pass_to_keeper(cx, place);
         place.fed(cx, self.from, self.height(), self.changed);
     }

@@ -21,8 +21,6 @@ use crate::wire::{Advance, AskId, Message, Question};
 pub const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASK_AGAIN_MAX: Duration = ms(4000);
-/// In a pool larger than this, a peer outside it keeps to a few members.
-const SMALL_POOL_MAX: usize = 64;
 /// Over this many blocks at most, everyone outside the pool fetches the next one.
 const FETCHING_BLOCKS_MAX: u64 = 32;
 const ASKED_MAX: usize = 8;
@@ -255,7 +253,7 @@ impl Chain {
     }
 
     pub fn keeps_to_a_few(&self) -> bool {
-        self.latest_pool().members().len() > SMALL_POOL_MAX && !self.is_member(&self.me)
+        self.latest_pool().is_large() && !self.is_member(&self.me)
     }
 
     /// A member to ask, by `lot`. It is mostly one of a few, since each new one costs both ends a handshake, and
@@ -265,7 +263,7 @@ impl Chain {
         let members = &pool.roster().members;
         // A broker can enrol hundreds of silent voters, so in a large pool every other turn goes by stake.
         let in_turn = |turn: usize| match turn % 2 {
-            _ if members.len() <= SMALL_POOL_MAX => self.own_place() + turn % members.len(),
+            _ if !pool.is_large() => self.own_place() + turn % members.len(),
             0 => self.own_place() + turn / 2 % members.len(),
             _ => pool.by_stake(self.own_place() + turn / 2).0.into(),
         };

@@ -11,23 +11,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::body::Runs;
 use proofs::codec::encoded_len;
-use proofs::registry::Registry;
-use proofs::table::Table;
 use proofs::{BlockId, Height, PeerKey};
 
 use super::transfer::Transfer;
 use super::{Done, Host};
 use crate::consensus::Pacemaker;
-use crate::keeper;
 use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, Step};
 use crate::runtime::{Context, Disk, Tick, Urgency, ms};
 use crate::storage::Record;
 use crate::wire::SeatMessage;
 
-/// Certified blocks whose rows are kept, for keepers that missed their feed. One that no one asks finds out late.
-const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
 /// Blocks that are not certified yet keep their rows until this many later ones have been decided. Should one be
 /// certified after that, keepers rebuild it from its pieces.
 const OPEN_WHOLE_BLOCKS: usize = 8;
@@ -66,18 +60,9 @@ impl Haste {
     }
 }
 
-/// What it takes to feed a keeper one certified block. It has no window, since each block's window has its own copy of
-/// the pages that the block touched.
-pub struct FeedSource {
-    pub table: Table,
-    pub registry: Arc<Registry>,
-    pub runs: Option<Arc<Runs>>,
-}
-
 pub struct Blocks {
     /// The state after the last certified block that we have. The chain of headers may be ahead of it.
     pub tip: Arc<State>,
-    certified: VecDeque<FeedSource>,
     steps: VecDeque<Arc<Step>>,
     open: BTreeMap<BlockId, Arc<Block>>,
     offered: Offered<Arc<Step>>,
@@ -167,7 +152,6 @@ impl Blocks {
     pub fn new(tip: Arc<State>) -> Self {
         Self {
             tip,
-            certified: VecDeque::new(),
             steps: VecDeque::new(),
             open: BTreeMap::new(),
             offered: Offered::new(),
@@ -204,10 +188,6 @@ impl Blocks {
 
     pub fn state(&self, id: BlockId) -> Option<&Arc<State>> {
         if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
-    }
-
-    pub fn certified(&self, height: Height) -> Option<&FeedSource> {
-        self.certified.iter().find(|block| block.table.height() == height)
     }
 
     pub fn step(&self, id: BlockId) -> Option<&Arc<Step>> {
@@ -257,9 +237,6 @@ impl Blocks {
         let descended = || Some(self.path(self.tip.id.height, cx.chain.tip().id()).first()?.leaf.id());
         let id = is_held.then(|| cx.chain.header(height).map(|header| header.id()).or_else(descended))??;
         let block = self.open.remove(&Some(id).filter(|id| id.height == height)?)?;
-        let (table, registry) = (block.state.table.clone(), block.state.registry.clone());
-        self.certified.push_back(FeedSource { table, registry, runs: block.runs.clone() });
-        self.certified.drain(..self.certified.len().saturating_sub(WHOLE_BLOCKS));
         self.steps.push_back(block.step.clone());
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
         self.move_tip(block.state.clone());

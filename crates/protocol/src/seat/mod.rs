@@ -8,6 +8,7 @@ mod blocks;
 mod certified;
 mod collector;
 mod duty;
+mod feeder;
 mod folds;
 mod journal;
 mod proposal;
@@ -31,6 +32,7 @@ pub use work::Work;
 
 use self::blocks::{Blocks, Haste};
 use self::duty::Duty;
+use self::feeder::Feeder;
 use self::folds::Folds;
 use self::journal::Journal;
 use self::standing::{Heartbeat, Standing, Unsure};
@@ -97,6 +99,7 @@ struct Held {
 pub(crate) struct Seat {
     held: Held,
     batcher: Batcher,
+    pub feeder: Feeder,
     folds: Folds,
     standing: Standing,
     heartbeat: Heartbeat,
@@ -128,6 +131,7 @@ impl Seat {
         Self {
             held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
             batcher: Batcher::default(),
+            feeder: Feeder::default(),
             folds: Folds::default(),
             standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
@@ -276,18 +280,6 @@ impl Seat {
         self.held.outcomes.search(cx, asker, ask, id, after)
     }
 
-    pub fn certified_block(&self, height: Height) -> Option<&blocks::FeedSource> {
-        self.held.blocks.certified(height)
-    }
-
-    /// Feeds `peer` a block that another seat should have, if we decided that block.
-    pub fn feed(&self, cx: &mut Context<impl Host>, peer: PeerKey, height: Height) -> Option<()> {
-        let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
-        let (registry, runs) = (&block.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
-        let entry = registry.entry(registry.find(&peer)?.0)?;
-        certified::feed_one(cx, &header, (&block.table, registry, runs), entry, &entry.shards)
-    }
-
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
     pub fn state(&self) -> &State {
         &self.held.blocks.tip
@@ -434,9 +426,10 @@ impl Seat {
         let has_jumped = held.blocks.jump(cx);
         while let Some(block) = held.blocks.promote(cx) {
             held.outcomes.push(&block);
+            self.feeder.push(cx, &block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
                 self.batcher.certified(cx, &header, &block);
-                certified::feed(cx, &header, &block);
+                self.feeder.feed(cx, &header);
             }
         }
         let tip = held.blocks.tip.clone();
@@ -487,6 +480,9 @@ impl Seat {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
             self.held.journal.replace(cx.chain.tip(), Vec::new(), cx.out);
+        }
+        if !should_follow {
+            self.feeder.retire(cx);
         }
         self.is_following = should_follow;
     }

@@ -62,6 +62,13 @@ pub enum Question {
     /// All of a block that a recovery handed on.
     Inherited(BlockId),
     Handover(archive::Handover),
+    /// The runs after `after` and up to `height` that a member has, of those `shards` that the asker keeps. The answer
+    /// is an [`Answer::Feed`], with the shards' entries unless the asker knows a later height.
+    Segments {
+        after: Height,
+        height: Height,
+        shards: List<Shard, { Shards::COUNT_MAX }>,
+    },
 }
 
 impl Question {
@@ -73,7 +80,7 @@ impl Question {
             Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
             // A revoked peer needs old headers to prove the pieces that it hands over.
             Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
-            Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
+            Keeper(_) | Feed { .. } | Segments { .. } | Share(_) | Archive(_) | Inherited(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }

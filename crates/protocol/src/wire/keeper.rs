@@ -15,6 +15,10 @@ use proofs::{Folder, Hash, Height, Key, Shard, Shards};
 /// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
 pub const WATCH_PATIENCE: Duration = Duration::from_secs(4);
 
+/// Clients spread over the first so many of a shard's keepers, and turn to the others only when those fail them. A
+/// keeper that is asked checks a certificate for each block, which is most of what a peer outside the pool ever does.
+pub const FRONT_KEEPERS: usize = 2;
+
 /// The height to read at. A keeper that is just short of it holds the question until it gets there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum At {
@@ -103,25 +107,49 @@ impl Answer {
     }
 }
 
-/// Some shards' entries at one height, each with that block's run if it had one and the sender has it.
+/// From a peer to a member of a large pool, which feeds no one unasked.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum FeedRequest {
+    /// Asks for one [`super::Message::Backlog`].
+    Backlog { after: Height },
+    /// Asks to be fed, for [`SUBSCRIPTION_LASTS`], each block in which the member holds the sender's `nth` feeding seat.
+    Subscribe { nth: u8 },
+}
+
+pub const SUBSCRIPTION_LASTS: Duration = Duration::from_secs(12);
+
+/// Some shards' entries and runs. None is believed until a certified header proves it.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Feed {
+    /// All at one height, each with that block's run if it had one and the sender has it.
+    pub(crate) entries: List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }>,
+    /// Runs up to that height.
+    pub(crate) segments: List<Segment, { Shards::COUNT_MAX }>,
+}
+
+/// Consecutive runs of one shard, which lead from the link `before` to the head of the entry in `proof`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Feed(pub(crate) List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }>);
+pub(crate) struct Segment {
+    pub before: Link,
+    pub runs: List<Run, 255>,
+    pub proof: EntryProof,
+}
 
 impl Feed {
     /// `runs` may be empty: a keeper can tell from an entry what it lacks, and gets that from its fellows.
     pub fn new(table: &Table, runs: &Runs, shards: &[Shard]) -> Self {
-        let shards = BTreeSet::from_iter(shards);
-        Self(List::first_of(
-            shards.into_iter().filter_map(|shard| Some((table.prove(*shard)?, runs.get(shard).cloned()))),
-        ))
+        let entry = |shard: &Shard| Some((table.prove(*shard)?, runs.get(shard).cloned()));
+        let entries = List::first_of(BTreeSet::from_iter(shards).into_iter().filter_map(entry));
+        Self { entries, segments: List::default() }
     }
 
     /// About how much memory it takes, with its runs' tries.
     pub(crate) fn bytes(&self) -> usize {
         const ENTRY_BYTES: usize = 1 << 10;
         const INDEXED_ROW_BYTES: usize = 256;
-        let runs = self.0.iter().flat_map(|(_, run)| run);
-        self.0.len() * ENTRY_BYTES
-            + runs.map(|run| run.bytes() + run.count() * INDEXED_ROW_BYTES).sum::<usize>()
+        let bytes = |run: &Run| run.bytes() + run.count() * INDEXED_ROW_BYTES;
+        let newest = self.entries.iter().flat_map(|(_, run)| run).map(bytes);
+        let older = self.segments.iter().flat_map(|each| &each.runs).map(|run| ENTRY_BYTES + bytes(run));
+        (self.entries.len() + self.segments.len()) * ENTRY_BYTES + newest.chain(older).sum::<usize>()
     }
 }

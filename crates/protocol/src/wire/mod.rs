@@ -14,7 +14,7 @@ use proofs::codec::{self, List, Malformed, within};
 use proofs::outcome::OutcomeProof;
 use proofs::pass::Pass;
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
-use proofs::{Height, SealedHeader, Shard, Shards};
+use proofs::{BareHeader, Height, SealedHeader, Shard, Shards};
 
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
 pub(crate) use self::mempool::PARTS_MAX;
@@ -67,6 +67,14 @@ pub enum Message {
     Parcel(archive::Parcel),
     /// From a client, before its first question on a link that needs enrolment.
     Pass(Pass),
+    WantFeed(keeper::FeedRequest),
+    /// From a member, on request: the headers after the asker's, of which only the last has votes that the sender
+    /// vouches for. `feed` is as of that one, with the runs of the blocks that the sender decided.
+    Backlog {
+        headers: List<BareHeader, ANSWERED_HEADERS_MAX>,
+        feed: keeper::Feed,
+        changed: Height,
+    },
 }
 
 impl Message {
@@ -99,6 +107,9 @@ impl Message {
                 message,
                 Fold(_) | Witness { .. } | Part(_) | Shred { .. } | Step(_) | Snapshot(_) | Rows(_)
             ),
+            Self::Backlog { feed, .. } | Self::Answer { answer: Answer::Feed { feed, .. }, .. } => {
+                !feed.segments.is_empty()
+            }
             Self::Parcel(_) | Self::Ask { question: Question::Handover(_), .. } => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {

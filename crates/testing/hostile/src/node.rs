@@ -18,6 +18,7 @@ use protocol::node::{Config, Input};
 use protocol::runtime::{Now, Tick, ms};
 use protocol::storage::archive::Volume;
 use protocol::wire::archive::Parcel;
+use protocol::wire::keeper::FeedRequest;
 use protocol::wire::{
     Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Submission, Taken, TurnedBack, archive,
 };
@@ -285,6 +286,7 @@ pub fn samples() -> Vec<Message> {
         Question::Handover(archive::Handover::Wants(volume)),
         Question::Handover(archive::Handover::Keep(volume, remnant.into())),
         Question::Outcome { id, after: Height(0) },
+        Question::Segments { after: Height(0), height: Height(2), shards: List::first_of([log.shard(KEY)]) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];
     let certificate = Box::new(log.certify_fold(log.fold(KEY, TIP).check().unwrap()));
@@ -329,6 +331,13 @@ pub fn samples() -> Vec<Message> {
         Message::Restore(Shard(0), Default::default()),
         Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
+        Message::WantFeed(FeedRequest::Backlog { after: Height(1) }),
+        Message::WantFeed(FeedRequest::Subscribe { nth: 0 }),
+        Message::Backlog {
+            headers: List::first_of([1, 2].map(|height| log.sealed(height).bare())),
+            feed: HISTORY.feed(2),
+            changed: Height(1),
+        },
     ];
     let questions = questions.into_iter().chain(keeper::questions().into_iter().map(Question::Keeper));
     let answers = answers()

@@ -86,6 +86,8 @@ pub struct Holding {
     /// The root that the rows being loaded must have.
     loading: Option<Hash>,
     flushes: u64,
+    /// Whether it has caught up, and since then has lacked no run that seats have dropped.
+    has_served: bool,
     /// Runs that were read back from the disk stay until this height, so no one can have that done often.
     recalled_until: Height,
 }
@@ -108,6 +110,7 @@ impl Holding {
             loading: None,
             // The shards take turns.
             flushes: Hash::of("flushes", &spell.shard).number() % FLUSHES_FOR_ROWS,
+            has_served: false,
             recalled_until: Height(0),
         }
     }
@@ -144,18 +147,23 @@ impl Holding {
     /// Only a run that a member `has_fed` is kept unchecked, if the link before it has not come.
     pub fn fed(&mut self, proof: EntryProof, run: Option<Run>, has_fed: bool) {
         let height = proof.height;
-        self.entries.insert(height, proof);
+        if self.entries.insert(height, proof).is_none() && height < self.chain.through() {
+            self.waiting.look_again();
+        }
         self.link(height, run, has_fed);
-        let next = self.unlinked.remove(&height.next());
-        self.link(height.next(), next, false);
+        if let Some(later) = self.unlinked.range(height.next()..).next().map(|(later, _)| *later) {
+            let run = self.unlinked.remove(&later);
+            self.link(later, run, true);
+        }
     }
 
     fn link(&mut self, height: Height, run: Option<Run>, may_wait: bool) -> Option<()> {
         let (run, head) = (run?, self.entries.get(&height)?.entry.head);
-        let previous = self.entries.get(&height.previous()).map(|previous| previous.entry.head);
-        let is_taken =
-            self.chain.offer(previous.unwrap_or(self.chain.head()), std::slice::from_ref(&run), head);
-        if !is_taken && previous.is_none() && may_wait {
+        // The newest link that we know of is the one before the run, unless we have missed a run since.
+        let earlier = self.entries.range(..height).next_back().map(|(_, earlier)| earlier.entry.head);
+        let before = earlier.into_iter().chain([self.chain.head()]).max_by_key(|link| link.height)?;
+        let is_taken = self.chain.offer(before, std::slice::from_ref(&run), head);
+        if !is_taken && may_wait && !self.entries.contains_key(&height.previous()) {
             self.unlinked.entry(height).or_insert(run);
         }
         Some(())
@@ -214,6 +222,9 @@ impl Holding {
             tracing::warn!(shard = %self.spell.shard, "this machine is not keeping up with a shard's writes");
             self.close(false, Duration::ZERO, context);
         }
+        self.has_served = matches!(self.stage, Stage::Serving(_))
+            && (self.has_served && self.chain.through() >= context.oldest_fed()
+                || self.served(context.tip()).is_some());
         self.answer_waiting(context);
     }
 

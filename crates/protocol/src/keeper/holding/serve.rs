@@ -46,6 +46,11 @@ impl Waiting {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
+
+    /// An entry has come for a height below the one served, which a question may be waiting for.
+    pub fn look_again(&mut self) {
+        self.served = None;
+    }
 }
 
 enum Unanswered {
@@ -84,12 +89,16 @@ impl Holding {
         recent.find(|(_, entry)| self.snapshot(entry).is_some()).map(|(height, _)| *height)
     }
 
-    /// Whether it has just taken in many blocks at once, a cut and its fold among them, and lacks only the new tree.
+    /// Whether it is taking in many blocks at once, and lacks only the tree of a fold among them, or runs that a large
+    /// pool's seats are about to send.
     pub fn is_about_to_serve(&self, context: &Context) -> bool {
-        let tip = context.tip();
-        context.recent.get(tip.previous()).is_some_and(|header| header.unchecked().is_some())
-            && matches!(&self.stage, Stage::Serving(versions) if versions.folding.is_some())
-            && self.chain.through() >= tip
+        let Stage::Serving(versions) = &self.stage else { return false };
+        let (tip, may_have_rested) = (context.tip(), context.pool.is_large() && self.has_served);
+        if self.chain.through() < tip {
+            return may_have_rested;
+        }
+        let has_leapt = context.recent.get(tip.previous()).is_some_and(|header| header.unchecked().is_some());
+        (has_leapt || may_have_rested) && versions.folding.is_some()
     }
 
     pub fn asked(&mut self, request: Request, context: &mut Context) {
@@ -170,7 +179,9 @@ impl Holding {
             At::AtLeast(least) => served.max(least),
             At::Exactly(height) => height,
         };
-        let lacking = if height > served { Unanswered::NotYet } else { Unanswered::NotHeld };
+        let may_come =
+            height > served || !self.entries.contains_key(&height) && context.may_fetch_entry(height);
+        let lacking = if may_come { Unanswered::NotYet } else { Unanswered::NotHeld };
         self.entries.get(&height).and_then(|entry| self.snapshot(entry)).ok_or(lacking)
     }
 

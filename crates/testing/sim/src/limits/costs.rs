@@ -63,6 +63,12 @@ impl Costs {
             Message::Seat(Step(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
             Message::Seat(_) => ("deltas", 1.0, 0, 10.0),
             Message::Feed { .. } => ("feeds", 1.0, 0, 100.0),
+            // Each block in a backlog is priced as a feed is, and the newest one's certificate is checked.
+            Message::Backlog { headers, .. } => ("feeds", 1.0, 0, PAIRING_US + 100.0 * headers.len() as f64),
+            Message::WantFeed(_) | Message::Ask { question: Question::Segments { .. }, .. } => {
+                ("feeds", 1.0, 0, 100.0)
+            }
+            Message::Answer { answer: Answer::Feed { .. }, .. } => ("feeds", 1.0, 0, 40.0),
             Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
                 ("reads", self.scale, bytes, 40.0)
             }

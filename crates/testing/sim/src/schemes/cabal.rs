@@ -36,6 +36,7 @@ impl Cabal {
             (Scheme::StarveKeepers, Message::Ask { question, .. }) => matches!(
                 question,
                 Question::Feed { .. }
+                    | Question::Segments { .. }
                     | Question::Keeper(keeper::Question::Runs { .. } | keeper::Question::Chunk { .. })
             ),
             (Scheme::StarveKeepers, Message::Seat(SeatMessage::Fold(_))) => true,
@@ -61,7 +62,7 @@ impl Cabal {
     /// Whether a liar with these `schemes` keeps back what its node would send.
     pub fn withholds(&self, schemes: &[Scheme], to: &[PeerKey], message: &Message) -> bool {
         schemes.contains(&Scheme::StarveKeepers)
-            && matches!(message, Message::Feed { .. })
+            && matches!(message, Message::Feed { .. } | Message::Backlog { .. })
             && !to.iter().any(|key| self.keys.contains(key))
     }
 }
