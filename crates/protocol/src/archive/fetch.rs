@@ -448,10 +448,13 @@ fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog>
     (is_checked || has_true_votes(stored, &catalog)).then_some(catalog)
 }
 
-/// Only the members of an epoch's own pool are sure to have checked all of its votes.
+/// Only the members of an epoch's own pool are sure to have checked all of its votes, and in a large one only batchers.
 fn origin(cx: &mut Context<impl Host>, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
-    let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
+    let member = pool.and_then(|pool| match pool.is_large() {
+        true => Some(pool.member(*cx.pick(pool.batchers())?).contact.clone()),
+        false => Some(cx.pick(&pool.roster().members)?.contact.clone()),
+    });
     member.unwrap_or_else(|| cx.some_member())
 }
 

@@ -60,6 +60,11 @@ impl Schedule {
         self.leaders[0]
     }
 
+    /// Whether we lead the present round, or one that may already have parts on their way to us.
+    pub fn has_us_leading(&self) -> bool {
+        self.leaders.contains(&self.me)
+    }
+
     /// Who leads `round`, unless that round is over or too far ahead.
     pub fn leader_of(&self, round: Round) -> Option<MemberId> {
         self.leaders.get(round.0.checked_sub(self.round().0)? as usize).copied()

@@ -73,6 +73,10 @@ pub struct Carrier {
 }
 
 impl Carrier {
+    pub fn is_idle(&self) -> bool {
+        self.carried.is_empty()
+    }
+
     pub fn has(&self, shard: Shard) -> bool {
         self.carried.contains_key(&shard)
     }

@@ -85,6 +85,11 @@ impl FoldChecker {
         }
     }
 
+    /// Whether a fold waits for a cut that our tip does not have.
+    pub fn awaits_cut(&self, tip: &State) -> bool {
+        self.waiting.values().any(|each| !is_pending(tip, &each.fold))
+    }
+
     /// Starts the next check, and returns the folds that need none because their result is known.
     ///
     /// The witness of such a fold may be false all the same, so it must not be sent on. A carrier's is always checked.

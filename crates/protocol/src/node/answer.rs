@@ -37,15 +37,15 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
     };
     let reply = match question {
         Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
-        Question::Feed { .. } if seat.feeder.registry(seat.state()).find(&asker.key).is_none() => {
+        Question::Feed { .. } if seat.feeder().registry(seat.state()).find(&asker.key).is_none() => {
             Some(Err(Cannot::NotHeld))
         }
         // An answer would go to the asker's keeper, which can do nothing with it until its node has the header.
         Question::Feed { height, .. } if height > asker.known => {
-            seat.feeder.feed_again(cx, &asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
+            seat.feeder().feed_again(cx, &asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
         }
         Question::Segments { after, height, shards } => {
-            let feed = seat.feeder.blocks(&asker.key, (after, height), &shards, height >= asker.known);
+            let feed = seat.feeder().blocks(&asker.key, (after, height), &shards, height >= asker.known);
             Some(feed.map(|feed| (None, Answer::Feed { height, feed })).ok_or(Cannot::NotHeld))
         }
         question => from_memory(cx, seat, asker.known, &question).or_else(|| {
@@ -90,10 +90,10 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         Question::Tip => return header(tip),
         Question::Header(height) => return header(height),
         Question::Headers { from } => {
-            sealed(from)?;
-            Answer::Headers(List::first_of(
-                from.through(tip).map_while(|height| Some(sealed(height)?.sealed().clone())),
-            ))
+            // If some have unchecked votes, a job checks those, so that the answer is not cut short at the first.
+            let heights = from.through(tip).take(crate::wire::ANSWERED_HEADERS_MAX);
+            let headers = heights.map(|height| Some(sealed(height)?.sealed().clone()));
+            Answer::Headers(List::first_of(headers.collect::<Option<Vec<_>>>()?))
         }
         Question::Consistency { old, new } => {
             Answer::Consistency(ConsistencyProof::prove(old.next().0, new.next().0, |subtree| {
@@ -105,7 +105,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         Question::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
             let entries = || state.map(|state| Feed::new(&state.table, &Runs::new(), shards));
-            let Some(feed) = seat.feeder.block(height, shards).or_else(entries) else {
+            let Some(feed) = seat.feeder().block(height, shards).or_else(entries) else {
                 return Some(Err(Cannot::NotHeld));
             };
             Answer::Feed { height, feed }

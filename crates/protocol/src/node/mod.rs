@@ -333,6 +333,9 @@ impl Roles {
     }
 
     fn hear(&mut self, cx: &mut Context, from: PeerKey, message: Message) {
+        if message.may_need_blocks_after(cx.chain.tip().height) && self.seat.check_deferred(cx) {
+            self.advance(cx);
+        }
         match message {
             Message::Seat(message) => self.seat.hear(cx, from, message),
             Message::Submit { known, transactions } => {
@@ -350,7 +353,7 @@ impl Roles {
                 let fed = Fed { from, header: *header, feed: Some(feed), changed };
                 self.unopened.hear(cx, &mut self.place, fed, is_urgent)
             }
-            Message::WantFeed(request) => _ = self.seat.feeder.hear(cx, from, request),
+            Message::WantFeed(request) => self.seat.hear_feed_request(cx, from, request),
             Message::Backlog { headers, feed, changed } => {
                 self.subscription.hear_backlog(
                     cx,
@@ -420,6 +423,7 @@ impl Roles {
     fn advance(&mut self, cx: &mut Context) {
         self.unopened.advance(cx, &mut self.place);
         self.joiner.advance(cx);
+        self.seat.review_deferred(cx, self.subscription.is_resting(cx.now.tick));
         self.seat.seal(cx);
         let fresh = cx.chain.take_fresh();
         fresh.iter().for_each(|header| self.seat.compare(cx, header));

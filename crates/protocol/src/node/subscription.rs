@@ -76,6 +76,10 @@ impl Subscription {
         self.wanted_until = now + WANTED_FOR;
     }
 
+    pub fn is_resting(&self, now: Tick) -> bool {
+        self.is_resting && now >= self.wanted_until
+    }
+
     /// The keeper waits for the newest block.
     pub fn open(&mut self, cx: &Context, place: &Place) {
         self.want(cx.now.tick);

@@ -23,6 +23,8 @@ const ASK_AGAIN: Duration = ms(400);
 const ASK_AGAIN_MAX: Duration = ms(4000);
 /// Over this many blocks at most, everyone outside the pool fetches the next one.
 const FETCHING_BLOCKS_MAX: u64 = 32;
+/// One poll in this many also goes to a batcher, and to the same one as many times running, to spare handshakes.
+const POLLS_FOR_A_BATCHER: usize = 3;
 const ASKED_MAX: usize = 8;
 /// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
 const STRANGER_GAP: Duration = ms(100);
@@ -416,6 +418,12 @@ impl Chain {
             if self.polls == 0 || self.is_time_for_pool(self.tip().height) || quiet >= QUIET_MAX {
                 self.polls += 1;
                 self.ask(now, self.some_member(self.polls).key, out);
+                // Any other member of a large pool may hold false votes for the next header, which it has not checked.
+                let pool = self.latest_pool();
+                if pool.is_large() && self.polls.is_multiple_of(POLLS_FOR_A_BATCHER) {
+                    let turn = self.own_place() + self.polls / POLLS_FOR_A_BATCHER.pow(2);
+                    self.catch_up(now, pool.key(pool.batchers()[turn % pool.batchers().len()]), out);
+                }
                 let turn = self.own_place() + self.polls;
                 let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);
                 contact.into_iter().for_each(|contact| self.catch_up(now, self.contacts[contact], out));

@@ -196,6 +196,16 @@ impl Blocks {
         self.open.get(&id).map(|block| &block.step).or_else(|| self.recovered.get(&id)).or_else(certified)
     }
 
+    /// Whether we hold block `id`, or have been offered a step for it.
+    pub fn has_step(&self, id: BlockId) -> bool {
+        self.open.contains_key(&id) || self.best_step(id).is_some()
+    }
+
+    /// Whether a step has turned out to be false since the tip last moved.
+    pub fn was_misled(&self) -> bool {
+        !self.failed.is_empty()
+    }
+
     /// The steps that we hold after height `after` and up to `to`, oldest first.
     pub fn path(&self, after: Height, to: BlockId) -> Vec<Arc<Step>> {
         let back = std::iter::successors(self.step(to), |step| self.step(step.leaf.parent()));

@@ -1,8 +1,8 @@
 //! What follows when a round is certified: its headers are sealed.
 
-use proofs::CertifiedHeader;
 use proofs::certificate::Motion;
 use proofs::log::{ConsistencyProof, Subtree};
+use proofs::{CertifiedHeader, SealedHeader};
 
 use super::duty::Duty;
 use super::{Held, Host};
@@ -19,11 +19,19 @@ pub fn seal(cx: &mut Context<impl Host>, held: &Held, duty: &Duty) -> Option<()>
         .certificates(epoch, round)
         .find(|each| each.statement.motion == Motion::Certify(last))?;
     let path = held.blocks.path(cx.chain.tip().height, last);
+    // These join the chain only together with a later header, since the tip's votes are shown to anyone.
+    let mut unchecked = Vec::new();
     for step in &path {
         let id = step.leaf.id();
         let header = match certificate(Motion::Certify(id)) {
             Some(own) => CertifiedHeader::seal(step.leaf.clone(), *own, None),
             None => {
+                if let Some(votes) = duty.deferred.votes_for(id, |from| duty.forgers.contains(from)) {
+                    // The path leads from parent to child, and ends at a block that is certified.
+                    let claim = SealedHeader { leaf: step.leaf.clone(), votes, descendant: None };
+                    unchecked.push(claim.vouched(id).ok()?);
+                    continue;
+                }
                 let find = |subtree: Subtree| path.iter().find_map(|step| step.leaf.subtree(subtree));
                 let extends = ConsistencyProof::prove(id.log().0, last.log().0, find)?;
                 CertifiedHeader::seal(
@@ -33,7 +41,9 @@ pub fn seal(cx: &mut Context<impl Host>, held: &Held, duty: &Duty) -> Option<()>
                 )
             }
         };
-        cx.chain.extend(cx.now.tick, header.ok()?, cx.out);
+        for header in unchecked.drain(..).chain([header.ok()?]) {
+            cx.chain.extend(cx.now.tick, header, cx.out);
+        }
     }
     Some(())
 }

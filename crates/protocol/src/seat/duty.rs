@@ -13,6 +13,7 @@ use proofs::{BlockId, PeerKey, Round};
 
 use super::blocks::send_step;
 use super::collector::{Collector, Counted};
+use super::deferred::{self, Deferred};
 use super::proposal::{Decided, Proposed, Stage};
 use super::route::{self, COLLECTORS};
 use super::{Held, Host};
@@ -40,6 +41,7 @@ pub struct Duty {
     pub collector: Collector,
     pub builder: Builder,
     pub payloads: Payloads,
+    pub deferred: Deferred,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
     /// Our votes that are on disk, and so may be sent.
@@ -47,7 +49,7 @@ pub struct Duty {
     /// The last round that we voted to skip.
     gave_up: Round,
     /// Members that have sent a forged certificate.
-    forgers: BTreeSet<MemberId>,
+    pub forgers: BTreeSet<MemberId>,
 }
 
 /// What we have done in the present round.
@@ -89,6 +91,7 @@ impl Duty {
             proposals: BTreeMap::new(),
             builder: Builder::default(),
             payloads: Payloads::default(),
+            deferred: Deferred::default(),
             sent: Vec::new(),
             gave_up: Round(0),
             forgers: BTreeSet::new(),
@@ -213,12 +216,63 @@ impl Duty {
             let would_seal = motion.block().is_some_and(|block| block.height > cx.chain.tip().height)
                 && !held.journal.holds(&aggregate.statement);
             if (self.agreement.lacks(round, motion) || would_seal) && !self.forgers.contains(&from) {
-                match aggregate.verify(&self.pool) {
-                    Ok(certificate) => self.learn(cx, held, certificate),
-                    Err(_) => _ = self.forgers.insert(from),
+                if self.may_defer(cx, held, from, aggregate.statement) {
+                    self.deferred.hold(from, *aggregate);
+                } else {
+                    self.check(cx, held, from, *aggregate);
                 }
             }
         }
+    }
+
+    fn check(&mut self, cx: &mut Context<impl Host>, held: &mut Held, from: MemberId, aggregate: Aggregate) {
+        match aggregate.verify(&self.pool) {
+            Ok(certificate) => self.learn(cx, held, certificate),
+            Err(_) => _ = self.forgers.insert(from),
+        }
+    }
+
+    /// Whether nothing that we are about to do would rely on a certificate for `statement`.
+    fn may_defer(&self, cx: &Context<impl Host>, held: &Held, from: MemberId, statement: Statement) -> bool {
+        let Statement { epoch, round, motion: Motion::Certify(block) } = statement else { return false };
+        let is_routine = self.deferred.is_allowed
+            && epoch == self.pool.epoch()
+            && round.0.abs_diff(self.agreement.certified().0.0) <= deferred::ROUNDS_MAX
+            && cx.federation().settings.closing(epoch).since(block.height) >= deferred::CLOSING_BLOCKS;
+        if !is_routine {
+            return false;
+        }
+        let committee = self.pool.committee(round);
+        let is_deciding = |proposed: &Proposed| matches!(proposed.stage, Stage::Checking | Stage::Deciding);
+        let has_seat = |round| self.pool.committee(round).has(self.me);
+        // A delta that is missing is asked for only once its block is known to be notarized.
+        (held.blocks.has_step(block) || self.proposals.get(&round).is_some_and(is_deciding))
+            // Or one liar could have the whole pool shelve false votes, and never be found out.
+            && committee.collectors(COLLECTORS).into_iter().chain([self.schedule.leader()]).any(|id| id == from)
+            && !held.feeder.has_subscribers(committee.seats_of(self.me))
+            && (round < self.agreement.round() || !self.agreement.round().through(round.next()).any(has_seat))
+    }
+
+    /// Checks the newest deferred certificate that is true. Returns whether there was one.
+    pub fn check_deferred(&mut self, cx: &mut Context<impl Host>, held: &mut Held) -> bool {
+        let before = self.agreement.certified();
+        while let Some((from, aggregate)) = self.deferred.take_newest(self.agreement.certified().0) {
+            if !self.forgers.contains(&from) {
+                self.check(cx, held, from, aggregate);
+            }
+        }
+        self.agreement.certified() != before
+    }
+
+    /// Whether we lack a certificate that the present round's proposal relies on.
+    fn is_unjustified(&self) -> bool {
+        let round = self.schedule.round();
+        self.proposals.get(&round).is_some_and(|each| !self.agreement.may_extend(round, each.proposal.parent))
+    }
+
+    /// Whether a vote of ours may be waiting for a certificate.
+    pub fn lacks_certificates(&self) -> bool {
+        self.is_unjustified() || self.agreement.parent().is_none()
     }
 
     fn learn(&mut self, cx: &mut Context<impl Host>, held: &mut Held, certificate: Certificate) {
@@ -406,6 +460,8 @@ impl Duty {
         // An idle leader waits on purpose, so then only the time since it proposed says anything.
         let since =
             if timing.is_busy { Some(timing.due) } else { proposed.map(|proposed| proposed.heard_at) };
+        let since =
+            since.filter(|_| self.schedule.is_on_duty() || !self.deferred.has_delayed(self.schedule.round()));
         pacemaker.notarized(since.map(|since| cx.now.tick.since(since)), had_given_up);
     }
 
@@ -525,11 +581,8 @@ impl Duty {
 
     /// A missing certificate is fetched. It never makes a block invalid.
     fn fetch_certificates(&mut self, cx: &mut Context<impl Host>) {
-        let round = self.schedule.round();
-        let proposal = self.proposals.get(&round).map(|proposed| &proposed.proposal);
-        let is_unjustified =
-            proposal.is_some_and(|proposal| !self.agreement.may_extend(round, proposal.parent));
-        if (is_unjustified || self.agreement.parent().is_none()) && cx.is_time(self.turn.ask_at) {
+        if self.lacks_certificates() && cx.is_time(self.turn.ask_at) {
+            let is_unjustified = self.is_unjustified();
             self.turn.ask_at = cx.wake_by(cx.now.tick + BLOCK_GAP);
             let anyone = cx.pick(self.schedule.committee.holders()).map(|id| self.pool.key(*id));
             self.want_certificates(

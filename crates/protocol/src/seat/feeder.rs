@@ -12,6 +12,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::registry::{Entry, Registry};
 use proofs::run::{Link, Run};
+use proofs::seats::Seats;
 use proofs::table::Table;
 use proofs::{CertifiedHeader, Height, PeerKey, Shard};
 
@@ -83,6 +84,10 @@ impl Feeder {
     pub fn registry<'a>(&'a self, state: &'a State) -> &'a Registry {
         let is_newer = self.sources.last_key_value().is_some_and(|(last, _)| *last > state.id.height);
         self.registry.as_ref().filter(|_| is_newer).unwrap_or(&state.registry)
+    }
+
+    pub fn has_subscribers(&self, seats: Seats) -> bool {
+        self.subscribers.keys().any(|seat| seats.contains(*seat))
     }
 
     /// Passes a block that we decided to our own keeper, and to the peers that our seats feed.

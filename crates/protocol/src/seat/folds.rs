@@ -113,6 +113,11 @@ impl Folds {
         self.carrier.advance(cx, schedule, pacemaker, tip);
     }
 
+    /// Whether a fold is waiting for the next certified block.
+    pub fn need_tip(&self, tip: &State) -> bool {
+        !self.carrier.is_idle() || self.checker.awaits_cut(tip)
+    }
+
     /// A carrier that is in the new pool too goes on with its folds.
     pub fn enter_epoch(&mut self, is_member: bool) {
         self.checker.enter_epoch(is_member);

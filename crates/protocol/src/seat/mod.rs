@@ -7,6 +7,7 @@
 mod blocks;
 mod certified;
 mod collector;
+mod deferred;
 mod duty;
 mod feeder;
 mod folds;
@@ -25,7 +26,7 @@ use std::time::Duration;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::{HANDOVER_BLOCKS, Pool};
-use proofs::transaction::TransactionId;
+use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use status::SeatStatus;
 pub use work::Work;
@@ -43,6 +44,7 @@ use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Batcher, Cap, CheckedParts, Client, RecentOutcomes};
 use crate::runtime::{Context, RoleHost, SyncId, Tick, ms};
 use crate::storage::{Doubt, Record};
+use crate::wire::keeper::FeedRequest;
 use crate::wire::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 
 /// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
@@ -90,6 +92,7 @@ done!(Verified(Vec<Arrival>), Parts(CheckedParts), Sealed(Sealed), Rebuilt(Rebui
 struct Held {
     blocks: Blocks,
     cap: Cap,
+    feeder: Feeder,
     journal: Journal,
     outcomes: RecentOutcomes,
     pacemaker: Pacemaker,
@@ -99,7 +102,6 @@ struct Held {
 pub(crate) struct Seat {
     held: Held,
     batcher: Batcher,
-    pub feeder: Feeder,
     folds: Folds,
     standing: Standing,
     heartbeat: Heartbeat,
@@ -127,11 +129,10 @@ impl Seat {
         let mut blocks = Blocks::new(genesis.clone());
         records.iter().for_each(|record| blocks.recover(record));
         let journal = Journal::recover(records, tip);
-        let (cap, outcomes, pacemaker) = Default::default();
+        let (cap, feeder, outcomes, pacemaker) = Default::default();
         Self {
-            held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
+            held: Held { blocks, cap, feeder, journal, outcomes, pacemaker, voting_since: Tick::default() },
             batcher: Batcher::default(),
-            feeder: Feeder::default(),
             folds: Folds::default(),
             standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
@@ -190,6 +191,13 @@ impl Seat {
         else {
             return;
         };
+        // Any message but a certificate is judged by the round that we are in.
+        if duty.deferred.has_delayed(duty.agreement.round())
+            && !matches!(message, SeatMessage::Certificates(_))
+            && duty.check_deferred(cx, &mut self.held)
+        {
+            duty.follow_rounds(cx, &mut self.held);
+        }
         if matches!(message, SeatMessage::Recall { .. } | SeatMessage::Recalled { .. }) {
             self.recalling.insert(key);
         }
@@ -280,6 +288,14 @@ impl Seat {
         self.held.outcomes.search(cx, asker, ask, id, after)
     }
 
+    pub fn feeder(&self) -> &Feeder {
+        &self.held.feeder
+    }
+
+    pub fn hear_feed_request(&mut self, cx: &mut Context<impl Host>, from: PeerKey, request: FeedRequest) {
+        self.held.feeder.hear(cx, from, request);
+    }
+
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
     pub fn state(&self) -> &State {
         &self.held.blocks.tip
@@ -346,6 +362,31 @@ impl Seat {
         }
     }
 
+    /// Checks any deferred certificate, because someone wants the newest block. Returns whether that has changed.
+    pub fn check_deferred(&mut self, cx: &mut Context<impl Host>) -> bool {
+        self.duty.as_mut().is_some_and(|duty| duty.check_deferred(cx, &mut self.held))
+    }
+
+    /// Decides whether certificates may be deferred, and checks those that may wait no longer. `is_resting` says that
+    /// the pool is large, and that no reader is waiting for this peer's keeper.
+    pub fn review_deferred(&mut self, cx: &mut Context<impl Host>, is_resting: bool) {
+        let Some(duty) = &mut self.duty else { return };
+        let (tip, state) = (cx.chain.tip(), &self.held.blocks.tip);
+        // The next pool's batchers may have to show any header of this epoch's last window.
+        let is_ending = cx.federation().settings.closing(self.epoch).since(tip.height) <= 2 * WINDOW_BLOCKS;
+        duty.deferred.is_allowed = is_resting
+            && duty.agreement.is_voting()
+            && state.id == duty.agreement.certified().1
+            && !(duty.pool.is_batcher(duty.me) || is_ending && cx.chain.is_batcher(&cx.me.key))
+            && !(duty.schedule.has_us_leading() || duty.lacks_certificates() || self.folds.need_tip(state));
+        duty.deferred.forget(tip.height, duty.agreement.certified().0);
+        if duty.deferred.has_delayed(duty.agreement.certified().0.next())
+            && (!duty.deferred.is_allowed || cx.is_time(cx.chain.moved_at + deferred::TIME_MAX))
+        {
+            duty.check_deferred(cx, &mut self.held);
+        }
+    }
+
     /// Extends the chain by what our own certificates prove, or else asks for the headers.
     pub fn seal(&mut self, cx: &mut Context<impl Host>) {
         let Some(duty) = &mut self.duty else { return };
@@ -358,7 +399,10 @@ impl Seat {
         } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + SEAL_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + SEAL_GRACE);
-            let anyone = cx.pick(duty.schedule.committee.holders()).map(|id| duty.pool.key(*id));
+            // In a large pool, only batchers have checked every header's votes.
+            let sources =
+                if duty.pool.is_large() { duty.pool.batchers() } else { duty.schedule.committee.holders() };
+            let anyone = cx.pick(sources).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
     }
@@ -426,10 +470,10 @@ impl Seat {
         let has_jumped = held.blocks.jump(cx);
         while let Some(block) = held.blocks.promote(cx) {
             held.outcomes.push(&block);
-            self.feeder.push(cx, &block);
+            held.feeder.push(cx, &block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
                 self.batcher.certified(cx, &header, &block);
-                self.feeder.feed(cx, &header);
+                held.feeder.feed(cx, &header);
             }
         }
         let tip = held.blocks.tip.clone();
@@ -482,7 +526,7 @@ impl Seat {
             self.held.journal.replace(cx.chain.tip(), Vec::new(), cx.out);
         }
         if !should_follow {
-            self.feeder.retire(cx);
+            self.held.feeder.retire(cx);
         }
         self.is_following = should_follow;
     }
@@ -514,7 +558,12 @@ impl Seat {
     fn seek_state(&mut self, cx: &mut Context<impl Host>) {
         let duty = self.duty.as_ref();
         let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
-        let haste = match duty.is_some_and(Duty::is_state_awaited) {
+        // A member that defers certificates tries a step late, so the step's grace is spent by the time that it fails.
+        let is_late = |duty: &Duty| {
+            self.held.blocks.was_misled()
+                && duty.deferred.has_delayed(self.held.blocks.tip.header().round.next())
+        };
+        let haste = match duty.is_some_and(|duty| duty.is_state_awaited() || is_late(duty)) {
             true => Haste::awaited(&self.held.pacemaker),
             false => Haste::NONE,
         };

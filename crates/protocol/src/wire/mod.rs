@@ -83,6 +83,23 @@ impl Message {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
     }
 
+    /// Whether a member whose certified height is `tip` should catch up before it handles this.
+    pub(crate) fn may_need_blocks_after(&self, tip: Height) -> bool {
+        use Question::*;
+        match self {
+            Self::Receipts { advance, .. } => advance.header.leaf.header.height > tip,
+            Self::Ask { question, known, .. } => match question {
+                Feed { height, .. } | Segments { height, .. } | Consistency { new: height, .. } => {
+                    *height > tip
+                }
+                Header(height) => *height.max(known) > tip,
+                Tip | Next | Headers { .. } | Roster(_) | Registry(_) | Outcome { .. } => true,
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
     /// What a message may take in memory, besides twice its length. A part of the sparsest registry takes less.
     const ROOM_BYTES: usize = 64 << 20;
 

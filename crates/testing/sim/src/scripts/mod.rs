@@ -5,6 +5,7 @@ mod couriers;
 mod deeds;
 mod false_folds;
 mod hogs;
+mod large_pools;
 mod markers;
 mod oddities;
 mod outages;

@@ -1,0 +1,252 @@
+//! A pool of over 64 members, in which most keepers rest and most members defer certificates.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use futures::future::{Either, select};
+use proofs::certificate::Motion;
+use proofs::codec::List;
+use proofs::{PeerKey, Shard};
+use protocol::liar::Habits;
+use protocol::wire::keeper::{self, At, FRONT_KEEPERS};
+use protocol::wire::{Answer, AskId, Question};
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::plan::text;
+use crate::{Scheme, Work};
+
+const LARGE_BROKERS: usize = 6;
+/// By this height, the subscriptions that peers take out when they start have lapsed.
+const RESTED: u64 = 90;
+
+/// Six brokers hold 120 seats, and 160 share the rest. About 120 of those are in each pool, and 80 of them on duty.
+fn large(epoch_blocks: u64) -> Plan {
+    let mut plan = calm(LARGE_BROKERS + 160);
+    plan.stakes[..LARGE_BROKERS].fill(40_000);
+    (plan.settings.crew, plan.settings.shards) = (2, Shards::new(8).unwrap());
+    (plan.settings.epoch_blocks, plan.settings.fold_period) = (epoch_blocks, 32);
+    plan
+}
+
+fn slot(number: u64) -> Key {
+    text(format!("dock/{}/1", number % 40))
+}
+
+/// Follows `script` while a broker writes ten keys a second.
+async fn under_load(sim: &Sim, script: impl Future<Output = ()>) {
+    let (office, mut writes) = (Rc::new(Office::open(sim, 0, Rc::default(), PATIENCE)), JoinSet::new());
+    let load = async {
+        for number in 0.. {
+            let office = office.clone();
+            writes.spawn_local(async move {
+                office.broker.request().put(&[(slot(number), Some(office.fresh_value()))]).await.unwrap();
+            });
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    assert!(matches!(select(Box::pin(script), Box::pin(load)).await, Either::Left(_)));
+}
+
+/// What a tap has seen.
+#[derive(Default)]
+struct Seen {
+    /// Who was fed a block, and how many questions turned to fellows or to a block's pieces.
+    fed: BTreeSet<PeerKey>,
+    fallbacks: usize,
+    answers: BTreeMap<AskId, Message>,
+}
+
+fn watch(sim: &Sim, drops: impl Fn(Place, &Message) -> bool + 'static) -> Rc<RefCell<Seen>> {
+    let all = Rc::new(RefCell::new(Seen::default()));
+    let seen = all.clone();
+    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let seen = &mut *seen.borrow_mut();
+        match message {
+            _ if drops(from, message) => return Some(Vec::new()),
+            Message::Feed { .. } => seen.fed.extend(to),
+            Message::Ask {
+                question: Question::Share(_) | Question::Keeper(keeper::Question::Runs { .. }),
+                ..
+            } => seen.fallbacks += 1,
+            Message::Answer { id, .. } if (1 << 50..1 << 51).contains(&id.0) => {
+                seen.answers.insert(*id, message.clone());
+                return Some(Vec::new());
+            }
+            _ => {}
+        }
+        None
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+    all
+}
+
+/// Each shard's keepers, in the order in which clients ask them.
+fn keepers(sim: &Sim) -> Vec<(Shard, Vec<PeerKey>)> {
+    let registry = sim.with(|world| world.hosts[0].status().unwrap().0.registry.unwrap());
+    let of = |shard| (shard, registry.keepers(shard).map(|keeper| keeper.key).collect());
+    sim.plan.settings.shards.all().map(of).collect()
+}
+
+/// Asks each of these keepers for a key of its shard, and expects every one to prove an answer within `limit_ms`.
+async fn expect_proofs(sim: &Sim, seen: &RefCell<Seen>, asked: &[(Shard, PeerKey)], at: At, limit_ms: u64) {
+    let keys_of = |shard| {
+        List::first_of((0..40).map(slot).find(|key| sim.plan.settings.shards.of(&key.folder_hash()) == shard))
+    };
+    let numbered = || (1 << 50..).map(AskId).zip(asked);
+    sim.with(|World { hosts, outside, .. }| {
+        for (id, (shard, to)) in numbered() {
+            let read = keeper::Question::Read { keys: keys_of(*shard), at, known: Default::default() };
+            let ask = Message::Ask { id, known: Height(0), question: Question::Keeper(read) };
+            outside.send((0, hosts[0].key), &[*to], &ask);
+        }
+    });
+    sleep(Duration::from_millis(limit_ms)).await;
+    let (At::AtLeast(height) | At::Exactly(height)) = at;
+    let mut answers = std::mem::take(&mut seen.borrow_mut().answers);
+    let header = Office::open(sim, 1, Rc::default(), PATIENCE).client.header(height).await.unwrap();
+    for (id, (shard, keeper)) in numbered() {
+        match answers.remove(&id) {
+            Some(Message::Answer {
+                answer: Answer::Keeper(keeper::Answer::Read(proof)), advance, ..
+            }) => {
+                let later = advance.map(|it| it.header.leaf.header).filter(|_| matches!(at, At::AtLeast(_)));
+                let header = later.filter(|later| later.height > height).unwrap_or(header.header().clone());
+                assert!(proof.check(header.table, &keys_of(*shard)).unwrap()[0].row().is_some());
+            }
+            other => panic!("{keeper:?} answered {other:?} for shard {shard} at {at:?}"),
+        }
+    }
+}
+
+fn at_places(sim: &Sim, places: std::ops::Range<usize>) -> Vec<(Shard, PeerKey)> {
+    let some = |(shard, all): (_, Vec<_>)| {
+        all.into_iter().take(places.end).skip(places.start).map(move |keeper| (shard, keeper))
+    };
+    keepers(sim).into_iter().flat_map(some).collect()
+}
+
+#[test]
+fn only_front_keepers_are_fed_and_every_keeper_has_every_run_across_an_epochs_edge() {
+    play(large(140), async |sim| {
+        let script = async {
+            reach(sim, RESTED + 30).await;
+            let seen = watch(sim, |_, _| false);
+            while sim.oracle().saved < Height(170) {
+                sleep(Duration::from_millis(30)).await;
+                let idle = sim.with(|world| world.hosts.iter().position(|host| !host.status().unwrap().1));
+                assert_eq!(idle, None, "a resting keeper says that it does not serve");
+            }
+            let front = at_places(sim, 0..FRONT_KEEPERS);
+            assert!(seen.borrow().fed.iter().all(|fed| front.iter().any(|(_, keeper)| keeper == fed)));
+            assert_eq!(seen.borrow().fallbacks, 0);
+            // That is the time for the certificate and then the feed to arrive.
+            let newest = sim.oracle().saved;
+            expect_proofs(sim, &seen, &front, At::Exactly(newest), 80).await;
+            let newest = sim.oracle().saved;
+            expect_proofs(sim, &seen, &at_places(sim, FRONT_KEEPERS..10), At::Exactly(newest), 400).await;
+            let old = sim.oracle().saved.minus(25);
+            expect_proofs(sim, &seen, &at_places(sim, 10..255), At::Exactly(old), 400).await;
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn keepers_get_every_run_though_a_third_of_the_seats_feed_no_one() {
+    play(large(1000), async |sim| {
+        let seen = watch(sim, |from, message| {
+            let is_feed = matches!(
+                message,
+                Message::Feed { .. }
+                    | Message::Backlog { .. }
+                    | Message::Answer { answer: Answer::Feed { .. }, .. }
+            );
+            is_feed && from % 3 == 1
+        });
+        let script = async {
+            reach(sim, RESTED + 60).await;
+            let newest = sim.oracle().saved;
+            let behind =
+                |world: &mut World| world.hosts.iter().map(|it| it.status().unwrap().0.tip.height).min();
+            assert!(newest.since(sim.with(behind).unwrap()) < 32);
+            seconds(7).await;
+            expect_proofs(sim, &seen, &at_places(sim, 0..255), At::AtLeast(newest), 1600).await;
+        };
+        under_load(sim, script).await
+    });
+}
+
+/// The oracle fails the run if a peer's chain takes a block that is not saved.
+#[test]
+fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() {
+    let mut plan = large(1000);
+    plan.peers[1].is_faulty = true;
+    play(plan, async |sim| {
+        let forgery = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let shown = match message {
+                Message::Seat(SeatMessage::Certificates(all)) => all.to_vec(),
+                Message::Seat(SeatMessage::Proposal(proposal)) => proposal.certificates.to_vec(),
+                Message::Feed { header, .. } => vec![header.votes],
+                Message::Backlog { headers, .. } => Vec::from_iter(headers.last().map(|last| last.1)),
+                Message::Answer { answer: Answer::Headers(all), .. } => {
+                    all.iter().map(|it| it.votes).collect()
+                }
+                Message::Answer { advance: Some(advance), .. } | Message::Receipts { advance, .. } => {
+                    vec![advance.header.votes]
+                }
+                _ => return None,
+            };
+            assert!(shown.iter().all(|votes| votes.signature != forgery), "peer {from} showed forged votes");
+            let is_certificate = from == 1 && matches!(message, Message::Seat(SeatMessage::Certificates(_)));
+            let is_certify =
+                |it: &&proofs::certificate::Aggregate| matches!(it.statement.motion, Motion::Certify(_));
+            let mut forged = *shown
+                .first()
+                .filter(is_certify)
+                .filter(|it| is_certificate && it.statement.round.0 > 100)?;
+            forged.signature = forgery;
+            Some(vec![(to.to_vec(), SeatMessage::Certificates(List::first_of([forged])).into())])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let script = async {
+            reach(sim, RESTED).await;
+            let mut tips = BTreeMap::<Place, BTreeSet<Height>>::new();
+            while sim.oracle().saved < Height(RESTED + 40) {
+                sleep(Duration::from_millis(20)).await;
+                sim.with(|world| {
+                    for host in &world.hosts {
+                        let (status, _) = host.status().unwrap();
+                        assert!(status.tip.is_sealed() && status.tip.sealed().votes.signature != forgery);
+                        if status.pool.find(&host.key).is_some_and(|member| !status.pool.is_batcher(member)) {
+                            tips.entry(host.place).or_default().insert(status.tip.height);
+                        }
+                    }
+                });
+            }
+            let checks = tips.values().map(BTreeSet::len).sum::<usize>() / tips.len();
+            assert!(tips.len() > 40 && (10..18).contains(&checks), "{checks} checks in 40 blocks");
+            let question = Question::Headers { from: Height(100) };
+            let ask = Message::Ask { id: AskId(1 << 50), known: Height(0), question };
+            sim.with(|World { hosts, outside, .. }| {
+                outside.send((0, hosts[0].key), &Vec::from_iter(hosts.iter().map(|host| host.key)), &ask)
+            });
+            seconds(1).await;
+        };
+        under_load(sim, script).await
+    });
+}
+
+/// Seeds draw large pools too, but with epochs so short that no one rests for long.
+#[test]
+fn a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults() {
+    let mut plan = Plan { faults: crate::Fault::ALL.into(), blocks: 150, rest_ms: 100, ..large(100) };
+    plan.work.retain(|work| *work != Work::Overload);
+    for peer in plan.peers.iter_mut().skip(LARGE_BROKERS - 1).step_by(8) {
+        (peer.is_faulty, peer.habits, peer.schemes) =
+            (true, Some(Habits::default()), vec![Scheme::StarveKeepers]);
+    }
+    proofs::memo::during(|| crate::run(plan)).unwrap();
+}
