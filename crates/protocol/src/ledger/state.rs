@@ -60,6 +60,13 @@ pub struct Step {
 }
 
 impl Step {
+    /// Whether these are the block's true changes, and none of them enrols or revokes a key.
+    pub(crate) fn keeps_enrolments(&self) -> bool {
+        use proofs::registry::Action::{Join, Order, Resolve};
+        !self.changes.deeds.iter().any(|deed| matches!(*deed.action, Order { .. } | Join(..) | Resolve(..)))
+            && self.changes.digest() == self.leaf.header.delta
+    }
+
     /// Whether it has the block's outcomes.
     pub fn has_outcomes(&self) -> bool {
         self.leaf.header.transactions == 0 || !self.changes.outcomes.all().is_empty()

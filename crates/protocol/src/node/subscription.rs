@@ -169,7 +169,7 @@ impl Subscription {
 
     fn ask_for_backlog(&mut self, cx: &mut Context, pool: &Pool, id: PeerId, is_awaited: bool) {
         let first_at = cx.chain.moved_at + if is_awaited { UNFED_MAX } else { self.wait };
-        let is_waking = self.is_resting && is_awaited;
+        let is_waking = self.is_resting && is_awaited && self.open_by.is_none_or(|at| at > cx.now.tick);
         let (member, source) = if is_waking && self.asked.iter().all(|asked| asked.source.is_some()) {
             // A crew's first member is a batcher, whose tip is never behind on purpose.
             (self.feeders(pool, id)[0], None)

@@ -196,9 +196,9 @@ impl Blocks {
         self.open.get(&id).map(|block| &block.step).or_else(|| self.recovered.get(&id)).or_else(certified)
     }
 
-    /// Whether we hold block `id`, or have been offered a step for it.
-    pub fn has_step(&self, id: BlockId) -> bool {
-        self.open.contains_key(&id) || self.best_step(id).is_some()
+    /// The step of block `id` that we hold, or else one that we have been offered.
+    pub fn any_step(&self, id: BlockId) -> Option<&Arc<Step>> {
+        self.step(id).or_else(|| Some(self.best_step(id)?.1))
     }
 
     /// Whether a step has turned out to be false since the tip last moved.

@@ -243,14 +243,17 @@ impl Duty {
             return false;
         }
         let committee = self.pool.committee(round);
-        let is_deciding = |proposed: &Proposed| matches!(proposed.stage, Stage::Checking | Stage::Deciding);
         let has_seat = |round| self.pool.committee(round).has(self.me);
-        // A delta that is missing is asked for only once its block is known to be notarized.
-        (held.blocks.has_step(block) || self.proposals.get(&round).is_some_and(is_deciding))
-            // Or one liar could have the whole pool shelve false votes, and never be found out.
-            && committee.collectors(COLLECTORS).into_iter().chain([self.schedule.leader()]).any(|id| id == from)
+        let is_met = |block| {
+            block == self.agreement.certified().1 || self.deferred.votes_for(block, |_| false).is_some()
+        };
+        // From anyone else, it is checked. Or one liar could have the whole pool shelve false votes for most blocks.
+        committee.collectors(COLLECTORS).into_iter().chain([self.schedule.leader()]).any(|id| id == from)
             && !held.feeder.has_subscribers(committee.seats_of(self.me))
             && (round < self.agreement.round() || !self.agreement.round().through(round.next()).any(has_seat))
+            // A missing step is asked for only once its block is known to be notarized, and a member must refuse a
+            // revoked key from the next block.
+            && (is_met(block) || held.blocks.any_step(block).is_some_and(|step| is_met(step.leaf.parent()) && step.keeps_enrolments()))
     }
 
     /// Checks the newest deferred certificate that is true. Returns whether there was one.

@@ -21,8 +21,10 @@ pub const FEED_BLOCKS: u64 = 16;
 pub const FETCHED_BLOCKS: u64 = FEED_BLOCKS * 7 / 4;
 /// How often a keeper that needs every block tells its node so.
 pub const REMINDER_GAP: Duration = ms(4000);
-/// No one waits for a resting keeper, and turning to others would cost new links just when seats are slow.
-const RESTING_PATIENCE: Duration = ms(600);
+/// No one waits for a resting keeper, and turning to others would cost new links just when seats are slow. So it gives
+/// the first seat this long, each of the others twice as long as the last, and only then asks its fellows.
+const RESTING_PATIENCE: Duration = ms(700);
+const RESTING_TRIES: usize = 4;
 /// A member's keeper learns of each block, so it must hold back to fetch many at a time.
 const RESTING_GAP: Duration = ms(2300);
 
@@ -105,11 +107,13 @@ impl Context {
 
     /// Whether a seat may yet send the runs of this block, which was missed. One is asked if it is time to.
     pub fn awaits_feed(&mut self, height: Height) -> bool {
+        // In a large pool most fellows rest, and may lack the runs too. So other seats are tried first.
+        let tries_max =
+            if self.feeds.is_resting { RESTING_TRIES } else { 1 + usize::from(self.pool.is_large()) };
         let missed = self.feeds.missed.entry(height).or_default();
         match missed.until {
             Some(until) if until > self.now => self.wake_by(until),
-            // In a large pool most fellows rest, and may lack the runs too. So a second seat is tried first.
-            Some(_) if self.pool.is_large() && missed.tries < 2 => missed.until = None,
+            Some(_) if missed.tries < tries_max => missed.until = None,
             Some(_) => return false,
             None => {}
         }
@@ -168,10 +172,11 @@ impl Context {
         self.hurry(all.clone());
         self.feeds.sought = self.feeds.sought.split_off(&self.tip().minus(crate::keeper::HEIGHTS_SERVED));
         self.feeds.missed = self.feeds.missed.split_off(&self.oldest_fed());
-        let until = self.now + if self.feeds.is_resting { RESTING_PATIENCE } else { FEED_PATIENCE };
         let mut spans = BTreeMap::new();
         for height in self.take_due() {
             let tries = self.feeds.missed[&height].tries;
+            let until = self.now
+                + if self.feeds.is_resting { RESTING_PATIENCE * (1 << tries) } else { FEED_PATIENCE };
             self.feeds.missed.insert(height, Missed { until: Some(until), tries: tries + 1 });
             self.wake_by(until);
             match self.holder(height, tries).filter(|_| self.pool.is_large()) {

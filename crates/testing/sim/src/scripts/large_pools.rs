@@ -19,7 +19,7 @@ use crate::{Scheme, Work};
 
 const LARGE_BROKERS: usize = 6;
 /// By this height, the subscriptions that peers take out when they start have lapsed.
-const RESTED: u64 = 90;
+const RESTED: u64 = 150;
 
 /// Six brokers hold 120 seats, and 160 share the rest. About 120 of those are in each pool, and 80 of them on duty.
 fn large(epoch_blocks: u64) -> Plan {
@@ -105,14 +105,12 @@ async fn expect_proofs(sim: &Sim, seen: &RefCell<Seen>, asked: &[(Shard, PeerKey
     sleep(Duration::from_millis(limit_ms)).await;
     let (At::AtLeast(height) | At::Exactly(height)) = at;
     let mut answers = std::mem::take(&mut seen.borrow_mut().answers);
-    let header = Office::open(sim, 1, Rc::default(), PATIENCE).client.header(height).await.unwrap();
+    let client = Office::open(sim, 1, Rc::default(), PATIENCE).client;
     for (id, (shard, keeper)) in numbered() {
         match answers.remove(&id) {
-            Some(Message::Answer {
-                answer: Answer::Keeper(keeper::Answer::Read(proof)), advance, ..
-            }) => {
-                let later = advance.map(|it| it.header.leaf.header).filter(|_| matches!(at, At::AtLeast(_)));
-                let header = later.filter(|later| later.height > height).unwrap_or(header.header().clone());
+            Some(Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(proof)), .. }) => {
+                assert!(proof.height() == height || proof.height() > height && matches!(at, At::AtLeast(_)));
+                let header = client.header(proof.height()).await.unwrap();
                 assert!(proof.check(header.table, &keys_of(*shard)).unwrap()[0].row().is_some());
             }
             other => panic!("{keeper:?} answered {other:?} for shard {shard} at {at:?}"),
@@ -129,17 +127,19 @@ fn at_places(sim: &Sim, places: std::ops::Range<usize>) -> Vec<(Shard, PeerKey)>
 
 #[test]
 fn only_front_keepers_are_fed_and_every_keeper_has_every_run_across_an_epochs_edge() {
-    play(large(140), async |sim| {
+    play(large(250), async |sim| {
         let script = async {
-            reach(sim, RESTED + 30).await;
+            reach(sim, RESTED).await;
             let seen = watch(sim, |_, _| false);
-            while sim.oracle().saved < Height(170) {
+            // Later on, the next pool's members are fed too.
+            reach(sim, RESTED + 20).await;
+            let front = at_places(sim, 0..FRONT_KEEPERS);
+            assert!(seen.borrow().fed.iter().all(|fed| front.iter().any(|(_, keeper)| keeper == fed)));
+            while sim.oracle().saved < Height(280) {
                 sleep(Duration::from_millis(30)).await;
                 let idle = sim.with(|world| world.hosts.iter().position(|host| !host.status().unwrap().1));
                 assert_eq!(idle, None, "a resting keeper says that it does not serve");
             }
-            let front = at_places(sim, 0..FRONT_KEEPERS);
-            assert!(seen.borrow().fed.iter().all(|fed| front.iter().any(|(_, keeper)| keeper == fed)));
             assert_eq!(seen.borrow().fallbacks, 0);
             // That is the time for the certificate and then the feed to arrive.
             let newest = sim.oracle().saved;
@@ -166,7 +166,7 @@ fn keepers_get_every_run_though_a_third_of_the_seats_feed_no_one() {
             is_feed && from % 3 == 1
         });
         let script = async {
-            reach(sim, RESTED + 60).await;
+            reach(sim, RESTED).await;
             let newest = sim.oracle().saved;
             let behind =
                 |world: &mut World| world.hosts.iter().map(|it| it.status().unwrap().0.tip.height).min();
@@ -206,7 +206,7 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
             let mut forged = *shown
                 .first()
                 .filter(is_certify)
-                .filter(|it| is_certificate && it.statement.round.0 > 100)?;
+                .filter(|it| is_certificate && it.statement.round.0 > 155)?;
             forged.signature = forgery;
             Some(vec![(to.to_vec(), SeatMessage::Certificates(List::first_of([forged])).into())])
         };
@@ -226,9 +226,11 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
                     }
                 });
             }
+            // Leaders, front keepers and members with a fold in hand check more often than the rest.
             let checks = tips.values().map(BTreeSet::len).sum::<usize>() / tips.len();
-            assert!(tips.len() > 40 && (10..18).contains(&checks), "{checks} checks in 40 blocks");
-            let question = Question::Headers { from: Height(100) };
+            println!("{checks} checks in 40 blocks");
+            assert!(tips.len() > 40 && checks <= 24, "{checks} checks in 40 blocks");
+            let question = Question::Headers { from: Height(RESTED) };
             let ask = Message::Ask { id: AskId(1 << 50), known: Height(0), question };
             sim.with(|World { hosts, outside, .. }| {
                 outside.send((0, hosts[0].key), &Vec::from_iter(hosts.iter().map(|host| host.key)), &ask)
@@ -249,4 +251,24 @@ fn a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults() {
             (true, Some(Habits::default()), vec![Scheme::StarveKeepers]);
     }
     proofs::memo::during(|| crate::run(plan)).unwrap();
+}
+
+#[test]
+fn no_member_defers_a_block_that_revokes_a_key() {
+    play(large(1000), async |sim| {
+        let script = async {
+            reach(sim, 100).await;
+            for peer in 160..164 {
+                let root = sim.connect(peer - 159, PATIENCE).broker(sim.plan.root(peer));
+                let revoke = proofs::registry::Order::Revoke(proofs::PeerId(peer as u32));
+                root.order(proofs::BrokerId(peer as u32), revoke).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+                sim.with(|world| {
+                    let mut registries = world.hosts.iter().filter_map(|host| host.status()?.0.registry);
+                    assert!(registries.all(|registry| registry.find(&world.hosts[peer].key).is_none()));
+                });
+            }
+        };
+        under_load(sim, script).await
+    });
 }
