@@ -189,7 +189,11 @@ impl Keeper {
 
     /// Whether it knows its shards, and can answer for them all.
     pub fn is_serving(&self) -> bool {
-        self.is_current && self.progress().all(|(_, progress)| progress == Progress::Serving)
+        self.is_current && !self.is_catching_up()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.progress().any(|(_, progress)| progress != Progress::Serving)
     }
 
     pub fn handle(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
@@ -270,10 +274,10 @@ impl Keeper {
                 let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());
                 context.was_fed(height);
                 self.fed(from, height, feed, is_fed);
-                if self.has_early_feed()
-                    && !self.context.feeds.is_resting
-                    && (is_awaited || !self.is_serving())
-                {
+                // In a large pool it takes many blocks to learn that an assignment is current, and no one waits for that.
+                let is_starting = !self.context.pool.is_large() && !self.is_current;
+                let is_awaited = is_awaited || is_starting || self.is_catching_up();
+                if self.has_early_feed() && !self.context.feeds.is_resting && is_awaited {
                     self.context.open();
                 }
             }
@@ -410,8 +414,7 @@ impl Keeper {
         } else {
             self.ask_for_feed()
         }
-        if self.context.pool.is_large() && self.progress().any(|(_, progress)| progress != Progress::Serving)
-        {
+        if self.context.pool.is_large() && self.is_catching_up() {
             self.context.stay_fed();
         }
         if !self.is_storing {

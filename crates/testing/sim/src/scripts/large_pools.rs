@@ -258,8 +258,10 @@ fn no_member_defers_a_block_that_revokes_a_key() {
     play(large(1000), async |sim| {
         let script = async {
             reach(sim, 100).await;
-            for peer in 160..164 {
-                let root = sim.connect(peer - 159, PATIENCE).broker(sim.plan.root(peer));
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            let is_outside = |peer: &Place| sim.with(|world| pool.find(&world.hosts[*peer].key).is_none());
+            for (client, peer) in (1..4).zip((0..).filter(is_outside)) {
+                let root = sim.connect(client, PATIENCE).broker(sim.plan.root(peer));
                 let revoke = proofs::registry::Order::Revoke(proofs::PeerId(peer as u32));
                 root.order(proofs::BrokerId(peer as u32), revoke).await.unwrap();
                 sleep(Duration::from_millis(100)).await;
