@@ -52,6 +52,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [leaders](decisions/leaders.md) | Liars set the p99: terms for leaders, and less patience |
 | [stragglers](measurements/stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [many-gateways](measurements/many-gateways.md) | Sites and a thousand gateways on one machine, and what they first showed |
+| [fixed-cost-by-role](decisions/fixed-cost-by-role.md) | What each role must check and be sent for one block: batches, deferred certificates and resting keepers |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
