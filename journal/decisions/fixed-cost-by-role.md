@@ -57,6 +57,7 @@ A third run, with resting keepers alone and 4.2 cores, collapsed, as dd16e7e4 do
 ## Wrong guesses
 
 - A resting keeper first gave two seats 600 ms each, and then asked its fellows. In the starved run keepers had 50 links, against 24 in the run before these changes. It now tries four seats, for twice as long each time.
+  A keeper that was read then sat out that patience and refused, when a third of the seats fed no one. It now asks anew as it wakes.
 - A keeper counted as catching up until its heartbeat was saved, and so stayed subscribed for up to 200 blocks after it started. The table above still has that fault.
 - Deferring at first let a member serve a revoked key for three more blocks. A member now looks in the block's delta, whose digest the header has.
 - Members drop their state when they leave the pool, which would have sent every resting keeper to its fellows at each epoch's edge. They keep the last runs for 32 more blocks.

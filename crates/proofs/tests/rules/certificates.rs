@@ -164,7 +164,7 @@ fn a_signature_outside_the_group_or_at_infinity_is_refused() {
     use blst::MultiPoint;
     let (secret, other) = (voting("b0.0"), Hash([1; 32]));
     let key = secret.key();
-    let encoded = |flags, x| std::array::from_fn(|index| [flags, 0, x][(index + 45) / 46]);
+    let encoded = |flags, x| std::array::from_fn(|index| [flags, 0, x][index.div_ceil(46)]);
     let stray = (1..).find_map(|x| blst::min_sig::Signature::uncompress(&encoded(0x80, x)).ok()).unwrap();
     let mut order = hex::decode("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001").unwrap();
     order.reverse();

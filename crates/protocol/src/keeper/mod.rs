@@ -249,7 +249,7 @@ impl Keeper {
             Input::Opened => {
                 std::mem::take(&mut self.put_off).into_iter().for_each(|request| self.asked(request))
             }
-            Input::Resting(is_resting) => context.feeds.is_resting = is_resting,
+            Input::Resting(is_resting) => context.set_resting(is_resting),
             Input::Pool(pool) => context.feeds.last_pool = Some(std::mem::replace(&mut context.pool, pool)),
             Input::Assigned { me, shards, is_current, rebuildable } => {
                 self.must_free |= rebuildable != self.rebuildable;

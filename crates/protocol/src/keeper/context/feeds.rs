@@ -61,6 +61,12 @@ impl Context {
         self.effects.push(Effect::Open);
     }
 
+    /// A keeper that wakes has a reader waiting, so it asks anew and does not sit out the patience that it had at rest.
+    pub fn set_resting(&mut self, is_resting: bool) {
+        self.feeds.is_resting = is_resting;
+        self.feeds.missed.clear();
+    }
+
     /// Keeps the node from resting.
     pub fn stay_fed(&mut self) {
         if self.pool.is_large() && self.now >= self.feeds.remind_at {
