@@ -37,14 +37,14 @@ The time is all the peers' state machines and the simulator's own, with no kerne
 
 | | CPU a block | checks a block | feeds' messages | feeds' KB |
 | --- | --- | --- | --- | --- |
-| before | 2,387 ms | 867 | 400 | 1,579 |
-| one Miller loop for both pairs of a check | 2,260 | 867 | 400 | 1,579 |
-| resting keepers | 2,205 | 858 | 240 | 783 |
-| deferred certificates | 2,017 | 722 | 243 | 795 |
+| before | 2,337 ms | 867 | 400 | 1,579 |
+| one Miller loop for both pairs of a check | 2,214 | 867 | 400 | 1,579 |
+| resting keepers | 2,249 | 869 | 183 | 560 |
+| deferred certificates | 1,952 | 723 | 184 | 564 |
 
 - **One Miller loop.** The library's `verify` runs one for the signature and one for the key. Together they share their squarings: 1,039 µs where it was 1,141.
 - **Archivists** check 64 headers at a time, and skip those whose votes they have checked before. By the table above that halves their cost. We did not time it on peers.
-- **Resting keepers.** Front keepers are about a fifth of these peers, and must answer at once, so they stay subscribed. They subscribe to the 64 seats for which the batchers were drawn, which leaves the other seats free to defer.
+- **Resting keepers** save messages and bytes, and no time in the state machines. Front keepers are about a fifth of these peers, and must answer at once, so they stay subscribed. They subscribe to the 64 seats for which the batchers were drawn, which leaves the other seats free to defer.
 - **Deferred certificates.** In the test's pool, members that are not batchers move their tip 15 times in 40 blocks.
 - **The simulation's memo** is behind a feature that only the fixtures turn on. A workspace's tests share one build with it, and the program is built without.
 
@@ -58,7 +58,7 @@ A third run, with resting keepers alone and 4.2 cores, collapsed, as dd16e7e4 do
 
 - A resting keeper first gave two seats 600 ms each, and then asked its fellows. In the starved run keepers had 50 links, against 24 in the run before these changes. It now tries four seats, for twice as long each time.
   A keeper that was read then sat out that patience and refused, when a third of the seats fed no one. It now asks anew as it wakes.
-- A keeper counted as catching up until its heartbeat was saved, and so stayed subscribed for up to 200 blocks after it started. The table above still has that fault.
+- A keeper counted as catching up until its heartbeat was saved, and so stayed subscribed for up to 200 blocks after it started. With that fault, the same four runs took 2,387, 2,260, 2,205 and 2,017 ms, and feeds 795 KB.
 - Deferring at first let a member serve a revoked key for three more blocks. A member now looks in the block's delta, whose digest the header has.
 - Members drop their state when they leave the pool, which would have sent every resting keeper to its fellows at each epoch's edge. They keep the last runs for 32 more blocks.
 
