@@ -18,6 +18,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [window](decisions/window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [claims](decisions/claims.md) | Reservations that seats decide without rows |
 | [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
+| [shared-freshness](decisions/shared-freshness.md) | One root of nonces in each header, in place of a transaction for each proof |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
 | [restart](decisions/restart.md) | Coming back after every peer loses power |
 | [state-proofs](decisions/state-proofs.md) | One trie, runs and folds |
@@ -34,12 +35,16 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dev](decisions/dev.md), [gateway](decisions/gateway.md), [console](decisions/console.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](testing/simulation.md), [model-check](testing/model-check.md), [fuzzing](testing/fuzzing.md), [torture](testing/torture.md), [torture-gateways](testing/torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
+| [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |
 | [many-clients](decisions/many-clients.md) | Overload from many modest clients, turns for thousands of links, and a log that 66 silent seats kept from being certified |
+| [admission](decisions/admission.md) | Servers say what they admit, and clients no longer infer an overload from delay |
 | [repeats-in-an-overload](decisions/repeats-in-an-overload.md) | What thousands of clients repeated kept an overload up, and why refusals still outlast one |
 | [limiter](decisions/limiter.md) | A client backs off on the batchers' word, and not on its latency |
 | [attacks](testing/attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](decisions/rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |
 | [office](decisions/office.md) | Tokens, TLS, webhooks that keep no queue, and knowing when the log is stuck |
+| [enrolment in the handshake](decisions/enrolment-in-the-handshake.md) | A reader brings its own proof, and what a new link costs |
+| [sharing links](decisions/sharing-links.md) | One fair queue, and a member's call amid a flood |
 | [readers](decisions/readers.md) | Answering only enrolled keys, from peers that do not hold the registry |
 | [recovery](decisions/recovery.md) | Going on after a committee has died |
 | [memory](measurements/memory.md) | Who holds a busy peer's bytes, and what an idle one costs |
@@ -55,10 +60,14 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [fixed-cost-by-role](decisions/fixed-cost-by-role.md) | What each role must check and be sent for one block: batches, deferred certificates and resting keepers |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
+| [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
+| [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
+| [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## Bugs
@@ -203,6 +212,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 
 **Freight and the console**
 
+- [Leaks and wrong answers that version 1 left](bugs/freight/what-version-1-left.md)
 - [An edit that undid a colleague's](bugs/freight/edit-over-a-colleagues.md)
 - [A second tab booked a load again](bugs/gateway/second-tab.md)
 - [The console showed what was not so](bugs/gateway/console-showed-what-was-not-so.md)
@@ -271,6 +281,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [What the fixes cost on a booking's path](measurements/cost-of-the-fixes.md)
 - [Two false alarms of the outside check](testing/outside-check.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
+- [A disk that stalled, and a run that was not oversold](testing/stalled-disk-and-pallet-positions.md)
 - [The old reproductions, tried again after an upgrade](testing/audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)
 - [The documents said what was no longer so](testing/documents.md)

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
 use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
-use protocol::wire::{Answer, Cannot, Message};
+use protocol::wire::Message;
 
 use crate::Trouble;
 use crate::client::Core;
@@ -21,6 +21,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// The client has no more use for `peer`, so its address and its link should take no room.
     fn forget(&self, _peer: &PeerKey) {}
+
+    /// Whether a message to `peer` needs no new link.
+    fn is_up(&self, _peer: &PeerKey) -> bool {
+        true
+    }
 
     /// What has gone over this transport's links so far.
     fn counters(&self) -> links::Counters {
@@ -51,15 +56,19 @@ impl Inbox {
 
     fn hear(&self, from: PeerKey, message: Message, size: usize) {
         let Some(core) = self.0.upgrade() else { return };
-        let Some(remote) = core.remotes.get(&from) else { return };
-        if let Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } = message {
-            core.reader.forgotten_by(&from);
+        if let Message::Enrolment(proof) = message {
+            if core.reader.provider(&core.config.own_peer).is_some_and(|own| own.key == from) {
+                core.reader.take_proof(*proof);
+            }
+            return;
         }
+        let Some(remote) = core.remotes.get(&from) else { return };
         match message {
             Message::Answer { id, advance, answer } => {
                 remote.answered(id, Reply { advance, answer, size }, &core.rooms)
             }
             Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
+            Message::Allowance(service, allowance) => core.hear_allowance(&remote, service, allowance),
             Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
             _ => {}
         }
@@ -67,7 +76,6 @@ impl Inbox {
 
     pub fn link_down(&self, key: PeerKey, fault: Fault) {
         let Some(core) = self.0.upgrade() else { return };
-        core.reader.forgotten_by(&key);
         if let Some(remote) = core.remotes.get(&key) {
             remote.lost(Trouble::Link(fault));
         }
@@ -75,7 +83,7 @@ impl Inbox {
 
     fn take(&self, event: Event) {
         match event {
-            Event::Heard { from, messages } => {
+            Event::Heard { from, messages, .. } => {
                 messages.into_iter().for_each(|message| self.heard_encoded(from, &message))
             }
             Event::Down(key, fault) => self.link_down(key, fault),
@@ -87,8 +95,6 @@ impl Inbox {
 /// Real sockets, and the real clock.
 pub struct Network {
     links: Links,
-    federation: FederationId,
-    reader: Arc<Reader>,
 }
 
 impl Network {
@@ -102,7 +108,8 @@ impl Network {
             inbox.take(event);
             std::future::ready(())
         });
-        Arc::new(Self { links, federation, reader })
+        reader.attach(links.clone(), federation);
+        Arc::new(Self { links })
     }
 }
 
@@ -112,14 +119,16 @@ impl Transport for Network {
             self.links.learn(to.clone());
         }
         // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
-        self.reader.show(&self.links, self.federation, to.key);
         let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
-        self.links.send(&to.key, lane, codec::encode(&message).into());
+        self.links.send_with_credentials(&to.key, lane, codec::encode(&message).into());
     }
 
     fn forget(&self, peer: &PeerKey) {
         self.links.forget(peer);
-        self.reader.forgotten_by(peer);
+    }
+
+    fn is_up(&self, peer: &PeerKey) -> bool {
+        self.links.is_up(peer)
     }
 
     fn counters(&self) -> links::Counters {

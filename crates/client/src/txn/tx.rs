@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -21,10 +22,13 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::fresh::lease::Clocks;
+use crate::rpc::allowances::{ReadKind, ReadPermit};
 use crate::{At, Attempt, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
+/// An idle host checks a header about every 3 s. A tip of this age leaves two-thirds of the window.
+const CHECKED_TIP_AGE_MAX: Duration = Duration::from_secs(4);
 /// An offer has a choice for each subset of so many keys.
 const RESTLESS_MAX: usize = CHOICES_MAX.ilog2() as usize;
 
@@ -49,6 +53,8 @@ struct Shared {
 struct Draft {
     /// Fixed by the first read.
     header: Option<CertifiedHeader>,
+    /// Whether that header was chosen before any read, so that a keeper may not hold its height.
+    is_presumed: bool,
     /// Set when the caller did the reading, at a height of its own.
     named_height: Option<Height>,
     read_at: Option<Instant>,
@@ -78,6 +84,8 @@ struct Draft {
     needs_certifying: bool,
     needs_fresh_reads: bool,
     is_fresh: bool,
+    /// Whether its request has yet to pass a shard's admission.
+    needs_admission: bool,
     /// Whether it has read through a snapshot, which names nothing as read.
     has_unnamed_reads: bool,
     refusal_guards: Option<List<Guard, GUARDS_MAX>>,
@@ -101,6 +109,7 @@ impl Tx {
     /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
     pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
         while !self.0.draft.lock().lists.contains_key(folder) {
+            let _permit = self.admit_read(&folder.hash()).await?;
             let listing = self.0.core.list(folder, self.at(), self.0.deadline).await?;
             self.keep(listing.header, |draft| _ = draft.lists.insert(folder.clone(), listing.rows));
         }
@@ -196,9 +205,33 @@ impl Tx {
     }
 
     pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
+        core.follow_host();
         let (started, began, lease) = (Instant::now(), core.clocks(), core.lease());
         let floor = core.height().max(min_height).max(lease.map_or(Height(0), |lease| lease.height));
         Self(Arc::new(Shared { floor, began, lease, core, started, deadline, draft: Mutex::default() }))
+    }
+
+    /// Reads at the client's tip, if a host keeps that recent. No read then needs a certificate checked, and all are of one
+    /// height. It suits claims, which the seats fit around whatever has been taken since.
+    pub(crate) fn read_at_checked_tip(&self) {
+        let (core, tip) = (&self.0.core, self.0.core.tip());
+        if core.config.host.is_some() && tip.height >= self.0.floor && core.age(&tip) <= CHECKED_TIP_AGE_MAX {
+            let draft = &mut *self.0.draft.lock();
+            (draft.header, draft.is_presumed) = (Some(tip), true);
+        }
+    }
+
+    /// Like [`Self::at`], for a reader that can make use of an answer of a greater height.
+    pub(crate) fn at_or_later(&self) -> At {
+        match self.at() {
+            At::Exactly(height) if self.0.draft.lock().is_presumed => At::Preferably(height),
+            at => at,
+        }
+    }
+
+    /// An answer of a greater height has not shown what this transaction's height held.
+    pub(crate) fn insist_on_height(&self) {
+        self.0.draft.lock().is_presumed = false;
     }
 
     pub(crate) fn write(&self, key: Key, value: Option<Value>) {
@@ -219,13 +252,24 @@ impl Tx {
             if keys.is_empty() {
                 return Ok(());
             }
+            let _permit = self.admit_read(&keys[0].folder_hash()).await?;
             let mut proofs = Vec::new();
             let show = |rows: &[ProvenRow], proof| {
                 if rows.iter().any(|row| self.is_held(row.key())) {
                     proofs.push((rows.iter().map(|row| row.key().clone()).collect(), proof));
                 }
             };
-            let read = self.0.core.read_showing(&keys, self.at(), self.0.deadline, show).await?;
+            let read = self.0.core.read_showing(&keys, self.at_or_later(), self.0.deadline, show).await?;
+            if let At::Preferably(height) = self.at_or_later()
+                && height < read.header.height
+            {
+                let earlier = read.rows.iter().map(|row| row.unchanged_since(height));
+                match earlier.collect::<Option<Vec<_>>>() {
+                    Some(rows) => self.0.draft.lock().rows.extend(keys.iter().cloned().zip(rows)),
+                    None => self.insist_on_height(),
+                }
+                continue;
+            }
             self.keep(read.header, |draft| {
                 draft.rows.extend(keys.iter().cloned().zip(read.rows));
                 draft.proofs.extend(proofs);
@@ -295,6 +339,14 @@ impl Tx {
         if self.0.draft.lock().restless.is_empty() { committed.into() } else { 0 }
     }
 
+    /// Leaves only the best choice. The others' keys are named as read, so the seats check all that was seen of them.
+    pub(crate) fn withdraw_fallbacks(&self) {
+        let Draft { choices, checked, .. } = &mut *self.0.draft.lock();
+        checked.extend(choices.drain(1..).flatten().map(|write| Read::Key(write.key)));
+        // The best choice names its own keys.
+        choices[0].iter().for_each(|write| _ = checked.remove(&Read::Key(write.key.clone())));
+    }
+
     pub(crate) fn withdraw_choices(&self) {
         self.0.draft.lock().choices.clear();
     }
@@ -317,6 +369,19 @@ impl Tx {
     /// Lets writes to open keys that were not read commit even if those keys have changed.
     pub(crate) fn overwrite(&self) {
         self.0.draft.lock().overwrites = true;
+    }
+
+    pub(crate) fn require_admission(&self) {
+        self.0.draft.lock().needs_admission = true;
+    }
+
+    /// Waits for the keepers of `folder` to have room, if this is among a request's first reads.
+    pub(crate) async fn admit_read(&self, folder: &proofs::Hash) -> Result<Option<ReadPermit<'_>>, Error> {
+        let is_first = |draft: &Draft| draft.needs_admission && draft.read_at.is_none();
+        if !is_first(&self.0.draft.lock()) {
+            return Ok(None);
+        }
+        self.0.core.admit_read(folder, ReadKind::OfAWrite).await.map(Some)
     }
 
     /// Has held keys proved as of the read height, which takes more bytes and lasts longer in the window.

@@ -163,10 +163,8 @@ async fn a_submission_says_why_it_was_not_saved() {
     assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::TooNew { .. }), None)));
     // A read can end so too.
     assert!(Error::TooNew { read_height: Height(999) }.to_string().starts_with("Nothing changed"));
-    // A client that can get no receipt would see the same of a height that the log has reached.
-    wire.tamper(|_, message| {
-        Vec::from_iter(Some(message).filter(|it| !matches!(it, protocol::Message::Submit { .. })))
-    });
+    // A client that can get no proof would see the same of a height that the log has reached.
+    wire.tamper(|_, message| Vec::from_iter(Some(message).filter(|it| !fixtures::needs_block(it))));
     assert!(matches!(submit(Height(999), "@b0/a").await, (Some(Error::Stale { .. }), None)));
     wire.tamper(|_, message| vec![message]);
     federation.reach(changed_at.plus(66)).await;
@@ -219,11 +217,14 @@ async fn a_request_key_books_once_however_it_is_asked() {
 
     let taken = booking(&["dock/a/0800"], "L1");
     let saved = FirstUse::Saved(together[0].position.unwrap().height);
-    assert_eq!(ask("first", &taken).await.unwrap_err(), Error::key_reused(Some("first"), saved));
+    assert_eq!(
+        ask("first", &taken).await.unwrap_err(),
+        Error::KeyReused { key: "first".into(), first: saved }
+    );
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
     assert_eq!(
         ask("second", &slots).await.unwrap_err(),
-        Error::key_reused(Some("second"), FirstUse::NotSaved)
+        Error::KeyReused { key: "second".into(), first: FirstUse::NotSaved }
     );
     federation.broker(1).0.request().put(&[(key("dock/a/0800"), None)]).await.unwrap();
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
@@ -244,7 +245,7 @@ async fn a_repeat_is_known_in_any_order_of_also_that_writes_the_same() {
     // The last write to a key is the one that stands.
     assert_eq!(
         ask([driver, seal, draft]).await.unwrap_err(),
-        Error::key_reused(Some("L1"), FirstUse::Saved(first.position.unwrap().height))
+        Error::KeyReused { key: "L1".into(), first: FirstUse::Saved(first.position.unwrap().height) }
     );
 }
 
@@ -639,9 +640,8 @@ async fn what_waits_in_vain_for_a_proof_of_freshness_is_not_sent_and_is_unknown_
     let (broker, wire) = federation.broker(0);
     put(&broker, B, "L0").await;
     wire.tamper(|_, message| {
-        let Message::Submit { transactions, .. } = &message else { return vec![message] };
-        assert!(transactions.iter().all(|each| each.transaction.name_count() == 0), "it was sent");
-        Vec::new()
+        assert!(!matches!(message, Message::Submit { .. }), "it was sent");
+        Vec::from_iter((!fixtures::is_nonce(&message)).then_some(message))
     });
     let body = |tx: Tx| async move {
         tx.send_only_if_fresh();

@@ -5,6 +5,7 @@ mod feeds;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use proofs::codec::encoded_len;
 use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
@@ -122,6 +123,9 @@ impl Context {
                 None => None,
             };
         let answer = wire::Answer::Keeper(answer);
+        if request.id.is_forwarded() && encoded_len(&(&advance, &answer)) > wire::forward::ANSWER_BYTES_MAX {
+            return self.refuse(request, Cannot::TooLarge);
+        }
         self.effects.push(Effect::Send(request.from, Message::Answer { id: request.id, advance, answer }));
     }
 

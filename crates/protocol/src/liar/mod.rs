@@ -5,6 +5,7 @@
 
 mod batcher;
 mod carrier;
+mod fresh;
 mod keeper;
 mod leader;
 mod seat;
@@ -28,7 +29,7 @@ use crate::keeper::{Input as KeeperInput, Keeper};
 use crate::ledger::{FoldCertificate, State, Step};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
 use crate::runtime::{Now, Tick, ms};
-use crate::wire::{Advance, Message, SeatMessage};
+use crate::wire::{Advance, Message, Question, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
 const MEMORY_MAX: usize = 64;
@@ -51,7 +52,7 @@ pub enum Lie {
     NoVote,
     /// A step, a snapshot, a feed, pieces, a shred, a landmark, a roster or rows of the registry, with one bit changed.
     Garbled,
-    /// A leader says that it took the batchers' parts, and seals an empty payload.
+    /// A leader says that it took the batchers' parts, and seals an empty payload. Likewise with their nonces.
     Censor,
     TwoPayloads,
     /// Shreds that do not all rebuild the same payload.
@@ -62,7 +63,8 @@ pub enum Lie {
     LateSeal,
     /// A leader fills its payload to the hard limit, with writes of its own that will be denied.
     FullPayload,
-    /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit.
+    /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit, and to
+    /// throttle some broker.
     FalseTaken,
     /// A leader or a relay holds its shreds back until the seats are about to give up.
     LateShreds,
@@ -91,8 +93,9 @@ pub enum Lie {
     Swallow,
     /// It says "busy" or "doomed", and passes the transaction on all the same.
     FalseRefusal,
-    /// A receipt from a block that is only notarized.
+    /// A receipt, or a proof of freshness, from a block that is only notarized.
     EarlyReceipt,
+    /// An old transaction is submitted again, or an old proof of freshness answers a new nonce.
     Replay,
     OldValue,
     FalseAbsence,
@@ -222,6 +225,7 @@ pub struct Liar {
     /// The rounds whose payloads this peer has lately sealed.
     led: VecDeque<(Epoch, Round)>,
     delayed: VecDeque<(Tick, Delayed)>,
+    proofs: fresh::Proofs,
 }
 
 impl Liar {
@@ -246,6 +250,7 @@ impl Liar {
             fold_certificates: VecDeque::new(),
             led: VecDeque::new(),
             delayed: VecDeque::new(),
+            proofs: Default::default(),
         })
     }
 
@@ -263,16 +268,22 @@ impl Liar {
     pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
         match &mut input {
             Input::Heard(client, Message::Submit { transactions, .. })
-                if self.swallows(*client, transactions, out) =>
+                if self.swallows(client.link(), transactions, out) =>
             {
                 input = Input::Woke;
             }
+            Input::Heard(client, Message::Ask { id, question: Question::Fresh { nonce, .. }, .. })
+                if self.mishandles_nonce(client.link(), *id, *nonce, out).is_some() =>
+            {
+                input = Input::Woke;
+            }
+            Input::Heard(_, Message::Seat(SeatMessage::RootsTaken(taken))) => self.proofs.note_taken(taken),
             Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
                 self.note_certificates(all, out)
             }
             Input::Heard(from, Message::Seat(SeatMessage::Part(part))) => {
                 if let Some(last) = part.transactions.last() {
-                    remember(&mut self.submitted, (*from, last.clone()));
+                    remember(&mut self.submitted, (from.link(), last.clone()));
                 }
             }
             Input::Heard(_, Message::Seat(SeatMessage::FoldCertificate { epoch, certificate })) => {
@@ -349,6 +360,7 @@ impl Liar {
             if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
                 self.forks[place].notarized = Some(*votes);
                 self.send_early_receipts(place, out);
+                self.send_early_proofs(place, out);
             }
         }
     }

@@ -119,9 +119,11 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
             return None;
         }
         Question::Outcome { .. }
+        | Question::Segments { .. }
+        | Question::Fresh { .. }
         | Question::Keeper(_)
-        | Question::Handover(_)
-        | Question::Segments { .. } => {
+        | Question::Forward(_)
+        | Question::Handover(_) => {
             return Some(Err(Cannot::NotHeld));
         }
     };

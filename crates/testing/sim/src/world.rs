@@ -8,7 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::{Inbox, Transport};
+use proofs::caller::Caller;
+use proofs::pass::Pass;
 use proofs::{Contact, Genesis, PeerKey, Time, codec};
+use protocol::runtime::Origin;
 use protocol::wire::{Answer, Message, SeatMessage, TurnedBack, keeper};
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{RngExt, SeedableRng};
@@ -37,6 +40,8 @@ pub enum Event {
         from: Sender,
         key: PeerKey,
         message: Rc<Message>,
+        /// When a limited machine's socket had it.
+        since_ms: Option<u64>,
     },
     LinkDown(PeerKey),
     /// For the host's process with this number. It dies with it.
@@ -58,6 +63,8 @@ pub struct Outside {
     pub now: u64,
     events: BTreeMap<u64, Vec<(Place, Event)>>,
     pub places: HashMap<PeerKey, Vec<Place>>,
+    /// What each client's link has shown of itself.
+    callers: HashMap<PeerKey, Caller>,
     pub tap: Option<Tap>,
     digest: DefaultHasher,
 }
@@ -101,6 +108,20 @@ pub struct Sim {
 }
 
 impl Outside {
+    /// Who a peer's links would say is calling. This goes by genesis, so a key that was enrolled later stays a stranger.
+    pub fn origin(&self, link: PeerKey) -> Origin {
+        let caller = self.callers.get(&link).copied().unwrap_or(Caller::stranger(link));
+        let known =
+            caller.as_member(self.genesis.pool()).or_else(|| caller.as_enrolled(self.genesis.registry()));
+        Origin { caller: known.unwrap_or(caller), ..Origin::of(link) }
+    }
+
+    fn show_pass(&mut self, link: PeerKey, key: &proofs::SecretKey) {
+        let caller =
+            Caller::stranger(link).with_pass(self.genesis.id(), &Pass::sign(self.genesis.id(), key, link));
+        self.callers.insert(link, caller.expect("the pass is for this link"));
+    }
+
     pub fn after(&mut self, ms: u64, place: Place, event: Event) {
         self.events.entry(self.now + ms).or_default().push((place, event));
     }
@@ -118,7 +139,8 @@ impl Outside {
         (self.now, from, to, &bytes).hash(&mut self.digest);
         let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
         rarity(&message).into_iter().for_each(|what| self.report.add(what, 1));
-        let arrival = |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone() };
+        let arrival =
+            |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone(), since_ms: None };
         let mut limited = Vec::new();
         for key in to {
             if *key == from.1 {
@@ -173,7 +195,7 @@ fn is_away(host: &Host, hosts: &[Host], network: &Network) -> bool {
 impl World {
     fn happen(&mut self, place: Place, event: Event) {
         let outside = &mut self.outside;
-        if let Event::Arrives { from, key, message } = &event {
+        if let Event::Arrives { from, key, message, .. } = &event {
             if !outside.network.reaches(from.0, place) {
                 return;
             }
@@ -243,6 +265,7 @@ impl Sim {
             began: Instant::now(),
             now: 0,
             events: BTreeMap::new(),
+            callers: HashMap::new(),
             tap: None,
             digest: DefaultHasher::new(),
             genesis,
@@ -314,6 +337,12 @@ impl Sim {
         sleep(Duration::from_millis(self.within(range))).await;
     }
 
+    /// From now on, the client in `office` speaks for `key`.
+    pub fn show_pass(&self, office: usize, key: &proofs::SecretKey) {
+        let world = &mut *self.borrow();
+        world.outside.show_pass(world.clients[&(world.hosts.len() + office)].0, key);
+    }
+
     /// Starts a client in `office`, in place of the one that was there.
     pub fn connect(&self, office: usize, patience: Duration) -> client::Client {
         let world = &mut *self.borrow();
@@ -328,6 +357,7 @@ impl Sim {
             client::Config { patience, contacts, own_peer, ..client::Config::new(outside.genesis.clone()) };
         let (client, inbox) =
             client::Client::over(config, line, outside.rng.random()).expect("it has no file");
+        outside.show_pass(from.1, &self.plan.writer(office));
         outside.places.insert(from.1, vec![from.0]);
         world.clients.insert(from.0, (from.1, inbox));
         client

@@ -103,7 +103,7 @@ async fn expect_proofs(sim: &Sim, seen: &RefCell<Seen>, asked: &[(Shard, PeerKey
         }
     });
     sleep(Duration::from_millis(limit_ms)).await;
-    let (At::AtLeast(height) | At::Exactly(height)) = at;
+    let (At::AtLeast(height) | At::Exactly(height) | At::Preferably(height)) = at;
     let mut answers = std::mem::take(&mut seen.borrow_mut().answers);
     let client = Office::open(sim, 1, Rc::default(), PATIENCE).client;
     for (id, (shard, keeper)) in numbered() {
