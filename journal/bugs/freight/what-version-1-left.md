@@ -42,7 +42,7 @@ Both then try to save each, and a third broker books there: after a switch in pl
 | | result |
 | --- | --- |
 | A load is sealed to the rival after a switch | Never |
-| A restore hides a booking | Never |
+| A restore hides a booking | Never. It can close a facility whose deed a rival wrote and deleted, since the maker is then unknown |
 | The maker loses its name in a switch | In 29 histories. In the shortest that involves no deletion, it saves its plan again after the rival's deed, which makes that deed the earlier row. Two rows cannot tell that from a rival's plan beside the maker's deed, and a receipt has only those rows to go by. So this is still a known issue |
 | A load is sealed to the rival after an import | In 22. In 19 both rows were deleted, so the name is free. In 3 the rival replaced a plan that never had a deed, which an export cannot tell from an honest second save. Neither is new, and both are now a known issue |
 

@@ -94,43 +94,40 @@ fn with_histories(is_wanted: fn(&History) -> bool) -> (Version1, BTreeMap<String
     (old, all)
 }
 
-/// Has the rival and then the maker try to save the facility `id`, and a third broker book it at `clock`. Returns the loads of
-/// the day as the maker and the rival see them.
-fn loads_after_a_booking(log: &Federation, id: &str, clock: &str) -> [Vec<Value>; 2] {
+/// Has the rival and then the maker try to save the facility `id`, and a third broker book it at `clock`. Returns the day's
+/// holdings as the maker and the rival see them.
+fn holdings_after_a_booking(log: &Federation, id: &str, clock: &str) -> [Vec<Value>; 2] {
     for broker in [RIVAL, MAKER] {
         log.peers[broker].ask(&format!("PUT /v1/facilities/{id}"), &[], &plan(&["A"]).to_string());
     }
-    log.peers[BOOKER].ask("POST /v1/appointments", &[], &wish(id, clock, 30, clock).to_string());
+    log.peers[BOOKER].ask("POST /v1/appointments", &[], &wish(id, clock, 30, "L").to_string());
     [MAKER, RIVAL].map(|broker| {
         let (_, day) = log.peers[broker].ask(&format!("GET /v1/facilities/{id}/day?day={DAY}"), &[], "");
-        let loads = day["holdings"].as_array().into_iter().flatten().map(|holding| holding["load"].clone());
-        loads.filter(|load| !load.is_null()).collect()
+        day["holdings"].as_array().cloned().unwrap_or_default()
     })
 }
 
-/// Asserts that no load is sealed to the rival. Returns how many loads the maker sees at each facility.
+/// Asserts that no load is sealed to the rival. Returns the ids of the appointments at each facility.
 fn book_everywhere(
     log: &Federation,
     all: &BTreeMap<String, History>,
     clock: &str,
-) -> BTreeMap<String, usize> {
-    let (all, mut loads) = (Vec::from_iter(all), Vec::new());
-    for some in all.chunks(32) {
+) -> BTreeMap<String, Vec<Value>> {
+    let mut days = Vec::new();
+    for some in Vec::from_iter(all.keys()).chunks(32) {
         std::thread::scope(|scope| {
-            let bookers = some.iter().map(|(id, _)| scope.spawn(|| loads_after_a_booking(log, id, clock)));
-            loads.extend(Vec::from_iter(bookers).into_iter().map(|booker| booker.join().unwrap()));
+            let bookers = some.iter().map(|id| scope.spawn(|| holdings_after_a_booking(log, id, clock)));
+            days.extend(Vec::from_iter(bookers).into_iter().map(|booker| booker.join().unwrap()));
         });
     }
-    let leaks = Vec::from_iter(all.iter().zip(&loads).filter(|(_, [_, rivals])| !rivals.is_empty()));
-    assert!(leaks.is_empty(), "a load is sealed to the rival: {leaks:?}");
-    let is_untouched =
-        |history: &History| history.writes.iter().all(|write| write.broker == MAKER && write.key == 0);
-    let closed = all
-        .iter()
-        .zip(&loads)
-        .filter(|((_, history), [makers, _])| is_untouched(history) && makers.is_empty());
-    assert_eq!(format!("{:?}", Vec::from_iter(closed)), "[]", "a name that no rival touched is lost");
-    all.iter().zip(loads).map(|((id, _), [makers, _])| (id.to_string(), makers.len())).collect()
+    let has_load = |holdings: &[Value]| holdings.iter().any(|holding| !holding["load"].is_null());
+    let check = |((id, history), [makers, rivals]): ((&String, &History), [Vec<Value>; 2])| {
+        assert!(!has_load(&rivals), "a load is sealed to the rival: {history:?}");
+        let is_untouched = history.writes.iter().all(|write| write.broker == MAKER && write.key == 0);
+        assert!(has_load(&makers) || !is_untouched, "a name that no rival touched is closed: {history:?}");
+        (id.clone(), makers.iter().map(|holding| holding["id"].clone()).collect())
+    };
+    all.iter().zip(days).map(check).collect()
 }
 
 /// A federation that imports an export of `old`, which has not switched.
@@ -146,9 +143,9 @@ fn no_history_of_a_name_seals_a_load_to_a_rival_or_loses_a_booking_in_a_restore(
     let (old, mut all) = with_histories(|_| true);
     old.federation.switch();
     let before = book_everywhere(&old.federation, &all, "08:00");
-    all.retain(|id, history| before[id] > 0 || !history.is_hidden_by_an_export());
+    all.retain(|id, history| !before[id].is_empty() || !history.is_hidden_by_an_export());
     for (id, after) in book_everywhere(&heir_of(old.federation.close()), &all, "09:00") {
-        assert!(before[&id] <= after, "a restore lost a booking: {:?}", all[&id]);
+        assert!(after.starts_with(&before[&id]), "a restore lost a booking: {:?}", all[&id]);
     }
 }
 
@@ -170,7 +167,7 @@ fn an_import_keeps_a_deleted_name_that_has_no_deed_from_a_rival() {
 fn a_maker_that_saved_its_plan_again_after_a_rivals_deed_keeps_the_name() {
     let (old, all) = with_histories(|history| history.holders == [Some(MAKER), Some(RIVAL)]);
     old.federation.switch();
-    for (id, loads) in book_everywhere(&old.federation, &all, "08:00") {
-        assert_eq!(loads, 1, "its name is lost: {:?}", all[&id]);
+    for (id, booked) in book_everywhere(&old.federation, &all, "08:00") {
+        assert_eq!(booked.len(), 1, "its name is lost: {:?}", all[&id]);
     }
 }
