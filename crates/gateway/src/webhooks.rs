@@ -346,21 +346,26 @@ impl Sender {
 
     async fn message(
         &self,
-        AppointmentChange { kind, height, appointment }: &AppointmentChange,
+        AppointmentChange { kind, height, appointment, unsaved }: &AppointmentChange,
     ) -> Result<Message, Refusal> {
         let time = self.gateway.client().await?.block_time(Height(*height)).await?;
         let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
-        let body = serde_json::json!({
+        let mut body = serde_json::json!({
             "type": format!("appointment.{kind}"),
             "timestamp": format!("{timestamp:.3}"),
             "data": {"height": height, "appointment": appointment},
         });
+        if *unsaved {
+            body["data"]["unsaved"] = true.into();
+        }
         // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
         // lost may have had the same sequence.
         let genesis = &self.gateway.config.genesis;
         let tag = tag(genesis, genesis.id_at(Height(*height)));
+        // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
+        let suffix = if *unsaved { format!("-{kind}-{height}") } else { String::new() };
         Ok(Message {
-            id: format!("{}-{}{tag}", appointment.id, appointment.sequence),
+            id: format!("{}-{}{suffix}{tag}", appointment.id, appointment.sequence),
             body: body.to_string(),
         })
     }
