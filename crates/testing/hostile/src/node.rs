@@ -276,6 +276,13 @@ pub fn samples() -> Vec<Message> {
         Question::Consistency { old: Height(0), new: Height(1) },
         Question::Registry(Topic::Keepers(Shard(0))),
         Question::Next,
+        Question::Forward(protocol::wire::forward::Forward {
+            rank: 1,
+            question: protocol::wire::keeper::Question::History {
+                key: KEY.parse().unwrap(),
+                at: protocol::wire::keeper::At::Preferably(Height(1)),
+            },
+        }),
         Question::Landmark { from: Height(0) },
         Question::Share(first),
         Question::Registry(Topic::Archivists(Shard(0))),
@@ -310,7 +317,13 @@ pub fn samples() -> Vec<Message> {
             number: 0,
             transactions: List::first_of([transaction.clone()]),
         }),
-        SeatMessage::Taken(Taken { epoch, round, counts: List::first_of([1]), share: 1 << 20 }),
+        SeatMessage::Taken(Taken {
+            epoch,
+            round,
+            parts: List::first_of([List::first_of([true])]),
+            share: 1 << 20,
+            throttled: Some((proofs::BrokerId(0), 1)),
+        }),
         SeatMessage::WantShreds { epoch, round, held: Default::default() },
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
         SeatMessage::WantSteps { after: Height(0), to: first },
