@@ -16,7 +16,6 @@ use crate::client::{Core, RESPITE, persist, until};
 use crate::light::follow::STEP_TIME_MAX;
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::Load;
 
 /// Even an idle log has a newer block than this, unless it has stalled.
 const FRESH: Duration = Duration::from_secs(2);
@@ -41,7 +40,7 @@ impl Core {
     /// The members that this client keeps links to, best first.
     pub fn warm_members(&self) -> Vec<Arc<Remote>> {
         let (members, mut passed) = (self.members(), Vec::new());
-        let next = || members.pick(Load::Questions, &passed).inspect(|member| passed.push(member.key));
+        let next = || members.pick(&passed).inspect(|member| passed.push(member.key));
         std::iter::from_fn(next).take(WARM_MEMBERS).collect()
     }
 

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::client::Core;
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame, Load, Usual};
+use crate::rpc::score::{Blame, Usual};
 use crate::{Error, Trouble};
 
 /// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.
@@ -121,7 +121,7 @@ impl Core {
     /// The members that a read of `shard` should go through. There are none if it should go straight to a keeper.
     pub fn forwarders(&self, shard: Shard) -> Vec<Arc<Remote>> {
         let keepers = self.keepers_of(shard);
-        let needs_no_link = match keepers.pick(Load::Questions, &[]) {
+        let needs_no_link = match keepers.pick(&[]) {
             Some(best) => self.transport.is_up(&best.key),
             None => self.config.host.is_none() && self.newest_pool().members().len() <= SMALL_POOL_MAX,
         };
