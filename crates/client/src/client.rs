@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header, SecretKey};
+use proofs::read::ProvenRow;
+use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header, Key, SecretKey};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, Semaphore};
@@ -23,6 +24,7 @@ use crate::light::registry::Known;
 use crate::light::stored::Stored;
 use crate::light::tip::Canvass;
 use crate::light::trust::Trust;
+use crate::read::coalesce::Coalesced;
 use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
 use crate::read::rebuild::Rebuilt;
@@ -88,6 +90,7 @@ pub struct Core {
     pub keepers: Keepers,
     pub forwarding: Forwarding,
     pub scans: ScanCache,
+    pub shared_rows: Coalesced<Vec<Key>, Vec<ProvenRow>>,
     pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
@@ -179,6 +182,7 @@ impl Client {
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             forwarding: Forwarding::default(),
             scans: ScanCache::default(),
+            shared_rows: Coalesced::default(),
             memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),

@@ -12,6 +12,7 @@ use protocol::wire::keeper::{Answer, At, Question};
 use tokio::time::Instant;
 
 use crate::client::Core;
+use crate::read::coalesce::Coalesced;
 use crate::rpc::ask::Pace;
 use crate::{Error, Trouble};
 
@@ -20,7 +21,10 @@ pub type Scanned = Arc<[Row]>;
 
 /// The ranges that were read lately, each as of some height. When the newer half is full, the older is dropped.
 #[derive(Default)]
-pub struct ScanCache(Mutex<Halves>);
+pub struct ScanCache {
+    halves: Mutex<Halves>,
+    pub under_way: Coalesced<Vec<KeyRange>, Vec<Scanned>>,
+}
 
 #[derive(Default)]
 struct Halves {
@@ -37,13 +41,13 @@ impl ScanCache {
         RANGE_BYTES + size_of_val(rows) + rows.iter().map(Row::bytes).sum::<usize>()
     }
 
-    fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
-        let halves = self.0.lock();
+    pub fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
+        let halves = self.halves.lock();
         halves.newer.get(range).or_else(|| halves.older.get(range)).cloned()
     }
 
     fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
-        let (bytes, halves) = (Self::bytes(rows), &mut *self.0.lock());
+        let (bytes, halves) = (Self::bytes(rows), &mut *self.halves.lock());
         if bytes > Self::HALF_BYTES_MAX / 4
             || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
         {

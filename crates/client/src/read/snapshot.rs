@@ -144,8 +144,25 @@ impl Snapshot {
         Ok(rows)
     }
 
+    /// Once the height is fixed, no keeper is asked for what another caller has had proved, or is having proved.
     async fn scan_shard(&self, ranges: Vec<KeyRange>) -> Result<Vec<Scanned>, Error> {
-        let scan = |at, deadline| self.core().scan(&ranges, at, deadline);
+        let Some(height) = self.header().map(|header| header.height) else {
+            return Box::pin(self.scan_from_keeper(&ranges)).await;
+        };
+        self.core().unhalted()?;
+        let scans = &self.core().scans;
+        let recall = |range| {
+            let (_, rows) = scans.get(range).filter(|(proved, _)| *proved >= height)?;
+            as_of(range, &rows, height)
+        };
+        if let Some(all) = ranges.iter().map(recall).collect() {
+            return Ok(all);
+        }
+        scans.under_way.get((height, ranges.clone()), || self.scan_from_keeper(&ranges), |_| false).await
+    }
+
+    async fn scan_from_keeper(&self, ranges: &[KeyRange]) -> Result<Vec<Scanned>, Error> {
+        let scan = |at, deadline| self.core().scan(ranges, at, deadline);
         let (later, _) = self.ask(ranges[0].folder().hash(), scan).await?;
         let height = self.header().expect("an answer has come").height;
         if let Some(all) = ranges.iter().zip(&later).map(|(range, rows)| as_of(range, rows, height)).collect()

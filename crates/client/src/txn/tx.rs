@@ -28,6 +28,8 @@ use crate::{At, Attempt, Error, Lease};
 const FOLD_MARGIN_BLOCKS: u64 = 12;
 /// An idle host checks a header about every 3 s. A tip of this age leaves two-thirds of the window.
 const CHECKED_TIP_AGE_MAX: Duration = Duration::from_secs(4);
+/// Shared rows that are larger than this are not kept once they have been read.
+const SHARED_BYTES_MAX: usize = 4 << 10;
 /// An offer has a choice for each subset of so many keys.
 const RESTLESS_MAX: usize = CHOICES_MAX.ilog2() as usize;
 
@@ -240,7 +242,29 @@ impl Tx {
 
     /// Gets `keys` in one round trip, and tells nothing of them yet.
     pub(crate) async fn fetch(&self, keys: impl Iterator<Item = &Key>) -> Result<(), Error> {
-        let mut keys: Vec<_> = keys.cloned().collect();
+        let keys = Vec::from_iter(keys.filter(|key| !self.0.draft.lock().rows.contains_key(key)).cloned());
+        // Most calls find their keys fetched. A read's future is large, and would be copied with each caller's.
+        if keys.is_empty() { Ok(()) } else { Box::pin(self.fetch_missing(keys)).await }
+    }
+
+    /// Like [`Self::prefetch`], for a few keys that many transactions read. Transactions of one height share one proof.
+    pub async fn prefetch_shared(&self, keys: &[Key]) -> Result<(), Error> {
+        let Some(height) = self.header().map(|header| header.height) else {
+            return self.fetch(keys.iter()).await;
+        };
+        let read = || async {
+            self.fetch(keys.iter()).await?;
+            Ok::<_, Error>(Vec::from_iter(keys.iter().map(|key| self.peek(key))))
+        };
+        let is_small = |rows: &Vec<ProvenRow>| {
+            rows.iter().filter_map(ProvenRow::row).map(Row::bytes).sum::<usize>() <= SHARED_BYTES_MAX
+        };
+        let rows = self.0.core.shared_rows.get((height, keys.to_vec()), read, is_small).await?;
+        self.0.draft.lock().rows.extend(keys.iter().cloned().zip(rows));
+        Ok(())
+    }
+
+    async fn fetch_missing(&self, mut keys: Vec<Key>) -> Result<(), Error> {
         keys.sort_unstable();
         keys.dedup();
         loop {

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use client::{MarkerPlace, RequestKey, Tx};
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::{Hash, Height, Key, Position};
 use tokio::sync::OnceCell;
@@ -125,8 +126,9 @@ impl Freight {
             Ok::<_, Error>(places)
         };
         if let Some(likely) = self.likely_key() {
-            let markers = under(&likely, &self.keyring())?.into_iter().map(|place| place.key);
-            tx.prefetch(&Vec::from_iter(markers.chain(keys::sealing_terms(self.broker_name())))).await?;
+            let markers = Vec::from_iter(under(&likely, &self.keyring())?.into_iter().map(|place| place.key));
+            try_join(tx.prefetch(&markers), tx.prefetch_shared(&keys::sealing_terms(self.broker_name())))
+                .await?;
         }
         let (present, keyring) = (self.present_key(tx, ask).await?, self.keyring());
         let mut places = under(&present, &keyring)?;

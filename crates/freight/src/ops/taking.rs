@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use client::Tx;
+use futures::future::try_join3;
 use proofs::claims::{
     self, Against, Amendment, Asked, Attempt, Change, Claim, Claims, Edit, Guard, Kind, Lane, Page, Resource,
     Span, Take, View, Wish,
@@ -143,9 +144,10 @@ impl Freight {
         likely_id: Option<Id>,
     ) -> Result<SealingKey, Error> {
         let (own, owner) = (self.broker_name(), self.name_of(title.resource.owner).await?);
-        let mut rows = [own, &owner].map(keys::sealing_terms).concat();
-        rows.extend(likely_id.filter(|_| ask.key.is_none()).map(|id| keys::record(own, id)));
-        tx.prefetch(&rows).await?;
+        let [ours, theirs] = [own, &owner].map(keys::sealing_terms);
+        let record = likely_id.filter(|_| ask.key.is_none()).map(|id| keys::record(own, id));
+        try_join3(tx.prefetch_shared(&ours), tx.prefetch_shared(&theirs), tx.prefetch(record.as_slice()))
+            .await?;
         self.present_key(tx, ask).await
     }
 
