@@ -178,7 +178,11 @@ impl SealingKey {
 
 /// A public key in hex, if anything can be sealed to it.
 pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
-    Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
+    parse_key(hex).filter(sealing::is_recipient)
+}
+
+fn parse_key(hex: &str) -> Option<PeerKey> {
+    Some(PeerKey(hex.parse::<Hash>().ok()?.0))
 }
 
 impl Freight {
@@ -200,10 +204,11 @@ impl Freight {
     pub(crate) async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
         let name = self.client().broker_name(broker).await?;
         let key = match tx.get(&keys::seal_to(&name)).await? {
-            Some(announced) => parse_recipient(&announced.to_string()),
-            None => Some(self.client().first_sealing_key(broker).await?).filter(sealing::is_recipient),
+            Some(announced) => parse_key(&announced.to_string()),
+            None => Some(self.client().first_sealing_key(broker).await?),
         };
-        key.ok_or_else(|| {
+        let is_recipient = |key: &PeerKey| self.known().recipients.get_or(key, || sealing::is_recipient(key));
+        key.filter(is_recipient).ok_or_else(|| {
             Error::Conflict(format!("nothing can be sealed to {name}'s key. Ask it to run `rekey`"))
         })
     }

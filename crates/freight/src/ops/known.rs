@@ -36,6 +36,8 @@ pub struct Known {
     pub old_runs: Cache<(claims::Label, std::ops::RangeInclusive<u32>), Arc<[proofs::BrokerId]>, 8192>,
     /// Where version 1's markers may lie.
     pub old_markers: std::sync::OnceLock<crate::ops::naming::EarlierMarkers>,
+    /// Whether anything can be sealed to each key, which takes a square root to tell.
+    pub recipients: Cache<proofs::PeerKey, bool, 4096>,
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
@@ -58,6 +60,14 @@ impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
         };
         self.put(key.clone(), older.clone());
         Some(older)
+    }
+
+    pub fn get_or(&self, key: &K, make: impl FnOnce() -> V) -> V {
+        self.get(key).unwrap_or_else(|| {
+            let value = make();
+            self.put(key.clone(), value.clone());
+            value
+        })
     }
 
     pub fn put(&self, key: K, value: V) {
