@@ -12,6 +12,7 @@ use crate::model::pair::PairKeys;
 use crate::ops::frozen::Cells;
 use crate::ops::maker::Maker;
 use crate::ops::owner::Title;
+use crate::ops::pages::Pages;
 use crate::ops::site::Site;
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
@@ -28,6 +29,7 @@ pub struct Known {
     pub old_folders: Cache<proofs::Hash, bool, 8192>,
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
+    pub pages: Pages,
     /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
     /// The appointments, each with its sequence and its plan's height, whose stranding this program was denied to note.

@@ -24,6 +24,7 @@ pub mod old_receipt;
 pub mod old_runs;
 pub mod outdated;
 pub mod owner;
+pub mod pages;
 pub mod portfolio;
 pub mod repeat;
 pub mod run;

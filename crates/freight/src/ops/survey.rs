@@ -176,11 +176,29 @@ impl Freight {
                 its_rows.push(self.recount(snapshot, &title.resource, *pages, rows, old.len()).await?);
                 its_cells.push(old);
             }
+            if some.iter().all(|[first, last]| first == last) && its_cells.iter().all(|old| old.is_empty()) {
+                surveys.push(self.survey_of_claims(site, header_of(snapshot), some, &its_rows));
+                continue;
+            }
             let (pages, cells) =
                 (some.iter().map(|pages| pages[0]), its_cells.iter().flat_map(|old| old.iter()));
             surveys.push(Survey::new(site, header_of(snapshot), pages, &its_rows, cells));
         }
         Ok(surveys)
+    }
+
+    /// The same as [`Survey::new`], for single `pages` with no cells of version 1, each with its `rows`.
+    fn survey_of_claims(
+        &self,
+        site: Arc<Site>,
+        header: CertifiedHeader,
+        pages: &[[Page; 2]],
+        rows: &[Arc<[Row]>],
+    ) -> Survey {
+        let replay = |(page, rows)| self.known().pages.replay(site.resource(), page, rows, header.time);
+        let pages = BTreeMap::from_iter(pages.iter().map(|pages| pages[0]).zip(rows)).into_iter().map(replay);
+        let (sheets, views) = pages.map(|page| (page.sheet().clone(), page.view().clone())).unzip();
+        Survey { site, sheets, views, header, borrowed: BTreeMap::new() }
     }
 
     /// Each of a holder's `old` claims lets one more of its rows count. So `rows`, which were read before those were

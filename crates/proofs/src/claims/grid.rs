@@ -3,7 +3,7 @@
 use super::{Area, Lane, PAGE_MINUTES, Span};
 
 /// For each lane, a bit for each minute of the page.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Grid(Vec<[u64; WORDS]>);
 
 const WORDS: usize = (PAGE_MINUTES as usize).div_ceil(64);

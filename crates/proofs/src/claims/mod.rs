@@ -12,6 +12,7 @@ mod keys;
 mod lanes;
 mod naming;
 mod parts;
+mod replayed;
 mod request;
 mod rows;
 mod sheet;
@@ -29,6 +30,7 @@ pub use self::keys::{
 };
 pub use self::lanes::{Lane, Lanes};
 pub use self::naming::{Deed, LaneNames, Listing};
+pub use self::replayed::Replayed;
 pub use self::request::{
     AMENDMENTS_MAX, Against, Amendment, Change, Claims, Edit, GUARDS_MAX, Guard, Hold, NAMINGS_MAX, Namings,
     Note, PUBLICATIONS_MAX, Publication, TAKES_MAX, Tag, Take, Target, WISHES_MAX, Wish,

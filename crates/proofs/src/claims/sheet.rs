@@ -1,6 +1,7 @@
 //! The rows of one page that count. Every reader starts here, so all agree on what a flood leaves out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::keys::{Party, Position};
 use super::{Area, Entry, Fact, Page, Tag};
@@ -27,14 +28,14 @@ pub struct Old {
     pub area: Area,
 }
 
-/// One page of one resource, or one holder's copies of that.
+/// One page of one resource, or one holder's copies of that. Clones share their rows.
 #[derive(Clone, Debug)]
 pub struct Sheet {
     pub(super) owner: BrokerId,
     pub(super) page: Page,
     pub(super) old: Vec<Old>,
     /// By position.
-    pub(super) counted: Vec<Entry>,
+    pub(super) counted: Arc<Vec<Entry>>,
     limits: Limits,
     accounts: BTreeMap<BrokerId, Account>,
 }
@@ -79,7 +80,17 @@ impl Sheet {
         counted.sort_by_key(|entry| entry.position);
         counted.dedup_by_key(|entry| entry.position);
         counted.retain(|entry| accounts.entry(entry.holder).or_default().count(entry, limits));
-        Self { owner, page, old, counted, limits, accounts }
+        Self { owner, page, old, counted: counted.into(), limits, accounts }
+    }
+
+    /// Takes in one more row, unless it is of another page or does not follow those that count.
+    pub(super) fn push(&mut self, entry: Entry) -> Option<()> {
+        let follows = self.counted.last().is_none_or(|last| last.position < entry.position);
+        (entry.page == self.page && follows).then(|| {
+            if self.accounts.entry(entry.holder).or_default().count(&entry, self.limits) {
+                Arc::make_mut(&mut self.counted).push(entry);
+            }
+        })
     }
 
     pub fn page(&self) -> Page {

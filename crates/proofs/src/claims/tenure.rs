@@ -1,5 +1,7 @@
 //! When a claim stood, by a replay of its page's rows. A receipt needs this, and no block.
 
+use std::sync::Arc;
+
 use super::keys::Position;
 use super::{Area, Entry, Fact, Sheet, State, Target, View};
 use crate::{BrokerId, Time};
@@ -48,7 +50,7 @@ impl Sheet {
     /// The same sheet without the rows of `moment` and later.
     pub fn before(&self, moment: Moment) -> Self {
         let mut earlier = self.clone();
-        earlier.counted.retain(|entry| entry.moment() < moment);
+        Arc::make_mut(&mut earlier.counted).retain(|entry| entry.moment() < moment);
         earlier
     }
 

@@ -1,5 +1,7 @@
 //! Who holds what in one page at one time. A claim stands if no earlier claim's live part overlaps its own.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 
 use super::grid::Grid;
@@ -45,11 +47,12 @@ pub struct Claim {
     pub amendments: Vec<Entry>,
 }
 
-#[derive(Clone, Debug)]
+/// Cheap to clone.
+#[derive(Clone, Debug, PartialEq)]
 pub struct View {
     page: Page,
-    claims: Vec<Claim>,
-    busy: Grid,
+    claims: Arc<Vec<Claim>>,
+    busy: Arc<Grid>,
 }
 
 /// What releases have left of an area: spans in order, each with its lanes.
@@ -81,6 +84,13 @@ impl Claim {
     fn new(holder: BrokerId, target: Target, tag: Tag, area: Area) -> Self {
         let (live, amendments) = Default::default();
         Self { holder, target, tag, time: None, area, live, hold: None, state: State::Standing, amendments }
+    }
+
+    /// The claim that `entry` makes in `page`, before any amendment.
+    fn made_by(entry: &Entry, page: Page) -> Option<Self> {
+        let Fact::Claim { tag, hold, area } = &entry.fact else { return None };
+        let claim = Self::new(entry.holder, Target::Claim(entry.position), *tag, page.clip(area)?);
+        Some(Self { time: Some(entry.time), hold: *hold, ..claim })
     }
 
     pub fn is_live(&self) -> bool {
@@ -150,11 +160,7 @@ impl Sheet {
         let mut beside = HashMap::<_, Vec<&Entry>>::default();
         for entry in rows {
             match &entry.fact {
-                Fact::Claim { tag, hold, area } => {
-                    let Some(area) = self.page.clip(area) else { continue };
-                    let claim = Claim::new(entry.holder, Target::Claim(entry.position), *tag, area);
-                    claims.push(Claim { time: Some(entry.time), hold: *hold, ..claim });
-                }
+                Fact::Claim { .. } => claims.extend(Claim::made_by(entry, self.page)),
                 Fact::Amendment { target, .. } => {
                     beside.entry((entry.holder, Some(*target))).or_default().push(entry)
                 }
@@ -194,11 +200,21 @@ impl Sheet {
                 claim.state = State::Disputed;
             }
         }
-        View { page: self.page, claims, busy }
+        View { page: self.page, claims: claims.into(), busy: busy.into() }
     }
 }
 
 impl View {
+    /// Adds the claim of the page's last row.
+    pub(super) fn push(&mut self, entry: &Entry, owner: BrokerId, time: Time) {
+        let Some(mut claim) = Claim::made_by(entry, self.page) else { return };
+        claim.follow(&[], owner, time);
+        if Arc::make_mut(&mut self.busy).cover(&claim.live) {
+            claim.state = State::Queued;
+        }
+        Arc::make_mut(&mut self.claims).push(claim);
+    }
+
     pub fn page(&self) -> Page {
         self.page
     }
@@ -229,10 +245,13 @@ impl View {
 
     /// What is free to a transaction that also ends the claims that `is_ended` picks, such as those of an expelled holder
     /// that it evicts. The other claims keep their states.
-    pub fn without(mut self, is_ended: impl Fn(&Claim) -> bool) -> Self {
-        self.claims.retain(|claim| !is_ended(claim));
-        self.busy = Grid::default();
-        self.claims.iter().for_each(|claim| _ = self.busy.cover(&claim.live));
-        self
+    pub fn without(self, is_ended: impl Fn(&Claim) -> bool) -> Self {
+        if !self.claims.iter().any(&is_ended) {
+            return self;
+        }
+        let claims = Vec::from_iter(self.claims.iter().filter(|claim| !is_ended(claim)).cloned());
+        let mut busy = Grid::default();
+        claims.iter().for_each(|claim| _ = busy.cover(&claim.live));
+        Self { page: self.page, claims: claims.into(), busy: busy.into() }
     }
 }

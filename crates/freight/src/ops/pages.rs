@@ -1,0 +1,118 @@
+//! The pages that were replayed lately, so that a busy or flooded page costs a reader little more than its new rows.
+//!
+//! A caller brings the rows that it has had proved, and gets the replay of exactly those. What is kept only saves work.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofs::Time;
+use proofs::claims::{Entry, Page, Replayed, Resource, Sheet};
+use proofs::row::Row;
+
+/// A row takes about 600 bytes here. When the newer half has this many, the older half is dropped.
+const HALF_ROWS_MAX: usize = 32 << 10;
+/// A page costs as much as this many rows, and one that has fewer is quicker to replay afresh.
+const PAGE_ROWS: usize = 16;
+
+#[derive(Default)]
+pub struct Pages(Mutex<Halves>);
+
+#[derive(Default)]
+struct Halves {
+    /// Each with the rows that it has been charged for.
+    newer: HashMap<(Resource, Page), (Slot, usize)>,
+    newer_rows: usize,
+    older: HashMap<(Resource, Page), (Slot, usize)>,
+}
+
+type Slot = Arc<Mutex<Option<(Arc<[Row]>, Replayed)>>>;
+
+/// What `rows` add to those that are `known`, unless they lack any of those. Both are in order of key.
+fn added(known: &Arc<[Row]>, rows: &Arc<[Row]>) -> Option<Vec<Entry>> {
+    if Arc::ptr_eq(known, rows) {
+        return Some(Vec::new());
+    }
+    let mut known = known.iter().peekable();
+    let added = Vec::from_iter(entries(rows.iter().filter(|row| known.next_if_eq(row).is_none())));
+    known.next().is_none().then_some(added)
+}
+
+fn entries<'a>(rows: impl Iterator<Item = &'a Row>) -> impl Iterator<Item = Entry> {
+    rows.filter_map(Entry::parse).map(|(_, entry)| entry)
+}
+
+impl Pages {
+    /// The replay at `time` of `rows`, which are those of one page with no claim of version 1.
+    pub fn replay(&self, resource: &Resource, page: Page, rows: &Arc<[Row]>, time: Time) -> Replayed {
+        let afresh = || Replayed::new(Sheet::new(resource.owner, page, entries(rows.iter()), []), time);
+        if !(PAGE_ROWS..HALF_ROWS_MAX).contains(&rows.len()) {
+            return afresh();
+        }
+        let slot = self.slot((resource.clone(), page), PAGE_ROWS + rows.len());
+        let kept = &mut *slot.lock();
+        let extended = kept.take().and_then(|(known, replayed)| replayed.with(added(&known, rows)?, time));
+        kept.insert((rows.clone(), extended.unwrap_or_else(afresh))).1.clone()
+    }
+
+    fn slot(&self, page: (Resource, Page), rows: usize) -> Slot {
+        let halves = &mut *self.0.lock();
+        if halves.newer_rows > HALF_ROWS_MAX {
+            *halves = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
+        }
+        let Halves { newer, newer_rows, older } = halves;
+        let (slot, charged) =
+            newer.entry(page).or_insert_with_key(|page| (older.remove(page).unwrap_or_default().0, 0));
+        *newer_rows = *newer_rows + rows - std::mem::replace(charged, rows);
+        slot.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::claims::{area, dock, page};
+    use proofs::claims::{Edit, Fact, Hold, Party, Position, Tag, Target};
+    use proofs::{BrokerId, Height, Value, codec};
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn row(height: u64, random: &mut impl RngExt) -> Row {
+        let position = |height| Position { height: Height(height), ..Position::default() };
+        let (start, lane) = (random.random_range(0..600), random.random_range(0..3));
+        let hold = Hold { lapse: Time(height + random.random_range(1..9)), confirmer: Party::Holder };
+        let claim = |hold| Fact::Claim { tag: Tag::default(), hold, area: area(start..start + 60, [lane]) };
+        let target = Target::Claim(position(random.random_range(0..height)));
+        let fact = match random.random_range(0..100) {
+            0 => Fact::Eviction,
+            1 => claim(Some(hold)),
+            2..20 => Fact::Amendment { by: Party::Holder, target, edit: Edit::Release(None) },
+            _ => claim(None),
+        };
+        let (holder, time) = (BrokerId(random.random_range(1..3)), Time(height));
+        let value = Value::new(codec::encode(&(time, &fact))).ok();
+        let key = Entry { page: page(0), holder, position: position(height), time, fact }.key(&dock());
+        Row { key, value, writer: Default::default(), position: Default::default() }
+    }
+
+    #[test]
+    fn readers_at_any_heights_in_any_order_get_what_a_whole_replay_gives() {
+        for seed in 0..200 {
+            let (random, pages) = (&mut rand::rngs::StdRng::seed_from_u64(seed), Pages::default());
+            let log = Vec::from_iter((1..=80).map(|height| row(height, random)));
+            for tip in 10..log.len() {
+                let height = tip - random.random_range(0..3);
+                let (mut rows, time) =
+                    (log[..height].to_vec(), Time(height as u64 + random.random_range(0..2)));
+                rows.sort_by(|a, b| a.key.cmp(&b.key));
+                let sheet = Sheet::new(dock().owner, page(0), entries(rows.iter()), []);
+                let kept = pages.replay(&dock(), page(0), &rows.into(), time);
+                assert_eq!(
+                    (kept.sheet().counted(), kept.view()),
+                    (sheet.counted(), &sheet.at(time)),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
