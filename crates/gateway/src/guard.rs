@@ -14,14 +14,12 @@ use super::body::{BODIES_BYTES_MAX, Room};
 use super::calendar::{self, Subscriber};
 use super::door::Caller;
 use super::grant::{Scope, bearer};
+use super::memory::{PIECE_BYTES, paid_until_sent, paid_while_made};
 use super::refusal::Refusal;
 use super::shapes::Problem;
 use super::shares::Share;
 use super::tokens::sessions;
 use super::{DOCUMENT, Shared, console};
-
-/// A connection may hold this much of an answer uncharged.
-const PIECE_BYTES: usize = 64 << 10;
 
 /// What an operator must be able to watch while the log is stalled.
 const WATCHED: [&str; 3] = ["/metrics", "/v1/health", "/v1/status"];
@@ -98,23 +96,33 @@ pub async fn admit(
     request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
     let is_read = request.method().is_safe();
-    let response = in_json(next.run(request).await).await;
+    let (answer, share) = (next.run(request), || gateway.body_bytes.share(&grant.body_bytes));
+    let response =
+        in_json(if is_read { paid_while_made(answer, share()).await? } else { answer.await }).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
         let signed_out = session.map(|session| session.ended).unwrap_or_default().cancelled_owned();
         let until_revoked = |body: axum::body::Body| {
-            body.into_data_stream().take_until(grant.revoked.cancelled_owned()).take_until(signed_out)
+            paid_until_sent(body, share())
+                .into_data_stream()
+                .take_until(grant.revoked.cancelled_owned())
+                .take_until(signed_out)
         };
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }
-    paid_until_read(response, gateway.body_bytes.share(&grant.body_bytes), is_read).await
+    paid_until_read(response, share(), is_read).await
 }
 
-/// Charges a long answer to `share` until its caller has taken it. Only a read is refused for want of room, since a
-/// writer must hear what became of its write.
+/// Charges a long answer to `share` until its caller has taken it. A writer must hear what became of its write, so its
+/// answer is dropped only once its token holds twice what would have a read refused.
 async fn paid_until_read(response: Response, mut share: Share, is_read: bool) -> Result<Response, Refusal> {
     let length = response.body().size_hint().exact().map(|length| length as usize);
     let Some(length) = length.filter(|length| *length > PIECE_BYTES) else { return Ok(response) };
     if !is_read {
+        if share.is_overdrawn(BODIES_BYTES_MAX) {
+            let why = "this write may have been saved, but its answer was dropped, since this token has left too many long \
+                answers unread. Read those, and then look at what the write would have changed";
+            return Err(Refusal(StatusCode::GATEWAY_TIMEOUT, why.into()));
+        }
         share.take(length);
     } else if !share.grow(length, BODIES_BYTES_MAX) {
         return Err(Refusal::too_many("unread answers"));
@@ -179,5 +187,15 @@ mod tests {
             assert!(to_bytes(unread.into_body(), usize::MAX).await.unwrap() == long);
         }
         assert!(answer(true).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn the_answers_to_writes_that_came_together_are_bounded() {
+        let (all, own) = (Total::default(), Total::default());
+        let answer = || paid_until_read(vec![0; 2 * PIECE_BYTES].into_response(), all.share(&own), false);
+        let mut held = all.share(&own);
+        held.take(BODIES_BYTES_MAX - 1);
+        let _unread = answer().await.unwrap();
+        assert_eq!(answer().await.unwrap_err().0, StatusCode::GATEWAY_TIMEOUT);
     }
 }

@@ -20,6 +20,7 @@ pub mod history;
 mod host;
 pub mod https;
 pub mod json;
+mod memory;
 mod metrics;
 mod once;
 mod parameters;

@@ -36,11 +36,22 @@ impl Share {
         self.amount += amount;
         self.totals.iter().for_each(|total| _ = total.0.fetch_add(amount, Relaxed));
     }
+
+    /// Empties the share, and returns what it held.
+    pub fn give_back(&mut self) -> usize {
+        self.totals.iter().for_each(|total| _ = total.0.fetch_sub(self.amount, Relaxed));
+        std::mem::take(&mut self.amount)
+    }
+
+    /// Whether its token alone holds all of `max`, as only [`Self::take`] can bring about.
+    pub fn is_overdrawn(&self, max: usize) -> bool {
+        self.totals[1].0.load(Relaxed) >= max
+    }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.totals.iter().for_each(|total| _ = total.0.fetch_sub(self.amount, Relaxed));
+        self.give_back();
     }
 }
 

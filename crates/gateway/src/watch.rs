@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{Extension, Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use client::{At, Client};
@@ -16,7 +16,9 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height, Key};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::body::Room;
 use super::cursor::{Ids, Start, event};
+use super::memory::hold;
 use super::refusal::Refusal;
 use super::shapes::{self, Changes, Displaced, Problem};
 use super::{Gateway, Shared};
@@ -39,6 +41,7 @@ struct Follower {
     seen: BTreeSet<Key>,
     /// The last event's id.
     told: Height,
+    room: Room,
 }
 
 /// Follow a key, or the keys directly in a folder.
@@ -60,6 +63,7 @@ pub async fn watch(
     State(gateway): Shared,
     Path(path): Path<String>,
     Query(start): Query<Start>,
+    Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let watched = if path.ends_with('/') {
@@ -84,7 +88,8 @@ pub async fn watch(
     let (unsure_to, mut held) = holdings.unwrap_or((Height(u64::MAX), BTreeMap::new()));
     held.retain(|_, row| row.position.height <= from);
     let (watch, seen) = (client.watch(watched, client.vouched_place(from)), BTreeSet::new());
-    let follower = Follower { watch, held, unsure_to, seen, told: from, gateway: gateway.clone() };
+    let follower = Follower { watch, held, unsure_to, seen, told: from, room, gateway: gateway.clone() };
+    follower.pay()?;
     let later = stream::unfold(Some(follower), async |follower| {
         let mut follower = follower?;
         Some(match follower.next().await {
@@ -165,7 +170,14 @@ impl Follower {
         _ = self.gateway.meet_writers(&changes.rows).await;
         self.told = changes.to.height();
         events.extend(self.events(changes));
-        Ok(events)
+        self.pay().map(|()| events)
+    }
+
+    /// Charges the token for what is kept between events.
+    fn pay(&self) -> Result<(), Refusal> {
+        let held = self.held.values().map(|row| size_of::<(Key, Row)>() + row.bytes());
+        let seen = self.seen.iter().map(|key| size_of::<Key>() + key.as_str().len());
+        hold(&mut self.room.lock(), held.chain(seen).sum())
     }
 
     /// Adds to `held` what rivals' `rows` were written over, where that is not known. Gives notice of any that cannot be found.

@@ -15,9 +15,11 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::read::scan::Scanned;
+use crate::rpc::meter::note_fetched;
 use crate::{At, Client, Error, Tx};
 
 const PROOFS_AT_ONCE: usize = 16;
+const PARSED_ROW_BYTES: usize = 256;
 /// Keepers are asked for an exact height only while it is this recent, so that they still hold it when they answer.
 const EXACT_BLOCKS_MAX: u64 = WINDOW_BLOCKS * 3 / 4;
 
@@ -102,7 +104,10 @@ impl Snapshot {
                 self.scan_shard(some.iter().map(|((_, range), _)| (*range).clone()).collect()),
             ));
         }
-        let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await?;
+        // Rows that were cached or shared came in no answer, and the caller is about to parse them.
+        let note =
+            |all: &Vec<Scanned>| note_fetched(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
+        let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await.inspect(note)?;
         let mut placed = Vec::from_iter(sorted.iter().map(|(_, place)| *place).zip(scanned));
         placed.sort_unstable_by_key(|(place, _)| *place);
         Ok(placed.into_iter().map(|(_, rows)| rows).collect())

@@ -2,6 +2,7 @@
 
 pub mod ask;
 pub mod memory;
+pub mod meter;
 pub mod reader;
 pub mod remote;
 pub mod score;

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::Trouble;
 use crate::client::Core;
 use crate::rpc::memory::{Kept, Room};
+use crate::rpc::meter::note_fetched;
 use crate::rpc::score::Standing;
 
 /// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
@@ -200,7 +201,7 @@ impl Core {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, question };
         let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
-        untaken.take().ok_or(Trouble::Cannot(Cannot::Busy))
+        untaken.take().inspect(|reply| note_fetched(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
     }
 
     pub fn name(&self, remote: &Remote) -> String {

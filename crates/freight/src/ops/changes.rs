@@ -240,6 +240,23 @@ impl ChangeFeed {
         }
     }
 
+    /// About how much memory the feed keeps between changes. The first call loads that.
+    pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
+        Ok(if self.watch.has_switched() && self.pending.is_none() {
+            self.portfolio().await?.bytes()
+        } else {
+            self.portfolio.as_ref().map_or(0, |it| it.bytes())
+        })
+    }
+
+    async fn portfolio(&mut self) -> Result<Arc<Portfolio>, Error> {
+        if let Some(portfolio) = &self.portfolio {
+            return Ok(portfolio.clone());
+        }
+        let loaded = self.loading.finish(Portfolio::load(self.freight.clone(), self.watch.place())).await?;
+        Ok(self.portfolio.insert(loaded.into()).clone())
+    }
+
     fn remember(&mut self, AppointmentChange { appointment, unsaved, .. }: &AppointmentChange) {
         let id = Id::parse(&appointment.id).expect("an appointment has an id");
         if self.unsaved.remove(&id).is_none() && *unsaved {
@@ -258,11 +275,7 @@ impl ChangeFeed {
             if !self.watch.has_switched() {
                 return Ok((from, self.watch.next(None).await?));
             }
-            let Some(portfolio) = self.portfolio.clone() else {
-                let loaded = self.loading.finish(Portfolio::load(self.freight.clone(), from)).await?;
-                self.portfolio = Some(loaded.into());
-                continue;
-            };
+            let portfolio = self.portfolio().await?;
             if !self.suspects_by(from.height()).is_empty() {
                 return Ok((from, Changes { rows: Vec::new(), to: from }));
             }

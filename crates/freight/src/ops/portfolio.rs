@@ -180,6 +180,18 @@ impl Portfolio {
         });
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        const FACILITY_BYTES: usize = 256;
+        let pages: usize = self
+            .facilities
+            .lock()
+            .values()
+            .map(|held| FACILITY_BYTES + 2 * size_of::<Page>() * held.pages.len())
+            .sum();
+        pages + FACILITY_BYTES * self.unowned.lock().len()
+    }
+
     /// The copies that a feed must fetch.
     pub fn watched(&self) -> Watched {
         let holder = self.freight.broker_id();

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Extension, Path, Query, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -17,8 +17,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{FreightAnswer, OnDay};
-use crate::body::Body;
+use crate::body::{Body, Room};
 use crate::cursor::{Ids, Start, event};
+use crate::memory::hold;
 use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
@@ -149,20 +150,26 @@ pub async fn appointment_receipt(
 pub async fn appointment_changes(
     State(gateway): Shared,
     Query(start): Query<Start>,
+    Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let (freight, (from, doubt)) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
     let feed = freight.changes(gateway.client().await?.vouched_place(from));
-    let later = stream::unfold(Some(feed), async |feed| {
-        let mut feed = feed?;
-        let next = feed.next().await;
-        let feed = next.is_ok().then_some(feed);
+    let later = stream::unfold(Some((feed, room)), async |feed| {
+        let (mut feed, room) = feed?;
+        let next = async {
+            let kept = feed.kept_bytes().await.map_err(|error| error.to_string())?;
+            hold(&mut room.lock(), kept).map_err(|refusal| refusal.1)?;
+            feed.next().await.map_err(|error| error.to_string())
+        };
+        let next = next.await;
+        let feed = next.is_ok().then_some((feed, room));
         Some((next, feed))
     });
     let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, changes: Vec::new() });
     let events = stream::iter([Ok(first)]).chain(later).map(move |next| match next {
         Ok(changes) => event("changes", &changes).id(ids.at(Height(changes.height))),
-        Err(error) => event("error", Problem { error: error.to_string() }),
+        Err(error) => event("error", Problem { error }),
     });
     Ok(Sse::new(stream::iter(doubt).chain(events).map(Ok)).keep_alive(KeepAlive::default()))
 }

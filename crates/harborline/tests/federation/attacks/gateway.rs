@@ -174,3 +174,25 @@ fn a_program_can_open_all_of_its_tokens_connections_before_it_uses_any() {
     };
     assert_eq!(sockets.iter_mut().map(ask).sum::<usize>(), 120);
 }
+
+#[test]
+fn a_tokens_watches_are_charged_for_the_rows_that_they_keep() {
+    let federation = Federation::start("--peers 1");
+    let (ann, thief) = (&federation.peers[0], federation.token("stolen", "read"));
+    for part in 0..25 {
+        let row = |number| (format!("{DAY}{part}-{number}"), json!("v".repeat(16_000)));
+        ann.put(serde_json::Map::from_iter((0..40).map(row)).into());
+    }
+    // Each keeps 16 MB, and a token may have 256.
+    let watch = |peer: &Peer| peer.send(&format!("GET /v1/watch/{DAY}"), &[], "");
+    let watches = Vec::from_iter((0..24).map(|_| watch(&thief)).take_while(|watch| watch.status() == 200));
+    assert!((14..20).contains(&watches.len()), "{}", watches.len());
+    // One more is stopped at its first page, long before it has its rows.
+    let before = ann.metric("sent_bytes_total");
+    thief.refuses(503, &format!("GET /v1/watch/{DAY}"), json!(null), "long reads and watches");
+    assert!(ann.metric("sent_bytes_total") - before < 8e6);
+    assert_eq!(watch(ann).status(), 200);
+    thief.get(&format!("/v1/keys/{DAY}0-0"));
+    drop(watches);
+    eventually("its share is free again", || (watch(&thief).status() == 200).then_some(()));
+}
