@@ -3,6 +3,7 @@
 //! that is revoked.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::drain::Drain;
 use super::grant::Grant;
 use super::https::Certificate;
 use super::shares::{Share, Total};
@@ -122,7 +124,12 @@ impl Call for UnixStream {
 }
 
 /// Each listener has its own limits for strangers, so a flood from the network leaves loopback alone.
-pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Certificate>, router: Router) {
+pub async fn serve(
+    mut listener: impl Listener<Io: Call>,
+    certificate: Option<Certificate>,
+    router: Router,
+    drain: Drain,
+) {
     let strangers = Arc::<Strangers>::default();
     loop {
         let Some(socket) = Call::take(listener.accept().await.0) else { continue };
@@ -130,14 +137,15 @@ pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Ce
         let displaced = strangers.join(is_loopback);
         let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };
         let (tls, router) = (certificate.as_ref().map(Certificate::acceptor), router.clone());
+        let drain = drain.clone();
         tokio::spawn(async move {
             let served = async {
                 match tls {
                     Some(tls) => {
                         let stream = timeout(HEAD_TIME_MAX, tls.accept(socket)).await.ok()?.ok()?;
-                        answer(stream, caller.clone(), router).await
+                        answer(stream, caller.clone(), router, &drain).await
                     }
-                    None => answer(socket, caller.clone(), router).await,
+                    None => answer(socket, caller.clone(), router, &drain).await,
                 }
             };
             tokio::select! {
@@ -149,8 +157,14 @@ pub async fn serve(mut listener: impl Listener<Io: Call>, certificate: Option<Ce
     }
 }
 
-async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, router: Router) -> Option<()> {
-    let router = TowerToHyperService::new(router);
+async fn answer(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    caller: Caller,
+    router: Router,
+    drain: &Drain,
+) -> Option<()> {
+    let (router, place, mut open) =
+        (TowerToHyperService::new(router), caller.place.subscribe(), drain.hold());
     let phase = Arc::new(Mutex::new(Phase::head()));
     let mut stream = Explaining::new(stream, phase.clone());
     let answer = service_fn(move |mut request| {
@@ -159,10 +173,22 @@ async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, rou
         *phase.lock() = Phase::Handling;
         router.call(request).inspect(move |_| *phase.lock() = Phase::Answered)
     });
-    _ = http1::Builder::new()
-        .max_buf_size(HEAD_BYTES_MAX)
-        .serve_connection(TokioIo::new(&mut stream), answer)
-        .await;
+    let served = async {
+        let mut connection = pin!(
+            http1::Builder::new()
+                .max_buf_size(HEAD_BYTES_MAX)
+                .serve_connection(TokioIo::new(&mut stream), answer)
+        );
+        if drain.begun.run_until_cancelled(connection.as_mut()).await.is_none() {
+            // A stranger cannot delay the stop, and is refused if it goes on to show a token.
+            open.take_if(|_| place.borrow().is_none());
+            if open.is_some() {
+                connection.as_mut().graceful_shutdown();
+            }
+            _ = connection.await;
+        }
+    };
+    served.await;
     stream.finish().await
 }
 

@@ -88,6 +88,10 @@ pub async fn admit(
             "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
         ));
     }
+    if gateway.drain.begun.is_cancelled() {
+        let why = "nothing changed: this peer is stopping. Try again once it has started, or ask another";
+        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()));
+    }
     if !has_place {
         return Err(Refusal::too_many("connections"));
     }
@@ -106,6 +110,7 @@ pub async fn admit(
                 .into_data_stream()
                 .take_until(grant.revoked.cancelled_owned())
                 .take_until(signed_out)
+                .take_until(gateway.drain.begun.clone().cancelled_owned())
         };
         return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
     }

@@ -12,6 +12,7 @@ pub mod cursor;
 pub mod dates;
 mod delivery;
 mod door;
+pub mod drain;
 pub mod freight;
 mod grant;
 mod guard;
@@ -59,6 +60,7 @@ use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::drain::Drain;
 use self::https::Certificate;
 use self::metrics::Metrics;
 use self::refusal::Refusal;
@@ -95,6 +97,7 @@ pub struct Gateway {
     /// What all tokens hold.
     connections: shares::Total,
     body_bytes: shares::Total,
+    drain: Drain,
     webhooks: Webhooks,
     metrics: Metrics,
     config: client::Config,
@@ -130,6 +133,7 @@ impl Gateway {
             tokens,
             connections,
             body_bytes,
+            drain: Drain::default(),
             webhooks,
             metrics,
             config,
@@ -138,6 +142,10 @@ impl Gateway {
             proved,
             freight,
         }
+    }
+
+    pub fn drain(&self) -> Drain {
+        self.drain.clone()
     }
 
     /// Answers on `loopback`, and on the socket and the office's listener if it has those.
@@ -173,13 +181,13 @@ impl Gateway {
         let from_disk = [gateway.tokens.digests(), webhooks::digests(&gateway)].concat();
         tokio::spawn(revocations::keep_logged(gateway.clone(), from_disk));
         if let Some(socket) = socket {
-            tokio::spawn(door::serve(socket, None, router.clone()));
+            tokio::spawn(door::serve(socket, None, router.clone(), gateway.drain()));
         }
         if let Some((listener, certificate)) = office {
-            tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
+            tokio::spawn(door::serve(listener, Some(certificate), router.clone(), gateway.drain()));
         }
-        tokio::spawn(health::log_stalls(gateway));
-        door::serve(loopback, None, router).await;
+        tokio::spawn(health::log_stalls(gateway.clone()));
+        door::serve(loopback, None, router, gateway.drain()).await;
     }
 
     /// The client, once [`Self::floor`] is past every height that this gateway can have shown before it started.

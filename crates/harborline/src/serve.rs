@@ -165,6 +165,7 @@ async fn serve(
     let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
+    let drain = gateway.drain();
     tokio::spawn(gateway.serve(http, socket, office));
     tokio::spawn(crate::cli::upgrade::pass_on_consent(home.clone(), peer.clone()));
     if args.progress {
@@ -182,6 +183,8 @@ async fn serve(
         }
     };
     if trouble.is_none() {
+        // A second signal cuts this short.
+        signals.until_stopped(drain.finish_calls()).await;
         peer.leave().await;
     }
     peer.stop().await;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-/// How long a peer may take to stop before it is killed, which costs it only a slower start.
-const GRACE: Duration = Duration::from_secs(5);
+/// How long a peer may take to finish its open calls and stop before it is killed, which costs it only a slower start.
+const GRACE: Duration = Duration::from_secs(10);
 
 /// Stops the peers that still run from `dirs`, as they do after whatever started them was killed.
 pub async fn stop_strays(dirs: Vec<&Path>) {

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
 use super::{Finish, Siege, allow_many_files};
-use crate::harness::{DAY, Federation, PATIENCE, Peer, eventually, has};
+use crate::harness::{DAY, Federation, PATIENCE, Peer, eventually, harborline, has, run};
 
 /// The most files that many systems let a process have.
 const FILES: u64 = 4096;
@@ -195,4 +195,32 @@ fn a_tokens_watches_are_charged_for_the_rows_that_they_keep() {
     thief.get(&format!("/v1/keys/{DAY}0-0"));
     drop(watches);
     eventually("its share is free again", || (watch(&thief).status() == 200).then_some(()));
+}
+
+#[test]
+fn stop_lets_an_open_call_finish_and_refuses_new_ones() {
+    let federation = Federation::start("--peers 1");
+    let ann = &federation.peers[0];
+    let body = json!({"writes": {format!("{DAY}0"): "L1"}}).to_string();
+    let head = format!(
+        "POST /v1/transactions HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\nexpect: 100-continue\r\n\
+        content-length: {}\r\n\r\n",
+        ann.token,
+        body.len()
+    );
+    let (mut open, _stranger) = (call(ann, &head), call(ann, "GET /v1/sta"));
+    let watch = ann.send(&format!("GET /v1/watch/{DAY}"), &[], "");
+    // The handler has asked for the body.
+    open.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    let mut stop = harborline("stop --force --dir");
+    stop.arg(ann.data.parent().unwrap());
+    let stop = thread::spawn(move || run(&mut stop));
+    watch.into_body().read_to_string().expect("a stream ends in good order");
+    ann.refuses(503, "GET /v1/me", json!(null), "this peer is stopping");
+    open.write_all(body.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(open).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200") && answer.contains(r#""outcome":"committed""#), "{answer}");
+    stop.join().unwrap().says(0, "");
+    assert!(!ann.is_up());
 }
