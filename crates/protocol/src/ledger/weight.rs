@@ -1,6 +1,6 @@
 //! What a transaction costs, in the one unit that a block is capped in.
 
-use proofs::claims::{Claims, Take};
+use proofs::claims::{Claims, Guard, Take};
 use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, Transaction};
 
 use super::marks::BLOCK_MARKS_MAX;
@@ -43,13 +43,20 @@ fn granted(claims: &Claims, cost: impl Fn(&Take, usize) -> usize) -> usize {
 }
 
 /// A row or a guard counts as an ordinary write does, and a wish or a lane's name as a read.
-/// A page's row has a copy.
+/// A page's row has a copy. The first guard counts only as a read if a take looks its page up anyway.
 fn deciding_weight(claims: &Claims) -> usize {
     let rows = 2 * (granted(claims, |_, _| 1) + claims.amendments.len()) + other_rows(claims);
     let wishes = claims.takes.iter().flat_map(|take| &take.wishes);
     let lanes: usize = wishes.clone().map(|wish| wish.lanes().len()).sum();
     let namings: usize = claims.plans.iter().map(|plan| plan.lanes.len()).sum();
-    (2 * rows + namings + wishes.count() + 2 * claims.guards.len()) * MARK_WEIGHT
+    let is_wished_for = |guard: &Guard| {
+        let takes = claims.takes.iter().filter(|take| take.resource == guard.resource);
+        takes
+            .filter_map(|take| take.wishes.first())
+            .any(|wish| wish.span().pages().any(|(page, _)| page == guard.page))
+    };
+    let guards = 2 * claims.guards.len() - usize::from(claims.guards.first().is_some_and(is_wished_for));
+    (2 * rows + namings + wishes.count() + guards) * MARK_WEIGHT
         + lanes.saturating_sub(LANES_COVERED) * LANE_WEIGHT
 }
 

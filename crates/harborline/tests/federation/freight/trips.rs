@@ -101,6 +101,30 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     assert!(bytes <= 550, "{bytes}");
 }
 
+#[test]
+fn a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900() {
+    let federation = Federation::start("--peers 2 --brokers 2");
+    let [owner, broker] = &federation.peers[..] else { unreachable!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["1-60"]));
+    federation.settle();
+    // The first finds every door free, and the others pass some over.
+    for load in ["L1", "L2", "L3"] {
+        let request = super::with(
+            wish("F", "08:00", 90, load),
+            serde_json::json!({"details": {"notes": "n".repeat(58)}}),
+        );
+        let weight = crate::harness::eventually("a booking has a block to itself", || {
+            let key = rand::random::<u64>().to_string();
+            let (_, answer) =
+                broker.ask("POST /v1/appointments", &[("idempotency-key", &key)], &request.to_string());
+            assert_eq!(answer["result"], "booked");
+            let block = broker.get(&format!("/v1/blocks/{}", answer["height"]));
+            block["weight"].as_u64().filter(|_| block["transactions"] == 1)
+        });
+        assert!(weight <= 900, "{weight}");
+    }
+}
+
 /// Whether `work` sends a proof of freshness.
 async fn proves_freshness<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> bool {
     count_proofs(sent, work).await > 0
