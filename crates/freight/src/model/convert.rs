@@ -9,10 +9,6 @@ use crate::model::name::{Id, Name};
 use crate::model::time::{Minute, Span};
 
 impl Name {
-    pub fn label(&self) -> Label {
-        Label::new(self.folded()).expect("a folded name is a label")
-    }
-
     pub fn of_kind(&self, kind: Kind) -> claims::Name {
         claims::Name { kind, label: self.label() }
     }

@@ -1,9 +1,10 @@
 //! Names of facilities, doors and trailers, and the ids of bookings. Each has one spelling in a key.
 
 use std::fmt;
+use std::sync::Arc;
 
 use proofs::Value;
-use proofs::claims::Tag;
+use proofs::claims::{Label, Tag};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::Error;
@@ -15,8 +16,8 @@ use crate::typed::DASHES;
 /// Names are compared by an ASCII form, so that no letter can pass for another, and every release folds a name alike.
 #[derive(Clone, Debug)]
 pub struct Name {
-    spelling: String,
-    folded: String,
+    spelling: Arc<str>,
+    folded: Label,
 }
 
 impl Name {
@@ -29,7 +30,7 @@ impl Name {
         let is_sound = |folded: &String| {
             folded.len() <= Self::BYTES_MAX && folded.bytes().any(|byte| byte.is_ascii_alphanumeric())
         };
-        let folded = fold(&spelling).filter(is_sound).ok_or_else(|| {
+        let folded = fold(&spelling).filter(is_sound).and_then(|folded| Label::new(&folded)).ok_or_else(|| {
             Error::Invalid(format!(
                 "{} cannot name a {kind}: use up to {} ASCII characters or accented Latin letters, with a letter or a \
                  digit and no slash",
@@ -37,12 +38,16 @@ impl Name {
                 Self::BYTES_MAX
             ))
         })?;
-        Ok(Self { folded, spelling })
+        Ok(Self { folded, spelling: spelling.into() })
     }
 
     /// The spelling that keys use.
     pub fn folded(&self) -> &str {
-        &self.folded
+        self.folded.as_str()
+    }
+
+    pub fn label(&self) -> Label {
+        self.folded.clone()
     }
 }
 
