@@ -47,6 +47,12 @@ impl ScanCache {
     }
 
     fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
+        if let Some((kept, _)) =
+            self.halves.lock().newer.get_mut(range).filter(|(_, same)| Arc::ptr_eq(same, rows))
+        {
+            *kept = height.max(*kept);
+            return;
+        }
         let (bytes, halves) = (Self::bytes(rows), &mut *self.halves.lock());
         if bytes > Self::HALF_BYTES_MAX / 4
             || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
@@ -82,12 +88,7 @@ impl Core {
             |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
                 let rows = match known.filter(|_| is_update) {
                     Some((_, old)) if rows.is_empty() => old,
-                    Some((_, old)) => {
-                        let mut all = Vec::from_iter(rows.into_iter().chain(old.iter().cloned()));
-                        all.sort_by(|a, b| a.key.cmp(&b.key));
-                        all.dedup_by(|older, newer| older.key == newer.key);
-                        range.clone().select(all).collect()
-                    }
+                    Some((_, old)) => range.update(&old, rows).into(),
                     None => rows.into(),
                 };
                 self.scans.put(range, header.height, &rows);

@@ -77,6 +77,21 @@ impl KeyRange {
         has_skipped
     }
 
+    /// What a scan gives once `newer` rows have been written, if it gave `older` before. All are in order of key.
+    pub fn update(&self, mut older: &[Row], newer: Vec<Row>) -> Vec<Row> {
+        let keeps_all = |sieve: &Sieve| sieve.keeps_all(older.len(), newer.iter().map(|row| &row.key));
+        let (is_whole, mut all) =
+            (self.sieve.as_ref().is_none_or(keeps_all), Vec::with_capacity(older.len() + newer.len()));
+        for row in newer {
+            let (before, rest) = older.split_at(older.partition_point(|old| old.key < row.key));
+            older = &rest[usize::from(rest.first().is_some_and(|old| old.key == row.key))..];
+            all.extend_from_slice(before);
+            all.push(row);
+        }
+        all.extend_from_slice(older);
+        if is_whole { all } else { self.clone().select(all).collect() }
+    }
+
     /// Those of `rows`, which are in order of key, that a scan of this range gives.
     pub fn select(mut self, rows: impl IntoIterator<Item = Row>) -> impl Iterator<Item = Row> {
         rows.into_iter().filter(move |row| self.holds(&row.key).then(|| self.pass(&row.key)).is_some())

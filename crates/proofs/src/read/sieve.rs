@@ -42,6 +42,16 @@ impl Sieve {
         RowName::parse(key.name()).is_some_and(|name| name.section == Section::Evictions)
     }
 
+    /// Whether a range that it has cut to `kept` rows surely keeps those, and all that are `added` later.
+    pub(super) fn keeps_all<'a>(
+        &self,
+        kept: usize,
+        mut added: impl ExactSizeIterator<Item = &'a Key>,
+    ) -> bool {
+        kept + added.len() + (self.count as usize) < self.rows_max as usize
+            && !added.any(Self::may_hide_earlier_rows)
+    }
+
     /// Takes the next row's name, and returns the later name to go on from, if rows are to be skipped.
     pub(super) fn pass(&mut self, text: &str) -> Option<Bound> {
         let name = RowName::parse(text)?;
