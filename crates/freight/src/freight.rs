@@ -85,7 +85,8 @@ impl Freight {
 
     /// Looks for keys that the broker has added since the keyring was last read.
     pub(crate) async fn refresh_keyring(&self) -> Result<Arc<Keyring>, Error> {
-        let keyring = Arc::new(self.shared.secret.keyring(self.client(), self.broker_name()).await?);
+        let keyring =
+            Arc::new(Box::pin(self.shared.secret.keyring(self.client(), self.broker_name())).await?);
         // A slow read must not put back a keyring from before a change of key, or a request would miss its earlier marker.
         let kept = &mut *self.shared.keyring.lock();
         if keyring.height >= kept.height {

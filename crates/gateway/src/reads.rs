@@ -63,7 +63,7 @@ impl Gateway {
     pub async fn least(&self, height: Option<u64>) -> Result<Height, Refusal> {
         match height.map(Height) {
             None | Some(Height(0)) => Ok(Height(0)),
-            Some(height) => Ok(self.soon(height).await?.max(self.floor())),
+            Some(height) => Ok(Box::pin(self.soon(height)).await?.max(self.floor())),
         }
     }
 

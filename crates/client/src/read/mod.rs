@@ -212,7 +212,7 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let (header, (rows, proof)) =
-            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+            Box::pin(self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check)).await?;
         Ok(ShardRead { header, proof, rows })
     }
 

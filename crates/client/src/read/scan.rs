@@ -129,6 +129,6 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&scan.ranges()[0].0.folder().hash());
-        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
+        Box::pin(self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check)).await
     }
 }

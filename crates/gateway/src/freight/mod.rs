@@ -88,7 +88,7 @@ impl Gateway {
         self.client().await?;
         let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
         let least = self.least(since.min_height).await?;
-        let open = || Freight::open(writer.clone(), secret.clone());
+        let open = || Box::pin(Freight::open(writer.clone(), secret.clone()));
         Ok(opened.get_or_try_init(open).await?.at_least(least))
     }
 
