@@ -60,6 +60,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
 | [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
+| [gateway-cpu](measurements/gateway-cpu.md) | What sharing proofs and replaying only new rows gained, and what long lists and floods cost |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
@@ -260,6 +261,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A liar's answers kept a peer from taking anyone else's headers](bugs/network/answers-that-kept-a-peer-behind.md)
 - [Callers at a relay took its peer's files and memory](bugs/network/relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](bugs/gateway/token-connections.md)
+- [`stop` hung up on open calls](bugs/gateway/stop-hung-up.md)
 - [One broker's addresses used up every member's files, or filled its log](bugs/network/false-addresses.md)
 - [One broker could hold all of a member's relays and look-ups, and gigabytes of its answers](bugs/network/shares-of-links.md)
 - [A rival had a broker's links treated as strangers'](bugs/mempool/borrowed-account.md)

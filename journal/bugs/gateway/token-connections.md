@@ -31,4 +31,17 @@ A read that finds no room is told 503. A write's answer is charged and never ref
 **Tried against that,** with one real peer. Long listings, histories and calendars came whole, with their lengths, and `HEAD` gave the same lengths. So did a key's value over HTTP/1.0 and in a pipeline. HTTP/2 is not served.
 Bookings' answers of 167 KB came whole, with a request key and without. A token that left 47 listings unread was refused long reads, and a booking before it was acted on. Its share was free once it hung up, and idle connections held none.
 
-**What is left** is a known issue, found by reading. Three things are still bounded only by connection: the rows that a watch holds, answers that are still being made, and the answers to writes that were let in together. No fix has been tried.
+**Watches, answers that were still being made, and the answers to writes that came together** were then still bounded only by connection. They now draw on the same 512 MB.
+
+| what | how it is charged | when there is no room |
+| --- | --- | --- |
+| a read's answer, while it is made | by the bytes that the client has handed its handler | the handler is dropped, and the caller is told 503 |
+| a stream's next events | likewise, and by each event's length | the stream ends with an `error` event, and can be resumed |
+| what a watch or a feed keeps between events | by its rows or its facilities | likewise |
+| a write's long answer | by its length | once the token alone holds all 512 MB, the caller is told 504 |
+
+A request may hold 64 KB whatever else its token holds, and is refused only for what *other* requests hold. So one listing can still be of any length.
+Two other designs lost on paper. A few turns for each token would hold fresh reads, which wait for a block, to five a second for each turn. An estimate for each route would be too low for a flooded day and too high for all others.
+The tests are `a_tokens_watches_are_charged_for_the_rows_that_they_keep` and `the_answers_to_writes_that_came_together_are_bounded`.
+
+**What is left.** The charge is an estimate: a handler may drop what it has fetched, or expand it sixfold in JSON. A feed's polls of plans run in tasks of their own, and are not counted.

@@ -88,6 +88,22 @@ proptest! {
         merged.sort_by(|a: &Row, b| a.key.cmp(&b.key));
         prop_assert_eq!(&Vec::from_iter(range.select(merged)), rows);
     }
+
+    #[test]
+    fn a_range_that_is_updated_block_by_block_is_what_a_whole_scan_gives(
+        blocks in vec(vec((0..3u8, prop::sample::select(&['e', 'h', 'h', 'h', 'h', 'h', 'o', 'o'][..])), 0..5), 1..12),
+        rows_max in 1..20usize,
+    ) {
+        let range = KeyRange::prefix(folder("page/"), "").sieved(Sieve::counted(rows_max));
+        let (mut world, mut numbers, mut kept) = (World::new(), 0u16.., Vec::new());
+        for rows in blocks {
+            let known = Some(world.table.height());
+            world.block(rows.iter().zip(&mut numbers).map(|((holder, kind), at)| claim_row(*holder, *kind, at)), false);
+            let [newer, whole] = [known, None].map(|known| scan(&world, vec![(range.clone(), known)]).0.remove(0).rows);
+            kept = range.update(&kept, newer);
+            prop_assert_eq!(&kept, &whole);
+        }
+    }
 }
 
 #[test]
