@@ -240,7 +240,7 @@ impl Core {
             return Ok(known);
         }
         // This happens once a block, and boxing it keeps every other answer's future small.
-        Box::pin(async {
+        FutureExt::boxed(async {
             let _turn = from.catching_up.lock().await;
             if let Some(known) = self.known(height, advance.as_deref()) {
                 return Ok(known);

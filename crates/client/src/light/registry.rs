@@ -204,7 +204,7 @@ impl Broker {
 
 impl Core {
     pub async fn registry(&self, topic: Topic, deadline: Instant) -> Result<Registry, Error> {
-        Ok(self.registry_and_header(topic, deadline).await?.0)
+        Ok(futures::FutureExt::boxed(self.registry_and_header(topic, deadline)).await?.0)
     }
 
     /// The same, with the header that commits to it.

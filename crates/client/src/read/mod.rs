@@ -16,6 +16,7 @@ pub mod watch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use proofs::codec::List;
 use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
@@ -211,8 +212,9 @@ impl Core {
             }
             _ => Err(Trouble::OFF_THE_POINT),
         };
+        // Erasing the type keeps callers' futures shallow enough for the compiler to prove them `Send`.
         let (header, (rows, proof)) =
-            Box::pin(self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check)).await?;
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await?;
         Ok(ShardRead { header, proof, rows })
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::row::Row;
@@ -129,6 +130,6 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&scan.ranges()[0].0.folder().hash());
-        Box::pin(self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check)).await
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await
     }
 }
