@@ -59,4 +59,4 @@ It was reverted. Whatever takes two trips on a quiet log would wait 150 ms longe
 
 - With leases, 31 of 40 races meet the aim of two blocks, and 31 are within 1.5 to 1. The script reports its worst race, which is usually its first.
 - A gateway that has not booked for an hour is still one trip behind. Leases for all from start-up would cost 20,000 idle gateways over 400 proofs a second, until proofs of freshness are shared.
-- Each caller reads the same deed, sealing keys and page for itself. Sharing identical questions that are under way should shorten a burst, and was not tried.
+- Callers now [share their reads](gateway-cpu.md) of the sealing keys and the page, and the worst race still took three blocks.

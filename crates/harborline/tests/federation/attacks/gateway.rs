@@ -187,10 +187,13 @@ fn a_tokens_watches_are_charged_for_the_rows_that_they_keep() {
     let watch = |peer: &Peer| peer.send(&format!("GET /v1/watch/{DAY}"), &[], "");
     let watches = Vec::from_iter((0..24).map(|_| watch(&thief)).take_while(|watch| watch.status() == 200));
     assert!((14..20).contains(&watches.len()), "{}", watches.len());
-    // One more is stopped at its first page, long before it has its rows.
+    // There is no room for another 16 MB, so of ten that begin together, most are stopped long before they have their rows.
     let before = ann.metric("sent_bytes_total");
-    thief.refuses(503, &format!("GET /v1/watch/{DAY}"), json!(null), "long reads and watches");
-    assert!(ann.metric("sent_bytes_total") - before < 8e6);
+    let refused =
+        || thief.refuses(503, &format!("GET /v1/watch/{DAY}"), json!(null), "long reads and watches");
+    thread::scope(|scope| (0..10).for_each(|_| _ = scope.spawn(refused)));
+    let fetched = ann.metric("sent_bytes_total") - before;
+    assert!(fetched < 80e6, "{fetched}");
     assert_eq!(watch(ann).status(), 200);
     thief.get(&format!("/v1/keys/{DAY}0-0"));
     drop(watches);
