@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use client::{MarkerPlace, RequestKey, Tx};
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::{Hash, Height, Key, Position};
 use tokio::sync::OnceCell;
@@ -111,12 +112,14 @@ impl Freight {
         let under = |key: &SealingKey, keyring: &Keyring| {
             let record = keys::record(self.broker_name(), key.id_for(request_key));
             let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(&ask.parsed)] }];
+            if !self.client().may_have_old_rows() {
+                return Ok(places);
+            }
             // Some of version 1's markers are named by the first key, and digested under the one that was announced.
             let is_first = key.seed() == keyring.keys()[0].seed();
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
             let padded = ask.padded_key.get().and_then(Option::as_deref).map(Into::into);
-            for spelling in request_key.spellings(self.client().may_have_old_rows()).into_iter().chain(padded)
-            {
+            for spelling in request_key.spellings(true).into_iter().chain(padded) {
                 places.push(MarkerPlace {
                     key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
                     forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),
@@ -125,8 +128,9 @@ impl Freight {
             Ok::<_, Error>(places)
         };
         if let Some(likely) = self.likely_key() {
-            let markers = under(&likely, &self.keyring())?.into_iter().map(|place| place.key);
-            tx.prefetch(&Vec::from_iter(markers.chain(keys::sealing_terms(self.broker_name())))).await?;
+            let markers = Vec::from_iter(under(&likely, &self.keyring())?.into_iter().map(|place| place.key));
+            try_join(tx.prefetch(&markers), tx.prefetch_shared(&keys::sealing_terms(self.broker_name())))
+                .await?;
         }
         let (present, keyring) = (self.present_key(tx, ask).await?, self.keyring());
         let mut places = under(&present, &keyring)?;
