@@ -54,7 +54,26 @@ If it conflicts, its receipt is the proof, so a loser takes the two trips that i
 
 ## The load tests
 
-RESULTS
+These are p99s on each test's own seed. The middle column is the shared proof by itself, with a nonce every 50 ms, and every booking waiting for its proof. The last also has later changes to the mempool.
+
+| load | limit | shared proofs alone | as chosen |
+| --- | --- | --- | --- |
+| light | 1 s | 0.76 s | 0.72 s |
+| after a skipped round | 1 s | 1.09 s | 0.91 s |
+| 5 s after three times capacity | 1 s | 1.56 s | 1.15 s |
+| the same, with batchers that swallow | 5 s | 2.7 s, but a goodput of 9,100 a second where 9,350 is due | 1.7 s |
+| beside a flood | 5 s | 4.7 s | 1.0 s |
+| 66 seats withhold all, once leaders are settled | 5 s | 2.4 s | 2.7 s |
+| as an epoch begins, and they withhold all | 5 s | 6.3 s | 4.8 s |
+| as an epoch begins, and they tell every lie | 5 s | 7.1 s | 5.3 s |
+
+Spacing nonces by a third of a proof's time saved little at 7,300 a second: cores were 61% busy for 62%, and 58% with no nonces. How long a booking waits for its proof matters more. After a skipped round:
+
+| a proof is late after | 600 ms | 400 ms | 300 ms | 0: the best choice always goes alone |
+| --- | --- | --- | --- | --- |
+| p50; p99 | 782; 1,147 ms | 781; 1,044 ms | 683; 907 ms | 420; 632 ms |
+
+Never waiting is best on this load, which has no races. In a race it would cost each loser a second transaction, which we did not measure, so we kept 300 ms.
 
 ## Tests
 

@@ -15,7 +15,7 @@ The first change alone brought the goodput back, and the flood still failed up t
 **The cost.** The wait for the proof has a patience of its own, as a read's has, so such a booking can take twice its patience. It waits for a proof even if only one of its choices turns out to be free. Two programs that share a key
 share its room, and the second's proof then takes the broker's share as before.
 
-**Not fixed.** The booking waits for the rest of a proof that is on its way, for its own proof, and for its own block. That is two and a half trips through the log, where the limits were set for one.
+**Not fixed until [proofs were shared](../../decisions/shared-freshness.md).** The booking waits for the rest of a proof that is on its way, for its own proof, and for its own block. That is two and a half trips through the log, where the limits were set for one.
 Six tests keep their load, limits and seed, as expected failures of the p99. Each has one beside it that holds literal bookings to the same limit.
 
 | load | goodput, or failures | the p99 | its limit |

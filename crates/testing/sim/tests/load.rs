@@ -1,6 +1,6 @@
 //! Open-loop bookings on machines whose cores and links are limited.
 //!
-//! A booking here has fallbacks and no request key, so it waits for a proof of freshness first. Where that makes it
+//! A booking here has fallbacks and no request key, so it waits briefly for a proof of freshness first. Where that makes it
 //! miss a limit, the test is an expected failure, and one beside it holds literal bookings to the same limit.
 //! With 66 faulty seats even those can miss it as an epoch begins, when liars are drawn to lead round after round.
 
@@ -185,7 +185,7 @@ fn after_an_overload_with_batchers_that_swallow(literal: bool) -> Measurement {
 #[test]
 fn batchers_that_swallow_do_not_stall_clients_in_an_overload() {
     let after = after_an_overload_with_batchers_that_swallow(false);
-    may_fail(p99_ms(&after) <= 5000, after);
+    assert!(p99_ms(&after) <= 5000, "{after}");
 }
 
 #[test]
@@ -203,7 +203,7 @@ fn after_a_skipped_round(literal: bool) -> Measurement {
 #[test]
 fn one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue() {
     let after = after_a_skipped_round(false);
-    may_fail(p99_ms(&after) < 1000, after);
+    assert!(p99_ms(&after) < 1000, "{after}");
 }
 
 #[test]
@@ -248,7 +248,7 @@ fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_
 fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     let all = measure(&with_66_faulty_seats(Some(withholding()), 3));
     let p99 = worst_p99_ms(&all[1..]);
-    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
+    assert!(p99 <= 5000, "the p99 is {p99} ms");
 }
 
 #[test]
@@ -265,7 +265,7 @@ fn withholding() -> Vec<Lie> {
 #[test]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     let p99 = worst_p99_ms(&measure(&with_66_faulty_seats(Some(withholding()), 1)));
-    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
+    assert!(p99 <= 5000, "the p99 is {p99} ms");
 }
 
 #[test]
@@ -312,7 +312,7 @@ fn one_brokers_flood_keeps_out_none_of_the_others_quarter_of_capacity() {
 fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load() {
     let all = beside_a_flood(spells(&[(CAPACITY / 4, 3)]));
     let p99 = worst_p99_ms(&all[1..]);
-    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
+    assert!(p99 <= 5000, "the p99 is {p99} ms");
 }
 
 #[test]
