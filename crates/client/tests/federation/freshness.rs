@@ -149,6 +149,9 @@ async fn a_booking_with_an_old_read_and_no_proof_is_not_made_beside_its_own_fall
             Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
                 *at = stuck.map_or(*at, keeper::At::Exactly)
             }
+            Message::Ask { question: question @ Question::Tip, .. } => {
+                *question = stuck.map_or(Question::Tip, Question::Header)
+            }
             Message::Submit { .. } => stuck = None,
             _ => {}
         }
