@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// An operation that has waited this long is refused then, or else is admitted and only waits on.
-pub const REFUSAL_WAIT: Duration = Duration::from_millis(700);
+pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
 /// No operation waits longer, whatever the servers say or fail to say.
 const WAIT_MAX: Duration = Duration::from_secs(7);
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.

@@ -39,10 +39,13 @@ pub enum Pace {
 
 impl Pace {
     /// How long `remote` gets before another peer is asked too.
-    fn hedge_gap(self, remote: &Remote) -> Duration {
+    fn hedge_gap(self, remote: &Remote, peers: &Order) -> Duration {
+        let timeout = |remote: &Remote| remote.answer_time.lock().timeout();
+        // A peer that is always slow must not set its own standard.
+        let others = peers.all().iter().take(4).map(|other| timeout(other) * 3 / 2);
         match self {
             // The upper bound is all the delay that a peer can cause by answering ever more slowly.
-            Self::Prompt => remote.answer_time.lock().timeout().clamp(GAP_MAX / 20, GAP_MAX / 3),
+            Self::Prompt => others.fold(timeout(remote), Duration::min).clamp(GAP_MAX / 20, GAP_MAX / 3),
             Self::Slow => GAP_MAX / 2,
             Self::Parked(_) => GAP_MAX,
         }
@@ -93,7 +96,7 @@ impl Core {
             let wait = if let Some(remote) = peers.pick(&survey.passed) {
                 survey.begin(remote.clone(), now);
                 let (answer, gap) =
-                    (ask(remote.clone()), pace.hedge_gap(&remote).mul_f64(backoff).min(GAP_MAX));
+                    (ask(remote.clone()), pace.hedge_gap(&remote, peers).mul_f64(backoff).min(GAP_MAX));
                 backoff *= if gap < GAP_MAX { 1.5 } else { 1.0 };
                 running.push(async move { (remote, now, answer.await) });
                 // Once one peer has kept the question too long, the others do not each get as long to themselves.

@@ -143,7 +143,7 @@ impl Remote {
             key: contact.key,
             address: RwLock::new((contact.address, Source::Hearsay)),
             standing: Standing::new(),
-            answer_time: Mutex::new(Estimator::new(Duration::from_millis(150))),
+            answer_time: Mutex::new(Estimator::new(Duration::from_millis(50))),
             grants: Default::default(),
             questions: Owed::new(),
             transactions: Owed::new(),
