@@ -61,7 +61,7 @@ The gateway's sharing among tokens stays as it is. It counts connections and byt
 ## What is left
 
 - The first second or so of a surge is let in, since no work has waited yet. Those bookings take up to 10 s.
-- A request that is still waiting after 0.9 s while the servers only pace is admitted. If it finds no room in 7 s it is refused after all. With 0.7 s, that befell 160 to 410 of the 3,300 in the first spell from thousands, and hardly any later.
+- A request that is still waiting after 0.9 s while the servers only pace is admitted. If it finds no room in 7 s, or 14 s in a short queue, it is refused after all. With 7 s for all, that befell 160 to 410 of the 3,300 in the first spell from thousands, and hardly any later.
 - By reading, leaders that have rounds skipped again and again, or a flood, keep an overload from being shed. Its excess is then refused only once a client's queue is 7 s long.
 - A keeper's allowance does not reach a client whose reads a member forwards. The member's own bounds then apply.
 - A far client's window is no larger than a near one's, so it gets less in an overload.

@@ -10,8 +10,9 @@ use tokio::time::Instant;
 
 /// An operation that has waited this long is refused then, or else is admitted and only waits on.
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
-/// No operation waits longer, whatever the servers say or fail to say.
+/// No operation waits longer, whatever the servers say or fail to say. The last few of a lane's backlog get twice as long.
 const WAIT_MAX: Duration = Duration::from_secs(7);
+const LAST_FEW: usize = 16;
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
 const STALL_HOLDS: Duration = Duration::from_secs(2);
 const STALL_SHEDS: Duration = Duration::from_secs(6);
@@ -109,10 +110,12 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Says whether an operation is refused, now that it has waited for this many `spells` of [`REFUSAL_WAIT`].
     pub fn refuses(&mut self, now: Instant, lane: L, spells: u32) -> bool {
+        let wait_max =
+            if self.queue.weight_of_broker(&(), &lane) <= LAST_FEW { 2 * WAIT_MAX } else { WAIT_MAX };
         let equal_part = self.limit.window / self.lanes.len() as f64;
         let lane = self.lanes.get_mut(&lane).expect("the operation has arrived");
         let is_excess = self.limit.sheds && lane.operations as f64 > equal_part;
-        let is_refused = spells == 1 && is_excess || spells * REFUSAL_WAIT >= WAIT_MAX;
+        let is_refused = spells == 1 && is_excess || spells * REFUSAL_WAIT >= wait_max;
         lane.refused_at = if is_refused { Some(now) } else { lane.refused_at };
         is_refused
     }

@@ -21,7 +21,7 @@ use crate::client::Core;
 use crate::flow::budget::{Retry, RetryBudget};
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame};
+use crate::rpc::score::Blame;
 use crate::{Error, Trouble};
 
 /// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.

@@ -215,7 +215,7 @@ impl Proxies {
 
     /// Each proxy, and whether it has been answering.
     pub fn all(&self) -> Vec<(Arc<Remote>, bool)> {
-        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent);
+        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent) && !slot.remote.standing.is_blamed();
         self.0.lock().slots.iter().map(|slot| (slot.remote.clone(), works(slot))).collect()
     }
 
