@@ -58,6 +58,18 @@ Other faults of the first draft, each found by a test:
 
 The gateway's sharing among tokens stays as it is. It counts connections and bytes that are held, and has no queue to serve or evict from.
 
+A minute at 27,000 a second from thousands committed 8,600 and 9,100 a second in two late drafts. Five seconds later the p99 was 0.5 s.
+
+## Real peers
+
+These are single runs of an earlier draft's debug build, on a machine with a load of over 100. **None shows that the aims are met.**
+
+| run | result |
+| --- | --- |
+| `scripts/gateways`, 109 gateways offering 360 a second | 340 booked a second on 5.0 cores, and 4 refusals. That was no overload |
+| the same, offering 1,200 for 30 s | 227 a second on 3.9 cores. Refusals took 49 ms at the median, and 6.6 s at the p99. Waits were 51 s afterwards, while the driver was still repeating every refused call |
+| `outside/keys/cases/refused_after_overload.py`, on six shared cores | It failed: refusals never ended. The last operations of every second ended at about 78 s, so we suspect that the load itself [ran late](repeats-in-an-overload.md#what-is-left) |
+
 ## What is left
 
 - The first second or so of a surge is let in, since no work has waited yet. Those bookings take up to 10 s.
