@@ -144,7 +144,9 @@ impl Core {
         let (Some((last, asked)), Some(next)) = (survey.waiting.last(), peers.pick(&survey.passed)) else {
             return true;
         };
-        let is_overdue = asked.elapsed() >= last.answer_time.lock().timeout().min(GAP_MAX * 7 / 10);
+        let is_overdue = survey.waiting.iter().all(|(remote, asked)| {
+            asked.elapsed() >= remote.answer_time.lock().timeout().min(GAP_MAX * 7 / 10)
+        });
         let retry = if is_overdue { Retry::Question } else { Retry::Exploration };
         asked.elapsed() >= SILENCE.max((*asked - began).min(2 * SILENCE))
             || !survey.parked.is_zero()
