@@ -42,6 +42,12 @@ pub enum Error {
     LostPlace { height: Height },
     #[error("Nothing changed: the federation is overloaded. Try again in {:.1} s.", retry_after.as_secs_f32())]
     Overloaded { retry_after: Duration },
+    /// It is never stored as a request key's answer.
+    #[error(
+        "Not saved: your broker, or this signing key, has spent its budget of space. Try again in {} s.",
+        retry_after.as_secs()
+    )]
+    Overdrawn { retry_after: Duration },
 
     #[error("Not saved: this signing key may not write. Ask your broker to enrol it.")]
     SignerDenied,

@@ -21,6 +21,7 @@ pub struct Header {
     pub table: Hash,
     /// The root of this block's outcomes, by transaction id.
     pub outcomes: Hash,
+    /// The digest of the window, and of what brokers have spent of their budgets.
     pub window: Hash,
     /// The digest of the block's delta, so that a peer can refuse a false one before applying any of it.
     pub delta: Hash,

@@ -35,6 +35,10 @@ pub enum Verdict {
     Claimed(Grants),
     /// An offer's claims conflict with something since its read height.
     Contested(Cause),
+    /// Its broker or its key has spent its budget of weight, and will have earned enough back after this long.
+    Overdrawn {
+        wait_seconds: u32,
+    },
 }
 
 impl Verdict {
@@ -253,6 +257,7 @@ impl Registry {
             | Verdict::Contested { .. }
             | Verdict::TooOld
             | Verdict::Denied(_)
+            | Verdict::Overdrawn { .. }
             | Verdict::Full => false,
         };
         if commits && self.closed_at().is_some() { Verdict::Denied(Denial::Closed) } else { verdict }

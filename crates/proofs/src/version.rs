@@ -85,7 +85,9 @@ pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
 
 /// Starts a struct that has fields which version 1 lacks. It is no reachable height, epoch or count, and no name's length.
-pub(crate) const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa5];
+pub const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa5];
+/// The same, for a struct whose first old field may itself start with [`EXTENDED`].
+pub const EXTENDED_OUTER: [u8; 8] = [0xa6, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa6];
 
 /// Implements Borsh for a struct that has gained fields since version 1: `extended!(Row { old, fields } + { new })`.
 ///
@@ -93,9 +95,13 @@ pub(crate) const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 
 /// [`EXTENDED`] and the new fields come first. Each value still has exactly one encoding.
 ///
 /// Version 1's encoding must have at least eight bytes, and never start with [`EXTENDED`]. So the first old field
-/// must not be an extended struct itself.
+/// must not be an extended struct itself, unless `, marked EXTENDED_OUTER` follows the new fields.
+#[macro_export]
 macro_rules! extended {
     ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? }) => {
+        $crate::extended!($name { $($old),+ } + { $($new),+ }, marked EXTENDED);
+    };
+    ($name:ident { $($old:ident),+ $(,)? } + { $($new:ident),+ $(,)? }, marked $marker:ident) => {
         impl $name {
             fn is_extended(&self) -> bool {
                 $(!$crate::version::is_default(&self.$new))||+
@@ -105,7 +111,7 @@ macro_rules! extended {
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 if self.is_extended() {
-                    writer.write_all(&$crate::version::EXTENDED)?;
+                    writer.write_all(&$crate::version::$marker)?;
                     $(borsh::BorshSerialize::serialize(&self.$new, writer)?;)+
                 }
                 $(borsh::BorshSerialize::serialize(&self.$old, writer)?;)+
@@ -117,7 +123,7 @@ macro_rules! extended {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
                 use borsh::BorshDeserialize as Decode;
                 let first: [u8; 8] = Decode::deserialize_reader(reader)?;
-                let is_extended = first == $crate::version::EXTENDED;
+                let is_extended = first == $crate::version::$marker;
                 let reader = &mut std::io::Read::chain(if is_extended { &[][..] } else { &first[..] }, reader);
                 let value = Self {
                     $($new: if is_extended { Decode::deserialize_reader(reader)? } else { Default::default() },)+
@@ -133,7 +139,7 @@ macro_rules! extended {
 }
 pub(crate) use extended;
 
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 

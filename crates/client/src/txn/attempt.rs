@@ -78,7 +78,7 @@ impl Fate {
                 Verdict::Conflict { .. } | Verdict::Contested(_) => Outcome::Conflict,
                 Verdict::TooOld => Outcome::TooOld,
                 Verdict::Denied(_) => Outcome::Denied,
-                Verdict::Full => Outcome::Refused,
+                Verdict::Full | Verdict::Overdrawn { .. } => Outcome::Refused,
             },
             Self::Doomed { .. } => Outcome::Conflict,
             Self::NeverIncluded => Outcome::Refused,

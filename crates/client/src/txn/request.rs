@@ -380,6 +380,9 @@ pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Rec
             Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
             Verdict::Denied(Denial::Action(why)) => Error::Refused(why),
             Verdict::Full => OVERLOADED,
+            Verdict::Overdrawn { wait_seconds } => {
+                Error::Overdrawn { retry_after: Duration::from_secs(wait_seconds.into()) }
+            }
         },
         Fate::Doomed { key, changed_at } => Error::Conflict { name: key.to_string(), changed_at },
         Fate::NeverIncluded => too_old,

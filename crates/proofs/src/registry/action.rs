@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Name, Namespace, Report, Voter};
+use super::{BROKERS_MAX, Broker, Budget, Name, Namespace, Report, Voter};
 use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::identity::{Signature, all_signed};
@@ -130,6 +130,7 @@ pub enum Decree {
     Declare(Namespace),
     /// Ends all writes for good, so that an export has every one.
     Close,
+    Budget(Budget),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -186,6 +187,8 @@ pub enum Refusal {
     NotUpgraded,
     #[error("the log is closed, so its brokers and their keys can no longer change")]
     Closed,
+    #[error("a budget's floor must be at least {} MiB a day", Budget::FLOOR_MIB_MIN)]
+    BudgetTooSmall,
 }
 
 impl Card {
@@ -277,7 +280,7 @@ impl Action {
     pub fn protocol(&self) -> Protocol {
         let of_decree = |decree: &Decree| match decree {
             Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
-            Decree::Close => Protocol::V2,
+            Decree::Close | Decree::Budget(_) => Protocol::V2,
         };
         match self {
             Self::Order { order, .. } => match order {

@@ -32,8 +32,9 @@ impl Registry {
     }
 
     /// Gives a first registry what the accounts of `old` say of brokers, such as who is expelled or barred, and removes
-    /// those that are `left_out`. Brokers must have the same numbers in both.
+    /// those that are `left_out`. Brokers must have the same numbers in both. The terms of budgets carry over too.
     pub fn inherit(&mut self, old: &Self, left_out: &[BrokerId]) {
+        self.rows.head.v2.budget = old.budget();
         for (id, new) in self.rows.accounts.clone().iter() {
             let old = old.account(BrokerId(id)).unwrap_or(new).clone();
             // These are about one log's peers, keys and heights.

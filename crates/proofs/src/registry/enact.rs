@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use super::rows::{has_room, is_plain};
 use super::{
-    Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
-    Peer, Presence, Refusal, Registry, Resolution, Voter,
+    Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, Card, Decree, Deed, Entry, Invitation,
+    Order, Peer, Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
 use crate::settings::Settings;
@@ -357,6 +357,10 @@ impl Draft<'_> {
                 peers.into_iter().for_each(|peer| self.revoke(peer));
             }
             Decree::Stake(id, stake) => self.amend(*id, |broker| broker.stake = *stake)?,
+            Decree::Budget(budget) => {
+                unless(budget.floor_mib >= Budget::FLOOR_MIB_MIN, Refusal::BudgetTooSmall)?;
+                rows.head.v2.budget = *budget;
+            }
             Decree::Close => rows.head.v2.closed_at = Some(self.height),
             Decree::Declare(namespace) => {
                 let is_new = rows.head.namespaces.iter().all(|other| other.name != namespace.name);

@@ -7,6 +7,7 @@
 mod action;
 mod archivists;
 mod bars;
+mod budget;
 mod bundle;
 mod closing;
 mod column;
@@ -38,6 +39,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::action::{
     Action, Applicant, Approval, Card, Decree, Deed, Invitation, NewRoot, Order, Refusal, Resolution, Terms,
 };
+pub use self::budget::Budget;
 pub use self::bundle::Bundle;
 pub(crate) use self::bundle::former_digest;
 pub(crate) use self::column::Column;
@@ -101,11 +103,14 @@ extended! {
 
 /// What protocol version 2 adds to the registry. Every excerpt carries it. Under version 1 every field but `upgrade`
 /// keeps its default value, and `upgrade` does until peers say that they are ready.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct HeadV2 {
     upgrade: Upgrade,
     closed_at: Option<Height>,
+    budget: Budget,
 }
+
+extended!(HeadV2 { upgrade, closed_at } + { budget });
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Rows {

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
@@ -23,10 +24,12 @@ use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
-use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Round, Time, Writer, sort};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
+use super::billing::{self, Bill, Billed, Item};
+use super::budgets::Charges;
 use super::contention::{Contention, Reserved};
 use super::marks::{Mark, Marker, Marks};
 use super::room::{Cost, Room};
@@ -121,9 +124,85 @@ impl State {
         opening: &Opening,
         payload: &Payload,
     ) -> Ran {
+        let (decide, federation) =
+            (|it: &Payload| self.decide_whole(limits, pool, opening, it), pool.federation().id);
+        // A block is always decided from the very batch that it stores, so an auditor's replay gives the same block.
+        decide(payload)
+            .or_else(|kept| decide(&payload.trimmed(federation, &kept)))
+            .or_else(|_| decide(&payload.trimmed(federation, &[])))
+            .expect("an empty payload has no unpaid weight")
+    }
+
+    /// How long `transaction` must wait for its broker's or its key's budget, if it would be overdrawn now.
+    pub fn overdraws(&self, transaction: &Transaction) -> Option<Duration> {
+        if self.budgets.debts.is_empty() {
+            return None;
+        }
+        let (writer, alone) = (self.registry.writer(&transaction.signer()), Verdict::Committed { choice: 0 });
+        let item = Item { transaction, weight: weight(transaction) as u32, writer, alone };
+        let bill = Bill::new(&self.registry, &self.budgets, self.header().time, Duration::ZERO, 0);
+        Some(Duration::from_secs(bill.wait_seconds(&item).into())).filter(|wait| !wait.is_zero())
+    }
+
+    /// Charges the candidates in the block's `order`, and gives their verdict to those that are overdrawn.
+    /// `weights` are those of all the payload's transactions. Fails as [`Self::decide_whole`] does.
+    fn bill(
+        &self,
+        time: Time,
+        (weights, batch_bytes): (&[u32], usize),
+        candidates: &mut [Candidate],
+        order: &[usize],
+    ) -> Result<Charges, Vec<u16>> {
+        let mut bill = Bill::new(&self.registry, &self.budgets, time, self.elapsed_by(time), order.len());
+        let (mut unpaid, mut paid) = (weights.to_vec(), 0);
+        for nth in order {
+            let Candidate { transaction, place, writer, alone, .. } = candidates[*nth];
+            if !self.is_in_window(transaction.read_height()) {
+                continue;
+            }
+            let weight = &mut unpaid[usize::from(place)];
+            match bill.add(&Item { transaction, weight: *weight, writer, alone }) {
+                Billed::Paid => paid += std::mem::take(weight) as usize,
+                Billed::Unpaid => {}
+                Billed::Overdrawn { wait_seconds } => {
+                    candidates[*nth].alone = Verdict::Overdrawn { wait_seconds }
+                }
+            }
+        }
+        if billing::is_within_cap(paid, unpaid.iter().copied(), batch_bytes) {
+            return Ok(bill.into_charges());
+        }
+        // All that is paid for stays, and then the lightest, so that as many as possible get a verdict.
+        let unpaid = |place: &u16| unpaid[usize::from(*place)] as usize;
+        let (mut kept, mut sum) = (Vec::from_iter(order.iter().map(|nth| candidates[*nth].place)), 0);
+        kept.sort_by_key(unpaid);
+        kept.retain(|place| {
+            let fits = sum <= billing::unpaid_cap(paid);
+            sum += unpaid(place);
+            fits
+        });
+        kept.sort_unstable();
+        Err(kept)
+    }
+
+    /// Makes a block of all of `payload`. If too much of its weight is unpaid, gives the places of the transactions to keep.
+    fn decide_whole(
+        &self,
+        limits: Limits,
+        pool: &Arc<Pool>,
+        opening: &Opening,
+        payload: &Payload,
+    ) -> Result<Ran, Vec<u16>> {
         let height = self.id.height.next();
-        let (candidates, answers, reserved) = self.candidates(payload);
-        let included = lottery(&opening.lot, &candidates);
+        let (mut candidates, answers, reserved) = self.candidates(payload);
+        let weights = Vec::from_iter(payload.transactions.iter().map(|each| weight(each) as u32));
+        let order = lottery(&opening.lot, &candidates);
+        let charges = if pool.protocol() >= Protocol::V2 {
+            self.bill(opening.time, (&weights, payload.batch.len()), &mut candidates, &order)?
+        } else {
+            Charges::default()
+        };
+        let included = Vec::from_iter(order.into_iter().map(|nth| &candidates[nth]));
         let enacted = self.enact(pool.federation(), opening, &included);
         let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
         let docket = Docket {
@@ -181,9 +260,10 @@ impl State {
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
             deeds,
+            charges,
         };
         let coded = body.code();
-        let weighed = payload.transactions.iter().map(|each| weight(each)).sum::<usize>() as u32;
+        let weighed = weights.iter().sum();
         let block = Block {
             runs: Some(Arc::new(runs)),
             ..self.then(
@@ -193,7 +273,7 @@ impl State {
                 changes,
             )
         };
-        Ran { block, coded }
+        Ok(Ran { block, coded })
     }
 
     /// Judges the transactions in order.
@@ -207,6 +287,7 @@ impl State {
         let mut draft =
             Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
         let judge = |(index, each): (u32, &&Candidate<'a>)| match (each.alone, each.writer) {
+            (Verdict::Overdrawn { .. }, _) => each.alone,
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
             // Where room is short, all contend for that.
             (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }))
@@ -266,7 +347,8 @@ impl State {
 
     /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
     fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Candidate]) -> Vec<Verdict> {
-        let deeds: Vec<_> = transactions.iter().filter_map(|each| each.transaction.deed()).collect();
+        let solvent = transactions.iter().filter(|each| !matches!(each.alone, Verdict::Overdrawn { .. }));
+        let deeds: Vec<_> = solvent.filter_map(|each| each.transaction.deed()).collect();
         if deeds.is_empty() {
             return Vec::new();
         }
@@ -396,14 +478,15 @@ fn written_marks(runs: &Runs) -> impl Iterator<Item = Mark> {
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
-fn lottery<'a, 'b>(lot: &BlsSignature, candidates: &'b [Candidate<'a>]) -> Vec<&'b Candidate<'a>> {
+fn lottery(lot: &BlsSignature, candidates: &[Candidate]) -> Vec<usize> {
     let ticket = SipHasher13::new_with_key(Hash::of("order", lot).0.first_chunk().expect("a hash is longer"));
     let tickets =
-        Vec::from_iter(candidates.iter().map(|each| (ticket.hash(&each.transaction.id().0.0), each)));
-    let tie_break = |each: &Candidate| (each.transaction.id(), each.place);
+        Vec::from_iter(candidates.iter().map(|each| ticket.hash(&each.transaction.id().0.0)).zip(0..));
+    let tie_break = |nth: usize| (candidates[nth].transaction.id(), nth);
     let mut tickets = sort::by_hash(&tickets, |each| each.0, |a, b| tie_break(a.1).cmp(&tie_break(b.1)));
-    tickets.dedup_by(|a, b| a.0 == b.0 && a.1.transaction.id() == b.1.transaction.id());
-    tickets.into_iter().map(|(_, each)| each).collect()
+    tickets
+        .dedup_by(|a, b| a.0 == b.0 && candidates[a.1].transaction.id() == candidates[b.1].transaction.id());
+    tickets.into_iter().map(|(_, nth)| nth).collect()
 }
 
 impl<'a> Draft<'a> {

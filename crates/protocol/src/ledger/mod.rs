@@ -3,6 +3,8 @@
 //! A seat on duty *decides* a block from its payload. Other members of the pool only *apply* the changes that
 //! came of it. Both derive the header in the same way, so a certified root vouches for the whole state.
 
+mod billing;
+mod budgets;
 mod claims;
 mod contention;
 mod decide;
@@ -19,6 +21,8 @@ mod state;
 mod weight;
 mod window;
 
+pub use billing::UNPAID_WEIGHT_MAX;
+pub use budgets::Budgets;
 pub use decide::{Opening, Ran};
 pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
 pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};

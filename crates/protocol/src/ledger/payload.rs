@@ -105,6 +105,17 @@ impl Payload {
         all_signed(&claims).then(|| Self::unchecked(pool.federation().id, batch, folds))?
     }
 
+    /// This payload with only the transactions at `places`, or with none if one of those is forged.
+    ///
+    /// Many payloads trim to one block, each with its signatures in other slices. So every seat checks all that are kept.
+    pub(super) fn trimmed(&self, federation: FederationId, places: &[u16]) -> Self {
+        let kept = places.iter().map(|place| &self.transactions[usize::from(*place)]);
+        Batch::decode(Batch::encode(federation, kept))
+            .filter(|batch| all_signed(batch.signatures()))
+            .and_then(|batch| Self::unchecked(federation, batch, self.folds.clone()))
+            .unwrap_or_else(|| Self { folds: self.folds.clone(), ..Self::default() })
+    }
+
     /// Takes the signatures and the folds on trust, as for a block that is certified already.
     pub fn unchecked(federation: FederationId, batch: Batch, folds: Vec<FoldResult>) -> Option<Self> {
         Some(Self { batch: batch.bytes().clone(), transactions: batch.admit(federation)?, folds })

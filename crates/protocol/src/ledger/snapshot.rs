@@ -15,6 +15,7 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Federation, Hash, Header, Height};
 
 use super::State;
+use super::budgets::{Budgets, Debts, digest_with};
 use super::draw::Draw;
 use super::marks::Marks;
 use super::window::Summary;
@@ -29,7 +30,7 @@ const MARKS_SPARE_BLOCKS: u64 = 32;
 type ForWindow<T> = List<T, { WINDOW_BLOCKS as usize }>;
 
 /// A claim about the whole state at one height, of which some may be left out.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Snapshot {
     table: Table,
     window: ForWindow<(Summary, Option<Marks>)>,
@@ -38,7 +39,10 @@ pub struct Snapshot {
     draw: Draw,
     /// The registry that the next pool will be drawn from. It hides the rows that have not changed since.
     frozen: Option<Excerpt>,
+    debts: Debts,
 }
+
+proofs::extended!(Snapshot { table, window, registry, next_pool, draw, frozen } + { debts }, marked EXTENDED_OUTER);
 
 /// What a snapshot lacks next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +85,7 @@ impl State {
             draw: self.draw.clone(),
             frozen: self.frozen.as_ref().map(|frozen| frozen.all_rows().without(&registry)),
             registry,
+            debts: self.budgets.debts.clone(),
         }
     }
 }
@@ -143,12 +148,12 @@ impl Snapshot {
 
     /// Whether `header` commits to all that is shown, and to the hashes of all that is left out.
     pub fn is_of(&self, header: &Header) -> bool {
-        let Self { table, window, registry, next_pool, draw, frozen } = self;
+        let Self { table, window, registry, next_pool, draw, frozen, debts } = self;
         let summaries = Vec::from_iter(window.iter().map(|(summary, _)| *summary));
         window
             .iter()
             .all(|(summary, marks)| marks.as_ref().is_none_or(|marks| marks.digest() == summary.marks))
-            && Summary::digest_all(&summaries) == header.window
+            && digest_with(Summary::digest_all(&summaries), debts) == header.window
             && table.root() == header.table
             && next_pool.as_ref().map(Roster::digest) == header.next_pool
             && registry.root() == header.registry
@@ -212,10 +217,11 @@ impl Snapshot {
         BadProof::unless(self.is_of(header), "the header names another state")?;
         BadProof::unless(self.gap().is_none(), "some of the state is left out")?;
         let frozen = self.frozen_rows().map(|frozen| Arc::new(frozen.into_registry()));
-        let Self { table, window, registry, next_pool, draw, .. } = self;
+        let Self { table, window, registry, next_pool, draw, debts, .. } = self;
         let next_pool = next_pool.map(|roster| Pool::verify(federation, roster, header)).transpose()?;
         let window = window.into_iter().filter_map(|(summary, marks)| summary.with(marks?)).collect();
         let (leaf, registry) = (header.leaf().clone(), Arc::new(registry.into_registry()));
-        Ok(State { leaf, id: header.id(), table, window, registry, next_pool, draw, frozen })
+        let budgets = Budgets::new(&registry, debts);
+        Ok(State { leaf, id: header.id(), table, window, budgets, registry, next_pool, draw, frozen })
     }
 }

@@ -1,6 +1,7 @@
-//! A seat's whole state after one block: the registry, the shard table, the window and the draw. No rows.
+//! A seat's whole state after one block: the registry, the shard table, the window, the budgets and the draw. No rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
@@ -14,9 +15,10 @@ use proofs::registry::{Action, Decree, Deed, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
-use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards};
+use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time};
 
 use super::Opening;
+use super::budgets::{Budgets, Charges, Debts, digest_with};
 use super::draw::Draw;
 use super::marks::Marks;
 use super::window::{Marked, Window};
@@ -27,6 +29,7 @@ pub struct State {
     pub id: BlockId,
     pub table: Table,
     pub window: Window,
+    pub budgets: Budgets,
     pub registry: Arc<Registry>,
     pub next_pool: Option<Arc<Pool>>,
     pub(super) draw: Draw,
@@ -35,7 +38,7 @@ pub struct State {
 }
 
 /// What a block did to the state. It is about a third the size of the block, and needs no signature checked.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Changes {
     pub(super) marks: Marks,
     /// Only batchers need these, so a step may leave them out. The header has their own root.
@@ -43,12 +46,15 @@ pub struct Changes {
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
     pub(super) deeds: List<Deed, BLOCK_TRANSACTIONS_MAX>,
+    pub(super) charges: Charges,
 }
+
+proofs::extended!(Changes { marks, outcomes, runs, folds, deeds } + { charges }, marked EXTENDED_OUTER);
 
 impl Changes {
     fn digest(&self) -> Hash {
-        let Self { marks, outcomes: _, runs, folds, deeds } = self;
-        Hash::of("delta", &(marks.digest(), runs, folds, deeds))
+        let Self { marks, outcomes: _, runs, folds, deeds, charges } = self;
+        digest_with(Hash::of("delta", &(marks.digest(), runs, folds, deeds)), charges)
     }
 }
 
@@ -67,13 +73,16 @@ impl Step {
 
     /// About how much memory it takes, which for a liar's actions is many times their encoding.
     pub fn bytes(&self) -> usize {
-        let Changes { marks, outcomes, runs, folds, deeds } = &self.changes;
+        let Changes { marks, outcomes, runs, folds, deeds, charges } = &self.changes;
         let action = |Deed { action, .. }: &Deed| {
             let decrees =
                 if let Action::Resolve(resolution, _) = &**action { &resolution.decrees[..] } else { &[] };
             size_of::<Action>() + encoded_len(action) + size_of_val::<[Decree]>(decrees)
         };
-        let lists = size_of_val(outcomes.all()) + size_of_val(&**runs) + size_of_val(&**folds);
+        let lists = size_of_val(outcomes.all())
+            + size_of_val(&**runs)
+            + size_of_val(&**folds)
+            + size_of_val(&**charges);
         marks.bytes() + lists + size_of_val(&**deeds) + deeds.iter().map(action).sum::<usize>()
     }
 
@@ -111,6 +120,7 @@ impl State {
             id: header.id(),
             table: genesis.table(),
             window: Window::default(),
+            budgets: Budgets::new(genesis.registry(), Debts::default()),
             registry: genesis.registry().clone(),
             next_pool: Some(genesis.pool().clone()),
             draw: Draw::default(),
@@ -120,6 +130,11 @@ impl State {
 
     pub fn header(&self) -> &Header {
         &self.leaf.header
+    }
+
+    /// How long after this block one that is dated `time` comes.
+    pub(super) fn elapsed_by(&self, time: Time) -> Duration {
+        Duration::from_millis(time.0.saturating_sub(self.header().time.0))
     }
 
     /// Who leads a later round, as far as this state shows.
@@ -151,6 +166,10 @@ impl State {
         let stalled = self.table.stalled();
         let registry =
             Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds, &stalled));
+        let mut budgets = self.budgets.after(self.elapsed_by(opening.time), &changes.charges);
+        if (registry.brokers_root(), registry.budget()) != (parent.brokers, self.registry.budget()) {
+            budgets = Budgets::new(&registry, budgets.debts);
+        }
         let table = self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
         let window =
             self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
@@ -166,7 +185,7 @@ impl State {
             lot: opening.lot,
             table: table.root(),
             outcomes: outcomes_root,
-            window: window.digest(),
+            window: digest_with(window.digest(), &budgets.debts),
             delta: changes.digest(),
             registry: registry.root(),
             brokers: registry.brokers_root(),
@@ -188,7 +207,7 @@ impl State {
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });
-        let state = Self { id: leaf.id(), leaf, table, window, registry, next_pool, draw, frozen };
+        let state = Self { id: leaf.id(), leaf, table, window, budgets, registry, next_pool, draw, frozen };
         Block { state: Arc::new(state), step, outcomes, runs: None }
     }
 

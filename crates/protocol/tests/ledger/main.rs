@@ -1,5 +1,6 @@
 //! The rules that decide a block, as scenarios. See `fixtures::part` for how transactions are written.
 
+mod budgets;
 mod claims;
 mod conflicts;
 mod following;

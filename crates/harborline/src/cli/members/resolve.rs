@@ -10,8 +10,8 @@ use operator::members::root::Signer;
 use operator::{Unfinished, broker_named};
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Applicant, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Refusal, Resolution, Sharing,
-    Topic,
+    Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, Decree, Name, Namespace, Refusal, Resolution,
+    Sharing, Topic,
 };
 use proofs::{BrokerId, SecretKey};
 
@@ -41,6 +41,9 @@ pub enum Command {
         declare_held: Vec<Name>,
         #[arg(long, value_name = "BROKER", requires = "declare_held")]
         steward: Option<String>,
+        /// MiB of weight a day: what every broker may add, and what brokers share by stake on top of that
+        #[arg(long, value_name = "FLOOR+SHARED", value_parser = budget)]
+        budget: Option<Budget>,
         /// End all writes for good, so that an export has every one. Reads go on. This cannot be undone
         #[arg(long)]
         close: bool,
@@ -81,9 +84,27 @@ fn with_stake(text: &str) -> Result<(String, u32)> {
     Ok((what.to_owned(), stake.parse()?))
 }
 
+fn budget(text: &str) -> Result<Budget> {
+    let (floor, shared) = text.split_once('+').context("give two numbers of MiB, as in 1024+65536")?;
+    let budget = Budget { floor_mib: floor.parse()?, shared_mib: shared.parse()? };
+    ensure!(budget.floor_mib >= Budget::FLOOR_MIB_MIN, Refusal::BudgetTooSmall);
+    Ok(budget)
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Propose { file, admit, stake, remove, declare, declare_held, steward, close, at } => {
+        Command::Propose {
+            file,
+            admit,
+            stake,
+            remove,
+            declare,
+            declare_held,
+            steward,
+            budget,
+            close,
+            at,
+        } => {
             home::check_absent(&file)?;
             let ((client, _), mut decrees) = (operator::caught_up(&at.dir).await?, Vec::new());
             for (card, stake) in admit {
@@ -102,10 +123,11 @@ pub async fn run(command: Command) -> Result<()> {
             for (names, sharing) in [(declare, Sharing::Open), (declare_held, Sharing::Held { steward })] {
                 decrees.extend(names.into_iter().map(|name| Decree::Declare(Namespace { name, sharing })));
             }
+            decrees.extend(budget.map(Decree::Budget));
             decrees.extend(close.then_some(Decree::Close));
             ensure!(
                 !decrees.is_empty(),
-                "it would change nothing: give --admit, --stake, --remove, --declare or --close"
+                "it would change nothing: give --admit, --stake, --remove, --declare, --budget or --close"
             );
             check_applicants(&decrees)?;
             let registry = client.registry(Topic::Brokers).await?;
@@ -185,6 +207,11 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
         let words = match decree {
             Decree::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
                 format!("admit {name}, whose root key is {root}, with stake {stake}")
+            }
+            Decree::Budget(Budget { floor_mib, shared_mib }) => {
+                format!(
+                    "let each broker add {floor_mib} MiB a day, and its share by stake of {shared_mib} MiB"
+                )
             }
             Decree::Close => "close the log, so that no broker can ever write to it again".into(),
             Decree::Remove(id) => format!("remove {}", name(id)),

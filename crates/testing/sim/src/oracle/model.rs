@@ -128,6 +128,7 @@ impl Model {
             }
             Verdict::TooOld => (Expected::TooOld, "verdict: too old"),
             Verdict::Denied(_) => (Expected::Denied, "verdict: denied"),
+            Verdict::Overdrawn { .. } => panic!("{id} is overdrawn, though no run spends a default budget"),
             Verdict::Full => {
                 assert!(
                     matches!(expected, Expected::Committed(_)),

@@ -132,7 +132,7 @@ impl Roll {
                 for decree in &resolution.decrees {
                     match decree {
                         Decree::Stake(broker, stake) => self.stakes[broker.0 as usize] = (*stake).into(),
-                        Decree::Declare(_) | Decree::Close => {}
+                        Decree::Declare(_) | Decree::Close | Decree::Budget(_) => {}
                         _ => panic!("no one asks for {decree:?}"),
                     }
                 }

@@ -35,16 +35,15 @@ fn book_beside_a_leader(lie: Lie, room: Option<usize>) {
     });
 }
 
-/// So neither small disks nor slow rounds explain the next test's failure.
+/// The next test's two hardships, each alone.
 #[test]
 fn bookings_fit_on_small_disks_and_outlast_full_payloads_on_large_ones() {
     book_beside_a_leader(Lie::LateSeal, Some(2 << 20));
     book_beside_a_leader(Lie::FullPayload, None);
 }
 
-/// The disks have ten times what the bookings need. All that the liar adds is denied, and is stored all the same.
+/// The disks have ten times what the bookings need. All that the liar adds is denied, so seats trim it from the block.
 #[test]
-#[should_panic(expected = "bookings failed on disks with room")]
 fn a_leader_that_fills_every_payload_does_not_fill_the_disks() {
     book_beside_a_leader(Lie::FullPayload, Some(20 << 20));
 }
