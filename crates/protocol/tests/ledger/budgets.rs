@@ -1,12 +1,12 @@
 //! Brokers' budgets of weight, and the cap on weight that no broker pays for.
 
 use fixtures::{Draft, Log, found, secret, settings};
+use harborline_protocol::ledger::{Payload, Snapshot, Step, UNPAID_WEIGHT_MAX, weight};
 use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
 use proofs::registry::{Action, Budget, Decree, Order, Refusal};
 use proofs::transaction::{Admissible, Batch, SignedTransaction, Transaction};
 use proofs::{BrokerId, Hash};
-use protocol::ledger::{Payload, Snapshot, Step, UNPAID_WEIGHT_MAX, weight};
 
 use crate::{COMMITTED, refused, winners};
 
