@@ -52,6 +52,8 @@ pub struct Status {
     pub protocol: u8,
     /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
     pub ready_for_protocol: Option<u8>,
+    /// The weight left in this broker's budget. Null under protocol version 1, and unless this peer is in the pool.
+    pub budget_left_bytes: Option<u64>,
     /// Whether this peer has caught up, and answers for all of its shards. Until it has, `height` may be lower than
     /// it was before the peer started.
     pub serving: bool,

@@ -198,6 +198,9 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         }
         Outcome::Denied => not_saved(Ending::Denied, "it wrote a key that its broker may not write"),
         Outcome::Conflict => not_saved(Ending::Failed, "something that it read had changed"),
+        Outcome::Refused if matches!(&fate, Fate::Included(it) if matches!(it.verdict(), Verdict::Overdrawn { .. })) => {
+            not_saved(Ending::Failed, "its broker or its key had spent its budget of space")
+        }
         Outcome::TooOld | Outcome::Refused => {
             not_saved(Ending::Failed, "it found no place in the log in time")
         }

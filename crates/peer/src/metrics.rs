@@ -184,7 +184,9 @@ impl Metrics {
             ("keeper_seconds_total", self.keeper_time.seconds(), "Time that the keepers' threads were busy."),
             ("keeper_job_seconds_total", self.keeper_job_time.seconds(), "Time that their workers were busy."),
         ];
-        all.into_iter().fold(self.sent_by_kind(), |mut text, (name, value, help)| {
+        let help = "Weight that this peer's broker may still add to the log.";
+        let budget = node.seat.budget_left.map(|left| ("budget_left_bytes", left as f64, help));
+        all.into_iter().chain(budget).fold(self.sent_by_kind(), |mut text, (name, value, help)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             let name = format!("harborline_{name}");
             let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");

@@ -1,9 +1,9 @@
 //! What a seat can tell its operator.
 
-use proofs::Round;
 use proofs::certificate::Evidence;
 use proofs::registry::Name;
 use proofs::seats::Seats;
+use proofs::{Protocol, Round};
 
 use super::Seat;
 use super::standing::Standing;
@@ -28,6 +28,8 @@ pub struct SeatStatus {
     /// Those of them, this peer included, that are up but may have forgotten a vote.
     pub abstaining: Vec<(Name, Doubt)>,
     pub window_bytes: usize,
+    /// The weight left in the budget of this peer's broker. Only a member of the pool knows, from protocol version 2 on.
+    pub budget_left: Option<u64>,
     pub evidence: Vec<Evidence>,
 }
 
@@ -44,6 +46,8 @@ impl Seat {
         if let Some(duty) = &self.duty {
             let (committee, mut heard) = (&duty.schedule.committee, Seats::default());
             (status.round, status.is_on_duty) = (Some(committee.round()), duty.schedule.is_on_duty());
+            let (tip, broker) = (&self.held.blocks.tip, duty.pool.member(duty.me).broker);
+            status.budget_left = (tip.header().protocol >= Protocol::V2).then(|| tip.budgets.left(broker));
             let holders = if is_slow { committee.seats_by_member() } else { Default::default() };
             for (member, seats) in holders {
                 if duty.pool.member(member).is_empty() {

@@ -74,6 +74,9 @@ pub fn show(mut status: Status, how: &How) -> Result<ExitCode> {
             bytes as f64 / 1e6
         );
     }
+    if let Some(left) = status.budget_left_bytes {
+        words += &format!("\nBroker {broker} has {} MiB of its budget left.", left >> 20);
+    }
     if let Some(height) = status.closed_at {
         words += &format!("\nA resolution closed the log at height {height}, so it takes no more writes.");
     }
