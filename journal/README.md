@@ -16,6 +16,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [batches](decisions/batches.md), [payload](decisions/payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
 | [large-pools](measurements/large-pools.md), [fixed-cost](measurements/fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](decisions/window.md) | Conflicts in 20 bytes a name, at any age of read |
+| [budgets](decisions/budgets.md) | Charging brokers for space, and trimming what no one pays for |
 | [claims](decisions/claims.md) | Reservations that seats decide without rows |
 | [one-trip](decisions/one-trip.md) | A lease of a minute, in place of a proof of freshness for each booking |
 | [pair-keys](decisions/pair-keys.md) | Sealing a load in 50 bytes, with no key exchange |
