@@ -29,6 +29,7 @@ impl Liar {
             Lie::FalseFold,
             Lie::LateSeal,
             Lie::FullPayload,
+            Lie::PaidPayload,
         ])?;
         let committee =
             Some(self.pool.committee(sealed.round())).filter(|_| self.pool.epoch() == sealed.epoch())?;
@@ -47,7 +48,8 @@ impl Liar {
             Lie::ForgedPayload => *sealed = seal(self.forged_payload()?),
             Lie::FalseFold => *sealed = seal(self.false_fold(&committee)?),
             Lie::LateSeal => {}
-            Lie::FullPayload => *sealed = seal(self.full_payload()?),
+            Lie::FullPayload => *sealed = seal(self.full_payload("nowhere/full")?),
+            Lie::PaidPayload => *sealed = seal(self.full_payload("dock/full")?),
             _ => {
                 let (other, members) = (seal(self.replayed_payload()?), committee.members());
                 let (some, _) = self.halves(members.into_iter().map(|id| self.pool.key(id)).collect());
@@ -64,13 +66,12 @@ impl Liar {
     }
 
     /// A valid payload that is within one value of the hard limit, and does not compress.
-    fn full_payload(&mut self) -> Option<Vec<u8>> {
+    fn full_payload(&mut self, key: &str) -> Option<Vec<u8>> {
         let (mut transactions, mut room) = (Vec::new(), BLOCK_WEIGHT_MAX);
         loop {
             let noise = (0..Value::BYTES_MAX / 32).flat_map(|_| self.draw().0);
             let value = Some(Value::new(Vec::from_iter(noise)).ok()?);
-            let writes =
-                List::first_of([Write { key: Key::new("nowhere/full").ok()?, value, basis: Basis::Unread }]);
+            let writes = List::first_of([Write { key: Key::new(key).ok()?, value, basis: Basis::Unread }]);
             let (common, (nonce, choices, holders)) =
                 (Part { writes, ..Part::default() }, Default::default());
             let offer = Offer {

@@ -112,6 +112,8 @@ pub enum Lie {
     /// A leader sends the seats different payloads that make one block. Often each has an unsigned fold, where its
     /// seat is least likely to look. It is a member's lie, which a habit has only if asked for.
     PayloadForEachSeat,
+    /// A leader fills its payload with writes to `dock/`, which its broker pays for. A habit has this too only if asked for.
+    PaidPayload,
 }
 
 impl Lie {
