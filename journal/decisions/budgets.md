@@ -9,7 +9,7 @@ The options below were weighed by arithmetic, and only the chosen ones were buil
 | --- | --- |
 | Make the payload invalid | A leader seals two rounds ahead. A liar in between could repeat its transactions, or spend a budget, and so spoil an honest block |
 | Charge the leader's broker | The same liar could then spend an honest broker's budget |
-| Charge denied transactions to their signer | It bounds nothing that matters: a default budget is far larger than the small disks of the test. They write no row, so dropping them loses nothing |
+| Charge writes in forbidden namespaces to their signer | It bounds nothing that matters: a default budget is far larger than the small disks of the test. They write no row, so dropping them loses nothing. Leaving every denial unpaid was tried, and cost many denials of held keys their verdicts |
 | Trim the payload while deciding | Chosen. The block stores the trimmed batch and is decided from it, so an audit replays it unchanged |
 
 Trimming has a trap. Each seat checks two-thirds of a batch's signatures, which is safe only if the block commits to that batch. A liar could pad one forgery in three ways that all trim to the same block.

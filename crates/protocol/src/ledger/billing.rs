@@ -1,12 +1,12 @@
 //! Who pays for each transaction of a block, from protocol version 2 on.
 //!
-//! A broker pays for a first verdict within the window, under a key of its own that has the right to make the transaction.
-//! All other weight is *unpaid*: repeats, and whatever is too old, denied, overdrawn or a stranger's. A block holds little of
+//! A broker pays for a first verdict within the window, under a key of its own that may write in those namespaces.
+//! All other weight is *unpaid*: repeats, and whatever is too old, forbidden, overdrawn or a stranger's. A block holds little of
 //! that. A leader seals before it knows its block's parent, so a payload with more is still valid, and seats trim it.
 
 use std::time::Duration;
 
-use proofs::outcome::Verdict;
+use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, Registry};
 use proofs::transaction::{LentPart, Transaction};
 use proofs::{Key, PeerId, Time, Writer};
@@ -111,9 +111,7 @@ impl<'a> Bill<'a> {
 
     fn payer(&self, item: &Item) -> Option<Writer> {
         let Some(action) = item.transaction.action() else {
-            return item
-                .writer
-                .filter(|_| matches!(item.alone, Verdict::Committed { .. } | Verdict::Conflict { .. }));
+            return item.writer.filter(|_| !matches!(item.alone, Verdict::Denied(Denial::Key { .. })));
         };
         let signer = item.transaction.signer();
         let broker = self.registry.sponsor(&signer, Some(action), self.time)?;
