@@ -13,22 +13,27 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::flow::admission::Admission;
+use crate::flow::budget::RetryBudget;
+use crate::flow::estimator::Estimator;
 use crate::fresh::Freshness;
 use crate::fresh::renewal::Recency;
 use crate::light::archive::Archive;
 use crate::light::expelled::Memberships;
+use crate::light::host::Host;
 use crate::light::registry::Known;
 use crate::light::stored::Stored;
+use crate::light::tip::Canvass;
 use crate::light::trust::Trust;
+use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
 use crate::read::rebuild::Rebuilt;
 use crate::read::scan::ScanCache;
-use crate::rpc::ask::HEDGES_MAX;
+use crate::rpc::allowances::Allowances;
 use crate::rpc::reader::Reader;
 use crate::rpc::remote::Rooms;
-use crate::rpc::score::{Remotes, Usual};
+use crate::rpc::score::Remotes;
 use crate::rpc::transport::Network;
+use crate::txn::proxies::Proxies;
 use crate::txn::submit::Outbox;
 use crate::{Error, Inbox, Transport};
 
@@ -45,6 +50,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// The operator's own peer, whose word alone seconds a landmark. It should be the first of the contacts too.
     pub own_peer: Option<Contact>,
+    /// A peer in this same process, from which the client takes headers, pools and the registry.
+    pub host: Option<Arc<dyn Host>>,
     /// A closing header to start from, which an invitation vouched for.
     pub pin: Option<CertifiedHeader>,
     /// The enrolled key to read as, since peers answer no one else. By default, the first given to [`Client::broker`].
@@ -69,8 +76,7 @@ pub struct Core {
     pub tip_doubted: Notify,
     /// Held while a certificate is checked, so that those who were sent the same one wait for the result.
     pub checking: tokio::sync::Mutex<()>,
-    /// When every peer was last asked for its newest header.
-    pub canvassed: tokio::sync::Mutex<Option<Instant>>,
+    pub canvassed: tokio::sync::Mutex<Option<Canvass>>,
     /// How far ahead of our clock the tip was dated when it came, in milliseconds.
     pub lead_ms: AtomicU64,
     /// Why it has stopped for good: a fork, or a protocol version that it does not know.
@@ -81,21 +87,21 @@ pub struct Core {
     pub remotes: Remotes,
     pub rooms: Rooms,
     pub keepers: Keepers,
+    pub forwarding: Forwarding,
     pub scans: ScanCache,
     pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
     pub outbox: Outbox,
+    pub proxies: Proxies,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
     pub rebuilt: Rebuilt,
-    /// Bounds the questions that are with a second peer because the first is late, which in overload all are.
-    pub hedges: Semaphore,
-    pub answer_time: Usual,
-    pub receipt_time: Usual,
-    pub writes: Admission,
-    pub reads: Admission,
+    pub allowances: Allowances,
+    pub retries: Mutex<RetryBudget>,
+    /// It depends on the log, and hardly on the proxy.
+    pub receipt_time: Mutex<Estimator>,
     random: Mutex<ChaCha12Rng>,
     /// Whether nonces come from `random` too, so that a simulation can be replayed.
     is_seeded: bool,
@@ -109,6 +115,7 @@ impl Config {
             patience: Duration::from_secs(60),
             contacts: Vec::new(),
             own_peer: None,
+            host: None,
             pin: None,
             reader: None,
         }
@@ -169,19 +176,19 @@ impl Client {
             remotes: Remotes::new(Hash(random.random())),
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            forwarding: Forwarding::default(),
             scans: ScanCache::default(),
             memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),
             known: Known::new(&config.genesis),
             outbox: Outbox::default(),
+            proxies: Proxies::new(config.genesis.pool().clone(), random.random()),
             searches: Semaphore::new(32),
             rebuilt: Rebuilt::default(),
-            hedges: Semaphore::new(HEDGES_MAX),
-            answer_time: Usual::new(Duration::from_millis(50)),
-            receipt_time: Usual::new(Duration::from_millis(500)),
-            writes: Admission::of_writes(),
-            reads: Admission::of_reads(),
+            allowances: Allowances::new(config.genesis.federation().settings.shards),
+            retries: Mutex::new(RetryBudget::new(Instant::now())),
+            receipt_time: Mutex::new(Estimator::new(Duration::from_millis(500))),
             random: Mutex::new(random),
             is_seeded: seed.is_some(),
             config,
@@ -197,6 +204,7 @@ impl Client {
         chores.spawn(core.clone().keep_keepers());
         chores.spawn(core.clone().keep_proving());
         chores.spawn(core.clone().keep_renewing());
+        chores.spawn(core.clone().keep_enrolment());
         Ok(Self { core, _chores: Arc::new(chores) })
     }
 
@@ -234,7 +242,12 @@ impl Core {
     }
 
     pub fn up_to(&self, longest: Duration) -> Duration {
-        longest.mul_f64(self.random.lock().random())
+        longest.mul_f64(self.draw())
+    }
+
+    /// A random number from 0 to 1.
+    pub fn draw(&self) -> f64 {
+        self.random.lock().random()
     }
 
     pub fn unhalted(&self) -> Result<(), Error> {

@@ -108,8 +108,59 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
 
     /// Removes the newest item of the [heaviest](Self::heaviest) sender.
     pub fn evict(&mut self) -> Option<Entry<(C, B, K), T>> {
-        let path = self.classes.heaviest()?;
+        self.take_newest(self.heaviest()?)
+    }
+
+    pub fn heaviest_of_class(&self, class: &C) -> Option<(C, B, K)> {
+        Some(sender((*class, self.classes.get(class)?.heaviest()?)))
+    }
+
+    pub fn evict_of_class(&mut self, class: &C) -> Option<Entry<(C, B, K), T>> {
+        self.take_newest(self.heaviest_of_class(class)?)
+    }
+
+    fn take_newest(&mut self, sender: (C, B, K)) -> Option<Entry<(C, B, K), T>> {
+        let path = path(sender);
         self.classes.edit(path, Fifo::take_newest)?.map(|queued| self.left((path, queued)))
+    }
+
+    /// Who must make way for `weight` more from `sender`: a heavier broker of its class, or else a heavier key of its broker.
+    fn heavier_than(&self, own @ (class, broker, _): &(C, B, K), weight: usize) -> Option<(C, B, K)> {
+        let heaviest = self.heaviest_of_class(class)?;
+        if self.weight_of_broker(class, broker) + weight < self.weight_of_broker(class, &heaviest.1) {
+            return Some(heaviest);
+        }
+        let sibling = (*class, *broker, self.keys(class, broker)?.heaviest()?.0);
+        (self.weight_of(own) + weight < self.weight_of(&sibling)).then_some(sibling)
+    }
+
+    /// Whether [`Self::displace`] would add such an item.
+    pub fn has_room(&self, sender: &(C, B, K), weight: usize, room: usize) -> bool {
+        self.weight_of_class(&sender.0) < room || self.heavier_than(sender, weight).is_some()
+    }
+
+    /// Like [`Self::push`], where the sender's class counts as full once it weighs `room`. A full class takes an item only in
+    /// place of those of strictly heavier senders, whatever their shares, so equal senders cannot keep evicting each other.
+    /// Returns what was evicted, or nothing if `item` was not added.
+    pub fn displace(
+        &mut self,
+        sender: (C, B, K),
+        item: T,
+        weight: usize,
+        room: usize,
+    ) -> Option<Evicted<C, B, K, T>> {
+        self.has_room(&sender, weight, room).then_some(())?;
+        let (mut evicted, mut freed) = (Vec::new(), 0);
+        while freed < weight
+            && self.weight_of_class(&sender.0) >= room
+            && let Some(entry) =
+                self.heavier_than(&sender, weight).and_then(|heavier| self.take_newest(heavier))
+        {
+            freed += entry.weight;
+            evicted.push(entry);
+        }
+        evicted.extend(self.push(sender, item, weight));
+        Some(evicted)
     }
 
     /// Removes the item whose turn has come.
@@ -171,6 +222,19 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
         Some(&self.keys(class, broker)?.get(key)?.oldest()?.item)
     }
 
+    /// The oldest item of `sender`'s class, and the part of that item's wait, from 0 to 1, that a new item of `sender`'s can
+    /// expect. Senders take turns, so each waits in proportion to what it has queued.
+    pub fn wait_of(&self, sender @ (class, broker, _): &(C, B, K)) -> Option<(&T, f64)> {
+        let (oldest, heaviest) = (self.classes.get(class)?.oldest()?, self.heaviest_of_class(class)?);
+        let part = |own: f64, most: usize| (own / most.max(1) as f64).min(1.0);
+        let sibling = self.keys(class, broker).and_then(Node::heaviest);
+        let sibling = sibling.map_or(0, |(key, ())| self.weight_of(&(*class, *broker, key)));
+        let ahead =
+            self.weight_of_broker(class, broker) as f64 * part(self.weight_of(sender) as f64, sibling);
+        let usual = (self.weight() / self.len).min(oldest.weight) as f64;
+        Some((&oldest.item, part(ahead + usual, self.weight_of_broker(class, &heaviest.1))))
+    }
+
     fn keys(&self, class: &C, broker: &B) -> Option<&Level<K, Fifo<T>>> {
         self.classes.get(class)?.get(broker)
     }
@@ -205,6 +269,7 @@ impl<C: Ord + Copy, B: Ord + Copy, K: Ord + Copy, T> Queue<C, B, K, T> {
     }
 }
 
+type Evicted<C, B, K, T> = Vec<Entry<(C, B, K), T>>;
 type Path<C, B, K> = (C, (B, (K, ())));
 
 fn path<C, B, K>((class, broker, key): (C, B, K)) -> Path<C, B, K> {

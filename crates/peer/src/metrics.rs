@@ -75,7 +75,7 @@ impl Kind {
         use SeatMessage::*;
         match message {
             Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
-            Message::Seat(Proposal(_)) => Self::Leading,
+            Message::Seat(Proposal(_) | NonceRoots(_) | RootsTaken(_)) => Self::Leading,
             Message::Seat(
                 Fold(_)
                 | Witness { .. }
@@ -93,7 +93,7 @@ impl Kind {
             | Message::Answer { answer: Answer::Share(_) | Answer::Inherited(..), .. } => Self::Pieces,
             Message::Ask { question: Question::Registry(_) | Question::Roster(_), .. }
             | Message::Answer { answer: Answer::Registry(..) | Answer::Roster(_), .. } => Self::Registry,
-            Message::Ask { question: Question::Keeper(_), .. }
+            Message::Ask { question: Question::Keeper(_) | Question::Forward(_), .. }
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)
             | Message::Ask { question: Question::Archive(_) | Question::Handover(_), .. }
@@ -104,6 +104,8 @@ impl Kind {
             } => Self::Archive,
             Message::Submit { .. }
             | Message::Relay(_)
+            | Message::Allowance(..)
+            | Message::WantAllowance(_)
             | Message::Receipts { .. }
             | Message::TurnedBack(_) => Self::Transactions,
             _ => Self::Log,
@@ -167,6 +169,7 @@ impl Metrics {
             ("archive_filling_vaults", node.archive.filling.unwrap_or(0) as f64, "Vaults in which this peer has work left."),
             ("connections", links.connections as f64, "Open connections, clients' included."),
             ("handshakes_total", links.handshakes as f64, "Connections made."),
+            ("displaced_calls_total", links.displaced_calls as f64, "Calls hung up on during their handshakes, to make room."),
             ("vote_messages_sent_total", self.sent[Kind::Votes as usize][0].get(), "Votes and certificates sent to others."),
             ("sent_bytes_total", links.sent_bytes as f64, "Bytes sent, before encryption."),
             ("sent_messages_total", links.sent_messages as f64, "Messages sent."),

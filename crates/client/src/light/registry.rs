@@ -96,7 +96,7 @@ impl Client {
 
     async fn meet(&self, broker: BrokerId) -> Result<(Name, PeerKey), Error> {
         if self.known_broker(broker).is_none() {
-            Box::pin(self.known_registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
+            Box::pin(self.known_registry(Topic::Account(broker))).await?;
         }
         self.known_broker(broker).ok_or(Error::BadRequest("there is no such broker"))
     }
@@ -130,6 +130,7 @@ impl Broker {
         let is_enrolled = |registry: Registry| {
             registry.find(&key).is_some_and(|(_, peer)| peer.broker == broker && peer.voter == voter)
         };
+        self.client.core.reader.show_invitation(invitation, &self.pen.secret);
         match self.act(Action::Join(invitation, card)).await {
             // If an earlier try was saved, this one is refused, or amid a flood of strangers is not even let in.
             Err(_) if self.client.known_registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
@@ -238,6 +239,9 @@ impl Core {
             }
             found => found,
         }?;
+        if let Topic::Account(broker) = topic {
+            self.memberships.note(broker, &registry, &header);
+        }
         let mut namespaces = self.known.namespaces.write();
         if namespaces.len() < registry.namespaces().len() {
             *namespaces = registry.namespaces().to_vec();

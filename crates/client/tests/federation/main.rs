@@ -1,10 +1,14 @@
 //! The client against real seats and keepers, in virtual time, with liars put on its links.
 
+mod allowances;
 mod answers;
 mod batchers;
 mod doors;
+mod forwarding;
+mod freshness;
 mod harness;
 mod hindrances;
+mod hosted;
 mod joining;
 mod lagging;
 mod lateness;
@@ -15,5 +19,6 @@ mod requests;
 mod spares;
 mod staleness;
 mod tickets;
+mod untold;
 mod views;
 mod watches;

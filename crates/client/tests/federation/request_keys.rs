@@ -40,7 +40,7 @@ fn lag(wire: &Wire, height: Height) {
             Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
                 *at = stuck.map_or(*at, At::Exactly);
             }
-            Message::Submit { .. } => stuck = None,
+            sent if fixtures::needs_block(sent) => stuck = None,
             _ => {}
         }
         vec![message]
@@ -105,7 +105,10 @@ async fn a_saved_request_is_not_disowned_in_an_overload() {
         Message::Submit { transactions, .. } => {
             let busy = TurnedBack::Busy { retry_after_ms: 250 };
             let all = transactions.iter().map(|each| (each.transaction.id(id), busy));
-            vec![Message::TurnedBack(List::first_of(all))]
+            vec![
+                crate::allowances::nothing_of(protocol::wire::Service::Writes),
+                Message::TurnedBack(List::first_of(all)),
+            ]
         }
         message => vec![message],
     });
@@ -231,7 +234,7 @@ async fn a_refusal_under_a_key_stands_once_its_cause_has_gone() {
     let (broker, _) = federation.broker(0);
     for name in ["held", "theirs", "add", "body", "submit"] {
         let other = broker.request().key(name).book(&booking(&[B], "L1")).await;
-        assert_eq!(other.err(), Some(Error::key_reused(Some(name), FirstUse::NotSaved)));
+        assert_eq!(other.err(), Some(Error::KeyReused { key: name.into(), first: FirstUse::NotSaved }));
     }
 }
 

@@ -19,6 +19,7 @@ use super::{Held, Host};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
 use crate::dissemination::{Payloads, Supply};
+use crate::fresh::Gathered;
 use crate::mempool::Builder;
 use crate::runtime::{Context, Disk, Tick};
 use crate::storage::Shelved;
@@ -42,6 +43,7 @@ pub struct Duty {
     pub payloads: Payloads,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
+    nonces: Gathered,
     /// Our votes that are on disk, and so may be sent.
     sent: Vec<Vote>,
     /// The last round that we voted to skip.
@@ -87,6 +89,7 @@ impl Duty {
             turn,
             collector: Collector::default(),
             proposals: BTreeMap::new(),
+            nonces: Gathered::default(),
             builder: Builder::default(),
             payloads: Payloads::default(),
             sent: Vec::new(),
@@ -139,6 +142,7 @@ impl Duty {
     ) {
         match message {
             SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
+            SeatMessage::NonceRoots(roots) => self.nonces.hear(&self.schedule, from, roots),
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
@@ -333,11 +337,14 @@ impl Duty {
         // Transactions that are notarized but not certified are saved only by another block.
         let is_awaited = self.agreement.parent() != Some(self.agreement.certified())
             && self.schedule.parent.as_ref().is_some_and(|parent| parent.header().transactions > 0);
+        if self.nonces.is_urgent(self.schedule.round()) {
+            self.builder.wake(&self.schedule);
+        }
         self.builder.advance(
             cx,
             (&self.schedule, &held.pacemaker),
             (&held.blocks.tip, is_awaited),
-            held.cap.weight(),
+            held.cap.limits(),
             |round| self.agreement.may_fill(round),
         );
         self.lead(cx, held);
@@ -358,7 +365,10 @@ impl Duty {
             self.note_skip(held)
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
             // A round that waited for its seats to start says nothing of how long rounds take.
-            self.note_block(cx, &mut held.pacemaker)
+            self.note_block(cx, &mut held.pacemaker);
+            if self.schedule.timing.is_busy && self.schedule.is_on_duty() {
+                held.cap.note_voting(cx.now.tick.since(self.schedule.timing.due));
+            }
         }
         self.log_end(cx, was_skipped);
         (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);
@@ -460,7 +470,8 @@ impl Duty {
             let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
             let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
-            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload })
+            let nonces = self.nonces.seal(cx, &self.schedule);
+            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload, nonces })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.

@@ -2,8 +2,11 @@
 //!
 //! [`Message`] is the envelope. Each family of messages has a file of its own, and none names a role's state.
 
+mod allowance;
 pub mod archive;
 mod ask;
+pub mod forward;
+mod fresh;
 pub mod keeper;
 mod mempool;
 mod seat;
@@ -13,12 +16,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{self, List, Malformed, within};
 use proofs::outcome::OutcomeProof;
 use proofs::pass::Pass;
+use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Height, SealedHeader, Shard, Shards};
 
+pub use self::allowance::{Allowance, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
+pub(crate) use self::fresh::NONCE_ROOTS_MAX;
+pub use self::fresh::{NonceRoots, RootsTaken};
 pub(crate) use self::mempool::PARTS_MAX;
-pub use self::mempool::{Part, Submission, Taken, TurnedBack};
+pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
 pub use self::seat::{Content, Proposal, SeatMessage};
 pub(crate) use self::shred::Seal;
 pub use self::shred::{PayloadId, Shred};
@@ -37,19 +44,19 @@ pub enum Message {
         advance: Option<Box<Advance>>,
         answer: Answer,
     },
-    /// From a client to a batcher. Sending the same bytes again, to anyone, is always safe.
+    /// From a client to any member, or from a proxy to a batcher. Sending the same bytes again, to anyone, is always safe.
     Submit {
         known: Height,
         #[borsh(deserialize_with = "within::<_, _, { 2 * TRANSACTION_BYTES_MAX }>")]
-        transactions: List<Submission, 1024>,
+        transactions: List<Submission, MESSAGE_TRANSACTIONS_MAX>,
     },
-    /// From a batcher: the outcomes that one block gave to this client's transactions.
+    /// From a member: the outcomes that one block gave to this client's transactions.
     Receipts {
         advance: Box<Advance>,
         outcomes: OutcomeProof,
     },
-    /// From a batcher. It proves nothing: a liar can say this and pass the transaction on all the same.
-    TurnedBack(List<(TransactionId, TurnedBack), 1024>),
+    /// From a member. It proves nothing: a liar can say this and pass the transaction on all the same.
+    TurnedBack(List<(TransactionId, TurnedBack), MESSAGE_TRANSACTIONS_MAX>),
     /// From a seat on duty to the peers that it feeds, once a block is certified.
     Feed {
         header: Box<SealedHeader>,
@@ -65,8 +72,18 @@ pub enum Message {
     /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
     Restore(Shard, archive::Bookmark),
     Parcel(archive::Parcel),
-    /// From a client, before its first question on a link that needs enrolment.
+    /// From a client, first on each link. This and the next two are a link's credentials.
     Pass(Pass),
+    /// From a client that is joining, with a pass by the invitation's key.
+    Invitation(Box<(Invitation, Pass)>),
+    /// A recent proof for the key that the link speaks for.
+    Enrolment(Box<EnrolmentProof>),
+    /// From a gateway to its own peer, which then sends it each new [`Self::Enrolment`] of the key that they share.
+    FollowEnrolment,
+    /// From a member or a keeper. It goes with its answers to a client for as long as it limits that client, and once more.
+    Allowance(Service, Allowance),
+    /// From a client that is being limited, and so has few answers: to a keeper of this shard, or else to a member.
+    WantAllowance(Option<Shard>),
 }
 
 impl Message {

@@ -15,11 +15,12 @@ use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
 use protocol::node::{Config, Input};
-use protocol::runtime::{Now, Tick, ms};
+use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::storage::archive::Volume;
 use protocol::wire::archive::Parcel;
 use protocol::wire::{
-    Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Submission, Taken, TurnedBack, archive,
+    Allowance, Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Service, Submission, Taken,
+    TurnedBack, Window, archive,
 };
 use protocol::{Effect, Effects, Node};
 use store::{Simulated, Store};
@@ -78,13 +79,13 @@ impl Memory {
             Message::Seat(SeatMessage::Recall { epoch, nonce }) => {
                 let (certificates, yours) = Default::default();
                 return Some(Input::Heard(
-                    to,
+                    Origin::of(to),
                     SeatMessage::Recalled { epoch, nonce, certificates, yours }.into(),
                 ));
             }
             _ => {}
         }
-        (to == HISTORY.peers[0]).then(|| Input::Heard(to, message.clone()))
+        (to == HISTORY.peers[0]).then(|| Input::Heard(Origin::of(to), message.clone()))
     }
 }
 
@@ -145,7 +146,7 @@ impl Victim {
     }
 
     fn hear(&mut self, from: PeerKey, message: impl Into<Message>) {
-        self.take(Input::Heard(from, message.into()));
+        self.take(Input::Heard(Origin::of(from), message.into()));
     }
 }
 
@@ -276,6 +277,13 @@ pub fn samples() -> Vec<Message> {
         Question::Consistency { old: Height(0), new: Height(1) },
         Question::Registry(Topic::Keepers(Shard(0))),
         Question::Next,
+        Question::Forward(protocol::wire::forward::Forward {
+            rank: 1,
+            question: protocol::wire::keeper::Question::History {
+                key: KEY.parse().unwrap(),
+                at: protocol::wire::keeper::At::Preferably(Height(1)),
+            },
+        }),
         Question::Landmark { from: Height(0) },
         Question::Share(first),
         Question::Registry(Topic::Archivists(Shard(0))),
@@ -310,7 +318,13 @@ pub fn samples() -> Vec<Message> {
             number: 0,
             transactions: List::first_of([transaction.clone()]),
         }),
-        SeatMessage::Taken(Taken { epoch, round, counts: List::first_of([1]), share: 1 << 20 }),
+        SeatMessage::Taken(Taken {
+            epoch,
+            round,
+            parts: List::first_of([List::first_of([true])]),
+            share: 1 << 20,
+            throttled: Some((proofs::BrokerId(0), 1)),
+        }),
         SeatMessage::WantShreds { epoch, round, held: Default::default() },
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
         SeatMessage::WantSteps { after: Height(0), to: first },
@@ -327,6 +341,8 @@ pub fn samples() -> Vec<Message> {
         Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },
         Message::Parcel(Parcel { volume, first: 0, pieces: pieces.clone() }),
         Message::Restore(Shard(0), Default::default()),
+        Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(1.5))),
+        Message::WantAllowance(None),
         Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
     ];
@@ -341,6 +357,7 @@ pub fn samples() -> Vec<Message> {
         .chain(about_the_registry())
         .chain(seat.map(Message::Seat))
         .chain(others)
+        .chain(crate::fresh::messages())
         .chain(HISTORY.said.iter().skip(10).take(11).map(|(_, message)| message.clone()))
         .collect()
 }

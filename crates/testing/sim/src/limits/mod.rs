@@ -5,7 +5,7 @@
 //! millisecond at a time, and shares its cores equally among the threads of its peers that have work.
 
 mod costs;
-mod fair;
+mod interface;
 mod threads;
 
 use std::collections::{BTreeMap, HashMap};
@@ -19,7 +19,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Price};
-use self::fair::Line;
+use self::interface::Line;
 use self::threads::{Queue, THREADS, Task, Threads, rank};
 use crate::host::Chore;
 use crate::network::{Network, Place};
@@ -31,6 +31,13 @@ const SLICE_US: u64 = 250;
 const BOOKING_BYTES: usize = 340;
 /// A link drops what is sent while a lane holds this much.
 const LANE_BYTES_MAX: u64 = 16 << 20;
+
+/// Serves its senders in turn, and each sender's items in order.
+type Senders<K, T> = fair::Queue<(), (), K, T>;
+
+fn senders<K: Copy + Ord, T>() -> Senders<K, T> {
+    fair::Queue::new(usize::MAX).by_item()
+}
 
 /// The machines that the peers run on. Clients' machines have a site, and no limits.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -70,6 +77,9 @@ pub struct Usage {
     pub sent: BTreeMap<&'static str, u64>,
     pub received: BTreeMap<&'static str, u64>,
     pub core_us: u64,
+    /// What it has had from clients.
+    pub client_messages: u64,
+    pub client_bytes: u64,
 }
 
 /// One copy of a message.
@@ -78,6 +88,8 @@ pub struct Packet {
     to: (Place, PeerKey),
     message: Rc<Message>,
     price: Price,
+    /// When the receiver's socket had all of it.
+    since_ms: Option<u64>,
 }
 
 /// One lane of one connection.
@@ -139,7 +151,7 @@ impl Machines {
     ) {
         let price = self.costs.of_message(message, bytes);
         for to in to {
-            let packet = Packet { from, to, message: message.clone(), price };
+            let packet = Packet { from, to, message: message.clone(), price, since_ms: None };
             let flow = self.flow(&packet);
             if flow.bytes >= LANE_BYTES_MAX {
                 continue;
@@ -150,7 +162,7 @@ impl Machines {
                 continue;
             };
             *self.usage[from.0].sent.entry(price.purpose).or_default() += price.bytes;
-            sender.push_packet(Queue::Send, packet);
+            sender.push_packet(Queue::Send, packet, self.usage.len());
         }
     }
 
@@ -186,7 +198,8 @@ impl Machines {
             for machine in 0..self.machines.len() {
                 let bytes_a_tick = self.machines[machine].mbit_s.unwrap_or(self.limits.mbit_s) * TICK_US / 8;
                 for packet in self.machines[machine].downlink.carry(bytes_a_tick) {
-                    self.peers[packet.to.0].push_packet(Queue::Receive, packet);
+                    let packet = Packet { since_ms: Some(self.now_ms), ..packet };
+                    self.peers[packet.to.0].push_packet(Queue::Receive, packet, self.usage.len());
                 }
                 self.compute(machine, &mut events);
                 self.leaving.extend(self.machines[machine].uplink.carry(bytes_a_tick));
@@ -262,6 +275,10 @@ impl Machines {
     fn put_in_inbox(&mut self, packet: Packet) {
         let (from, to, price) = (packet.from.0, packet.to.0, packet.price);
         *self.usage[to].received.entry(price.purpose).or_default() += price.bytes;
+        if self.machine(from).is_none() {
+            self.usage[to].client_messages += 1;
+            self.usage[to].client_bytes += price.bytes;
+        }
         let queue =
             if Lane::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
         let (rank, event) = (rank(&packet.message), self.read(packet));
@@ -271,7 +288,12 @@ impl Machines {
     /// Takes a packet off its link.
     fn read(&mut self, packet: Packet) -> Event {
         self.flow(&packet).bytes -= packet.price.bytes;
-        Event::Arrives { from: packet.from, key: packet.to.1, message: packet.message }
+        Event::Arrives {
+            from: packet.from,
+            key: packet.to.1,
+            message: packet.message,
+            since_ms: packet.since_ms,
+        }
     }
 
     fn flow(&mut self, packet: &Packet) -> &mut Flow {

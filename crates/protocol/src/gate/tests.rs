@@ -1,0 +1,97 @@
+use super::throttle::CALM;
+use super::*;
+
+const LATE: Duration = ms(1000);
+
+/// A link's number, its broker's, and how long its work waits.
+type Heard = (u8, u32, Duration);
+
+#[derive(Default)]
+struct Run {
+    gate: Gate,
+    now: Tick,
+}
+
+impl Run {
+    /// Each link brings ten operations a second. Returns their allowances afterwards.
+    fn spend(&mut self, time: Duration, links: &[Heard]) -> Vec<Allowance> {
+        for _ in 0..time.as_millis() / 100 {
+            self.now = self.now + ms(100);
+            for &(link, broker, wait) in links {
+                let link = PeerKey([link; 32]);
+                self.gate.hear(self.now, (link, (Class::Enrolled, Some(BrokerId(broker)), link)), 1, wait);
+            }
+        }
+        links.iter().map(|(link, ..)| self.gate.when_asked(self.now, &PeerKey([*link; 32]))).collect()
+    }
+}
+
+fn brokers(count: u8, wait: Duration) -> Vec<Heard> {
+    (0..count).map(|number| (number, number.into(), wait)).collect()
+}
+
+#[test]
+fn a_backlog_is_paced_and_then_shed_and_the_limit_is_lifted_after_it() {
+    let mut run = Run::default();
+    assert_eq!(run.spend(ms(10_000), &brokers(5, ms(50)))[0], Allowance::Unlimited);
+    let paced = run.spend(ms(600), &brokers(5, LATE))[0];
+    let shed = run.spend(ms(2000), &brokers(5, LATE))[0];
+    assert!(
+        matches!((paced, shed), (Allowance::Paced(_), Allowance::Shedding(_)))
+            && shed.window() < paced.window()
+    );
+    assert!(run.spend(ms(2000), &brokers(5, ms(0)))[0].window() > shed.window());
+    assert_eq!(run.spend(CALM, &brokers(5, ms(0)))[0], Allowance::Unlimited);
+}
+
+#[test]
+fn a_link_whose_work_does_not_wait_is_limited_neither_for_most_brokers_nor_for_its_own() {
+    let links = [brokers(9, LATE), vec![(100, 100, ms(0)), (101, 0, ms(0))]].concat();
+    let allowances = Run::default().spend(ms(10_000), &links);
+    assert!(allowances[..9].iter().all(|each| matches!(each, Allowance::Shedding(_))));
+    assert_eq!(allowances[9..], [Allowance::Unlimited; 2]);
+}
+
+#[test]
+fn a_brokers_links_divide_its_window() {
+    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..10).map(|link| (link, 4, LATE))));
+    let windows = Vec::from_iter(Run::default().spend(ms(10_000), &links).iter().flat_map(|it| it.window()));
+    assert!(
+        windows[4..].iter().sum::<f64>() <= 3.0 * windows[0] && windows[4] < windows[0] / 3.0,
+        "{windows:?}"
+    );
+}
+
+#[test]
+fn while_a_block_is_overdue_a_link_may_bring_a_few_seconds_of_its_usual_work() {
+    let mut run = Run::default();
+    run.spend(ms(20_000), &brokers(1, ms(0)));
+    run.gate.set_silence(ms(700), ms(200));
+    let allowance = run.spend(ms(20_000), &brokers(1, ms(0)))[0];
+    assert!(matches!(allowance, Allowance::Paced(_)) && (25.0..35.0).contains(&allowance.window().unwrap()));
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
+    let mut run = Run::default();
+    run.gate.set_silence(STALL + ms(1000), ms(200));
+    run.spend(ms(300), &brokers(5, ms(0)));
+    run.gate.set_silence(ms(0), ms(200));
+    assert!(matches!(run.spend(ms(9000), &brokers(5, LATE))[0], Allowance::Paced(_)));
+    assert!(matches!(run.spend(ms(2000), &brokers(5, LATE))[0], Allowance::Shedding(_)));
+}
+
+#[test]
+fn beside_a_flood_only_the_flood_is_shed() {
+    let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..24).map(|link| (link, 4, LATE))));
+    let allowances = Run::default().spend(ms(10_000), &links);
+    assert!(matches!((allowances[0], allowances[4]), (Allowance::Paced(_), Allowance::Shedding(_))));
+}
+
+#[test]
+fn root_keys_and_members_are_never_limited() {
+    let (mut gate, link) = (Gate::default(), PeerKey([0; 32]));
+    for (tenth, class) in (0..100).zip([Class::Root, Class::Member].into_iter().cycle()) {
+        assert_eq!(gate.hear(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, LATE), None);
+    }
+}
