@@ -39,6 +39,10 @@ impl Account {
         if tip.id.height.since(transaction.read_height()) > WINDOW_BLOCKS {
             return stranger;
         }
+        // No broker will pay for it, so it must not take the room of those who do.
+        if tip.overdraws(transaction).is_some() {
+            return stranger;
+        }
         let action = transaction.action().map(AsRef::as_ref);
         let broker = registry.sponsor(&signer, action, tip.header().time);
         let purpose = match action {
