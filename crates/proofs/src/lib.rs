@@ -27,6 +27,7 @@ pub mod landmark;
 pub mod lanes;
 pub mod legacy;
 pub mod log;
+#[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
 mod numbers;
 pub mod outcome;
@@ -50,7 +51,7 @@ mod twig;
 mod verified;
 pub mod version;
 
-pub use certified::{CertifiedHeader, Descendant, SealedHeader};
+pub use certified::{BareHeader, CertifiedHeader, Descendant, SealedHeader};
 pub use genesis::Genesis;
 pub use hash::{FederationId, Hash};
 pub use header::{BlockId, Header, Leaf, Nonces};

@@ -3,6 +3,7 @@
 pub mod allowances;
 pub mod ask;
 pub mod memory;
+pub mod meter;
 pub mod reader;
 pub mod remote;
 pub mod score;

@@ -56,6 +56,11 @@ impl Default for Prover {
 }
 
 impl Prover {
+    /// Whether no client waits for a proof.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.batches.is_empty()
+    }
+
     pub fn hear_request(&mut self, cx: &mut Context<impl Host>, payer: Payer, request: Request) {
         let (chain, client) = (&*cx.chain, request.client);
         // Only a batcher takes another member's root, so roots do not go round in circles.

@@ -21,10 +21,10 @@ use crate::wire::{Advance, AskId, Message, Question};
 pub const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASK_AGAIN_MAX: Duration = ms(4000);
-/// In a pool larger than this, a peer outside it keeps to a few members.
-const SMALL_POOL_MAX: usize = 64;
 /// Over this many blocks at most, everyone outside the pool fetches the next one.
 const FETCHING_BLOCKS_MAX: u64 = 32;
+/// One poll in this many also goes to a batcher, and to the same one as many times running, to spare handshakes.
+const POLLS_FOR_A_BATCHER: usize = 3;
 const ASKED_MAX: usize = 8;
 /// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
 const STRANGER_GAP: Duration = ms(100);
@@ -261,7 +261,7 @@ impl Chain {
     }
 
     pub fn keeps_to_a_few(&self) -> bool {
-        self.latest_pool().members().len() > SMALL_POOL_MAX && !self.is_member(&self.me)
+        self.latest_pool().is_large() && !self.is_member(&self.me)
     }
 
     /// A member to ask, by `lot`. It is mostly one of a few, since each new one costs both ends a handshake, and
@@ -271,7 +271,7 @@ impl Chain {
         let members = &pool.roster().members;
         // A broker can enrol hundreds of silent voters, so in a large pool every other turn goes by stake.
         let in_turn = |turn: usize| match turn % 2 {
-            _ if members.len() <= SMALL_POOL_MAX => self.own_place() + turn % members.len(),
+            _ if !pool.is_large() => self.own_place() + turn % members.len(),
             0 => self.own_place() + turn / 2 % members.len(),
             _ => pool.by_stake(self.own_place() + turn / 2).0.into(),
         };
@@ -424,6 +424,12 @@ impl Chain {
             if self.polls == 0 || self.is_time_for_pool(self.tip().height) || quiet >= QUIET_MAX {
                 self.polls += 1;
                 self.ask(now, self.some_member(self.polls).key, out);
+                // Any other member of a large pool may hold false votes for the next header, which it has not checked.
+                let pool = self.latest_pool();
+                if pool.is_large() && self.polls.is_multiple_of(POLLS_FOR_A_BATCHER) {
+                    let turn = self.own_place() + self.polls / POLLS_FOR_A_BATCHER.pow(2);
+                    self.catch_up(now, pool.key(pool.batchers()[turn % pool.batchers().len()]), out);
+                }
                 let turn = self.own_place() + self.polls;
                 let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);
                 contact.into_iter().for_each(|contact| self.catch_up(now, self.contacts[contact], out));

@@ -7,7 +7,9 @@
 mod blocks;
 mod certified;
 mod collector;
+mod deferred;
 mod duty;
+mod feeder;
 mod folds;
 mod journal;
 mod proposal;
@@ -24,13 +26,14 @@ use std::time::Duration;
 use proofs::caller::Caller;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
-use proofs::transaction::{Transaction, TransactionId};
+use proofs::transaction::{Transaction, TransactionId, WINDOW_BLOCKS};
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use status::SeatStatus;
 pub use work::Work;
 
 use self::blocks::{Blocks, Haste};
 use self::duty::Duty;
+use self::feeder::Feeder;
 use self::folds::Folds;
 use self::journal::Journal;
 use self::standing::{Heartbeat, Standing, Unsure};
@@ -42,6 +45,7 @@ use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
 use crate::runtime::{Context, Origin, RoleHost, SyncId, Tick, ms};
 use crate::storage::{Doubt, Record};
+use crate::wire::keeper::FeedRequest;
 use crate::wire::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 
 /// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
@@ -89,6 +93,7 @@ done!(Verified(Vec<Arrival>), Parts(CheckedParts), Sealed(Sealed), Rebuilt(Rebui
 struct Held {
     blocks: Blocks,
     cap: Cap,
+    feeder: Feeder,
     journal: Journal,
     outcomes: RecentOutcomes,
     pacemaker: Pacemaker,
@@ -126,9 +131,9 @@ impl Seat {
         let mut blocks = Blocks::new(genesis.clone());
         records.iter().for_each(|record| blocks.recover(record));
         let journal = Journal::recover(records, tip);
-        let (cap, outcomes, pacemaker) = Default::default();
+        let (cap, feeder, outcomes, pacemaker) = Default::default();
         Self {
-            held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
+            held: Held { blocks, cap, feeder, journal, outcomes, pacemaker, voting_since: Tick::default() },
             mempool: Mempool::default(),
             folds: Folds::default(),
             prover: Prover::default(),
@@ -189,6 +194,13 @@ impl Seat {
         else {
             return;
         };
+        // Any message but a certificate is judged by the round that we are in.
+        if duty.deferred.has_delayed(duty.agreement.round())
+            && !matches!(message, SeatMessage::Certificates(_))
+            && duty.check_deferred(cx, &mut self.held)
+        {
+            duty.follow_rounds(cx, &mut self.held);
+        }
         if matches!(message, SeatMessage::Recall { .. } | SeatMessage::Recalled { .. }) {
             self.recalling.insert(key);
         }
@@ -281,16 +293,12 @@ impl Seat {
         self.held.outcomes.search(cx, asker, ask, id, after)
     }
 
-    pub fn certified_block(&self, height: Height) -> Option<&blocks::FeedSource> {
-        self.held.blocks.certified(height)
+    pub fn feeder(&self) -> &Feeder {
+        &self.held.feeder
     }
 
-    /// Feeds `peer` a block that another seat should have, if we decided that block.
-    pub fn feed(&self, cx: &mut Context<impl Host>, peer: PeerKey, height: Height) -> Option<()> {
-        let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
-        let (registry, runs) = (&block.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
-        let entry = registry.entry(registry.find(&peer)?.0)?;
-        certified::feed_one(cx, &header, (&block.table, registry, runs), entry, &entry.shards)
+    pub fn hear_feed_request(&mut self, cx: &mut Context<impl Host>, from: PeerKey, request: FeedRequest) {
+        self.held.feeder.hear(cx, from, request);
     }
 
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
@@ -361,6 +369,33 @@ impl Seat {
         }
     }
 
+    /// Checks any deferred certificate, because someone wants the newest block. Returns whether that has changed.
+    pub fn check_deferred(&mut self, cx: &mut Context<impl Host>) -> bool {
+        self.duty.as_mut().is_some_and(|duty| duty.check_deferred(cx, &mut self.held))
+    }
+
+    /// Decides whether certificates may be deferred, and checks those that may wait no longer. `is_resting` says that
+    /// the pool is large, and that no reader is waiting for this peer's keeper.
+    pub fn review_deferred(&mut self, cx: &mut Context<impl Host>, is_resting: bool) {
+        let Some(duty) = &mut self.duty else { return };
+        let (tip, state) = (cx.chain.tip(), &self.held.blocks.tip);
+        // The next pool's batchers may have to show any header of this epoch's last window.
+        let is_ending = cx.federation().settings.closing(self.epoch).since(tip.height) <= 2 * WINDOW_BLOCKS;
+        duty.deferred.is_allowed = is_resting
+            && self.mempool.proxy.is_idle()
+            && self.prover.is_idle()
+            && duty.agreement.is_voting()
+            && state.id == duty.agreement.certified().1
+            && !(duty.pool.is_batcher(duty.me) || is_ending && cx.chain.is_batcher(&cx.me.key))
+            && !(duty.schedule.has_us_leading() || duty.lacks_certificates() || self.folds.need_tip(state));
+        duty.deferred.forget(tip.height, duty.agreement.certified().0);
+        if duty.deferred.has_delayed(duty.agreement.certified().0.next())
+            && (!duty.deferred.is_allowed || cx.is_time(cx.chain.moved_at + deferred::TIME_MAX))
+        {
+            duty.check_deferred(cx, &mut self.held);
+        }
+    }
+
     /// Extends the chain by what our own certificates prove, or else asks for the headers.
     pub fn seal(&mut self, cx: &mut Context<impl Host>) {
         let Some(duty) = &mut self.duty else { return };
@@ -373,7 +408,10 @@ impl Seat {
         } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + SEAL_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + SEAL_GRACE);
-            let anyone = cx.pick(duty.schedule.committee.holders()).map(|id| duty.pool.key(*id));
+            // In a large pool, only batchers have checked every header's votes.
+            let sources =
+                if duty.pool.is_large() { duty.pool.batchers() } else { duty.schedule.committee.holders() };
+            let anyone = cx.pick(sources).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
     }
@@ -449,9 +487,10 @@ impl Seat {
         let has_jumped = held.blocks.jump(cx);
         while let Some(block) = held.blocks.promote(cx) {
             held.outcomes.push(&block);
+            held.feeder.push(cx, &block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
                 self.mempool.batcher.certified(cx, &header, &block);
-                certified::feed(cx, &header, &block);
+                held.feeder.feed(cx, &header);
             }
         }
         let tip = held.blocks.tip.clone();
@@ -503,6 +542,9 @@ impl Seat {
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
             self.held.journal.replace(cx.chain.tip(), Vec::new(), cx.out);
         }
+        if !should_follow {
+            self.held.feeder.retire(cx);
+        }
         self.is_following = should_follow;
     }
 
@@ -533,7 +575,12 @@ impl Seat {
     fn seek_state(&mut self, cx: &mut Context<impl Host>) {
         let duty = self.duty.as_ref();
         let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
-        let haste = match duty.is_some_and(Duty::is_state_awaited) {
+        // A member that defers certificates tries a step late, so the step's grace is spent by the time that it fails.
+        let is_late = |duty: &Duty| {
+            self.held.blocks.was_misled()
+                && duty.deferred.has_delayed(self.held.blocks.tip.header().round.next())
+        };
+        let haste = match duty.is_some_and(|duty| duty.is_state_awaited() || is_late(duty)) {
             true => Haste::awaited(&self.held.pacemaker),
             false => Haste::NONE,
         };
