@@ -282,7 +282,7 @@ impl Builder {
     ) {
         let (pool, mut open) = (schedule.pool(), self.open.remove(&round).unwrap_or_default());
         self.sealed.insert(round);
-        for (batcher, taken) in open.draft.seal(pool, round, limits, cx.random()) {
+        for (batcher, taken) in open.draft.seal(pool, round, limits, self.unchecked.weight(), cx.random()) {
             cx.out.send(pool.key(batcher), SeatMessage::Taken(taken));
         }
 
@@ -333,7 +333,8 @@ mod tests {
     /// How many of its transactions each batcher is told are in the payload.
     fn taken(mut builder: Builder, schedule: &Schedule) -> Vec<usize> {
         let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: BLOCK_WEIGHT_MAX };
-        let told = builder.open.remove(&Round(1)).unwrap().draft.seal(schedule.pool(), Round(1), limits, 0);
+        let mut draft = builder.open.remove(&Round(1)).unwrap().draft;
+        let told = draft.seal(schedule.pool(), Round(1), limits, 0, 0);
         told.iter().map(|(_, taken)| taken.parts[0].iter().filter(|is_taken| **is_taken).count()).collect()
     }
 

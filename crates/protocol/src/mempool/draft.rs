@@ -136,11 +136,21 @@ impl Draft {
         }
     }
 
+    /// The light weight of the heaviest broker other than `heaviest`.
+    fn runner_up(&self, heaviest: Option<BrokerId>) -> usize {
+        let brokers = self.offers.values().flat_map(|offer| offer.brokers.keys());
+        let others = brokers.filter(|broker| broker.is_some() && **broker != heaviest);
+        others.map(|broker| self.light.weight_of_broker(&Class::Ordinary, broker)).max().unwrap_or(0)
+    }
+
     /// Cuts the payload down to its limits. Returns the broker that is near the most that one may have, with that weight.
+    ///
+    /// One broker may have as much as all the others, less the weight that was left `unchecked` for want of time, or it could
+    /// double any load. That deduction never takes it below twice the next broker.
     ///
     /// Heavy transactions have the room that light ones leave, one from each broker in an order drawn by `lot`. The
     /// first of them is taken even if there is none, so that the largest transaction gets into a busy log.
-    fn trim(&mut self, limits: Limits, lot: u64) -> Option<(BrokerId, usize)> {
+    fn trim(&mut self, limits: Limits, unchecked: usize, lot: u64) -> Option<(BrokerId, usize)> {
         let mut heavy = Vec::new();
         for (broker, all) in std::mem::take(&mut self.heavy) {
             let turn = Hash::of("heavy turn", &(lot, broker));
@@ -151,11 +161,14 @@ impl Draft {
         heavy.sort_unstable();
         let first_heavy = heavy.first().map_or(0, |(.., weight)| *weight);
 
-        let light = &mut self.light;
-        let heaviest = light.heaviest_of_class(&Class::Ordinary).and_then(|(_, broker, _)| broker);
+        let heaviest = self.light.heaviest_of_class(&Class::Ordinary).and_then(|(_, broker, _)| broker);
+        let (runner_up, light) = (self.runner_up(heaviest), &mut self.light);
         let own = light.weight_of_broker(&Class::Ordinary, &heaviest);
         let strangers = heaviest.map_or(0, |_| light.weight_of_broker(&Class::Ordinary, &None));
-        let broker_max = limits.one_broker.max(light.weight_of_class(&Class::Ordinary) - own - strangers);
+        let others = light.weight_of_class(&Class::Ordinary) - own - strangers;
+        let broker_max = others.saturating_sub(unchecked).max(others.min(2 * runner_up));
+        let broker_max = broker_max.max(limits.one_broker);
+        let is_near_its_limit = own > broker_max || 2 * own > limits.one_broker.max(others);
         let mut evicted = Vec::new();
         while light.weight_of_broker(&Class::Ordinary, &heaviest) > broker_max {
             evicted.extend(light.evict_of_class(&Class::Ordinary));
@@ -175,12 +188,19 @@ impl Draft {
                 self.taken.remove(&id);
             }
         }
-        heaviest.filter(|_| 2 * own > broker_max).map(|broker| (broker, broker_max.min(limits.payload)))
+        heaviest.filter(|_| is_near_its_limit).map(|broker| (broker, broker_max.min(limits.payload)))
     }
 
     /// Returns what to tell each batcher.
-    pub fn seal(&mut self, pool: &Pool, round: Round, limits: Limits, lot: u64) -> Vec<(MemberId, Taken)> {
-        let (throttled, none) = (self.trim(limits, lot), Offer::default());
+    pub fn seal(
+        &mut self,
+        pool: &Pool,
+        round: Round,
+        limits: Limits,
+        unchecked: usize,
+        lot: u64,
+    ) -> Vec<(MemberId, Taken)> {
+        let (throttled, none) = (self.trim(limits, unchecked, lot), Offer::default());
         let offered =
             |offer: &Offer| throttled.and_then(|(broker, _)| offer.brokers.get(&Some(broker)).copied());
         let offered_by_all: usize = self.offers.values().filter_map(offered).sum();

@@ -43,7 +43,7 @@ fn seal(
     [payload, one_broker]: [usize; 2],
     lot: u64,
 ) -> (Vec<Taken>, Vec<SignedTransaction>) {
-    let told = draft.seal(log.genesis.pool(), Round(1), Limits { payload, one_broker }, lot);
+    let told = draft.seal(log.genesis.pool(), Round(1), Limits { payload, one_broker }, 0, lot);
     (told.into_iter().map(|(_, taken)| taken).collect(), draft.into_transactions())
 }
 
@@ -84,6 +84,24 @@ fn a_broker_that_floods_every_batcher_has_one_share_and_its_batchers_are_told_to
             .all(|told| taken(told, 1) == 10 && told.throttled == Some((BrokerId(0), 10 * each as u32)))
     );
     assert_eq!((taken(&told[0], 2), payload.len()), (1, 81));
+}
+
+#[test]
+fn what_a_leader_had_no_time_to_check_comes_out_of_a_floods_share_and_no_equal_brokers() {
+    let log = Log::new(fixtures::found(&[(1, 1); 8], fixtures::settings()));
+    let each = weight(&log.sign(0, "dock/a=1"));
+    let first_broker = |count, unchecked| {
+        let mut draft = Draft::default();
+        for broker in 0..8 {
+            let part = bookings(&log, broker.into(), if broker == 0 { count } else { 10 });
+            offer(&mut draft, &log, (0, broker), part, BLOCK_WEIGHT_MAX);
+        }
+        let limits = Limits { payload: BLOCK_WEIGHT_MAX, one_broker: each };
+        let (_, told) = draft.seal(log.genesis.pool(), Round(1), limits, unchecked * each, 0).remove(0);
+        (taken(&told, 0), told.throttled.is_some())
+    };
+    assert_eq!([0, 30, 500].map(|left| first_broker(100, left)), [(70, true), (40, true), (20, true)]);
+    assert_eq!(first_broker(15, 500), (15, false));
 }
 
 #[test]
