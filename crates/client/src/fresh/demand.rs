@@ -25,6 +25,8 @@ pub struct Freshness {
     pub(super) ended: Notify,
     /// How long the last urgent nonce to be proved took.
     pub(super) round_trip: Mutex<Duration>,
+    /// When an urgent nonce was last proved late.
+    pub(super) late_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]

@@ -29,6 +29,21 @@ const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A proof that takes longer than a block and a half is late, and an operation that can do without it goes ahead.
 const PROMPT: Duration = Duration::from_millis(300);
+/// A busy client has a dozen proofs a second, and under load some of them are prompt by luck.
+const LATE_SPELL: Duration = Duration::from_secs(1);
+
+impl Freshness {
+    fn note_round_trip(&self, took: Duration) {
+        *self.round_trip.lock() = took;
+        if took > PROMPT {
+            *self.late_at.lock() = Some(Instant::now());
+        }
+    }
+
+    fn are_proofs_late(&self) -> bool {
+        *self.round_trip.lock() > PROMPT || self.late_at.lock().is_some_and(|at| at.elapsed() < LATE_SPELL)
+    }
+}
 
 impl Client {
     /// A height that is above every write that was confirmed before this call, to anyone. It takes a block, so it fails
@@ -77,10 +92,10 @@ impl Core {
         self.await_proof(Urgency::Urgent, deadline).await
     }
 
-    /// Whether a proof has come promptly. If the last was late, this does not wait, and only has the next one timed.
+    /// Whether a proof has come promptly. While proofs are late, this does not wait, and only has the next one timed.
     pub async fn prove_promptly(&self) -> bool {
-        let (now, was_late) = (Instant::now(), *self.freshness.round_trip.lock() > PROMPT);
-        let until = if was_late { now } else { now + PROMPT };
+        let now = Instant::now();
+        let until = if self.freshness.are_proofs_late() { now } else { now + PROMPT };
         matches!(timeout_at(until, self.fresh_height(now + PROMPT)).await, Ok(Ok(_)))
     }
 
@@ -146,5 +161,20 @@ impl Core {
             Fate::Included(receipt) => Ok(receipt.header().height),
             _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_prompt_proof_among_late_ones_does_not_make_bookings_wait() {
+        let freshness = Freshness::default();
+        freshness.note_round_trip(2 * PROMPT);
+        freshness.note_round_trip(PROMPT / 2);
+        assert!(freshness.are_proofs_late());
+        sleep(LATE_SPELL).await;
+        assert!(!freshness.are_proofs_late());
     }
 }

@@ -145,7 +145,7 @@ impl<'a> Sender<'a> {
         match proof {
             Ok(fresh) => {
                 if urgency == Urgency::Urgent {
-                    *self.core.freshness.round_trip.lock() = at.elapsed();
+                    self.core.freshness.note_round_trip(at.elapsed());
                 }
                 self.core.freshness.publish(number, Ok(fresh.header().height));
                 self.owed.retain(|(owed, _)| *owed > number);
