@@ -57,13 +57,24 @@ struct Slot {
     remote: Arc<Remote>,
     failure: Option<(Failure, Instant)>,
     used_at: Option<Instant>,
+    /// When it last sent receipts.
+    answered_at: Option<Instant>,
     /// Who takes its place in that epoch, once that has been drawn.
     successor: Option<(Epoch, Arc<Remote>)>,
 }
 
 impl Slot {
     fn new(remote: Arc<Remote>) -> Self {
-        Self { remote, failure: None, used_at: None, successor: None }
+        Self { remote, failure: None, used_at: None, answered_at: None, successor: None }
+    }
+
+    fn has_answered_lately(&self) -> bool {
+        self.answered_at.is_some_and(|at| at.elapsed() < LATELY)
+    }
+
+    /// In a stall every proxy is blamed for late answers to questions. Its receipts count for more than that.
+    fn is_suspect(&self) -> bool {
+        self.remote.standing.is_blamed() && !self.has_answered_lately()
     }
 
     fn failure(&self) -> Option<Failure> {
@@ -156,7 +167,7 @@ impl Proxies {
                 (slot.failure(), slot.remote.transactions.count() * bytes / BYTES_IN_HAND);
             (
                 failure.filter(|failure| *failure >= Failure::Silent),
-                slot.remote.standing.is_blamed(),
+                slot.is_suspect(),
                 slot.remote.grant(Service::Writes).excess(Instant::now(), slot.remote.transactions.count()),
                 in_hand + 2 * usize::from(failure.is_some()),
             )
@@ -189,6 +200,7 @@ impl Proxies {
     /// `proxy` has sent receipts. It can have them for what another got into the log, so that is no full pardon.
     pub fn note_answer(&self, proxy: &PeerKey) {
         for slot in self.0.lock().slots.iter_mut().filter(|slot| slot.remote.key == *proxy) {
+            slot.answered_at = Some(Instant::now());
             if let Some((failure @ Failure::Silent, _)) = &mut slot.failure {
                 *failure = Failure::Unhelpful;
             }
@@ -215,7 +227,7 @@ impl Proxies {
 
     /// Each proxy, and whether it has been answering.
     pub fn all(&self) -> Vec<(Arc<Remote>, bool)> {
-        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent) && !slot.remote.standing.is_blamed();
+        let works = |slot: &Slot| slot.failure() < Some(Failure::Silent) && !slot.is_suspect();
         self.0.lock().slots.iter().map(|slot| (slot.remote.clone(), works(slot))).collect()
     }
 

@@ -98,3 +98,14 @@ async fn proxies_that_fail_are_tried_last_at_once_and_replaced_one_at_a_time_and
     }
     assert_eq!(closed, failed.into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_brings_receipts_keeps_the_work_though_it_was_late_with_an_answer() {
+    let (genesis, remotes) = (found(&[(1, 1); 20]), Remotes::new(Hash::ZERO));
+    let proxies = client(&remotes, genesis.pool(), 0);
+    let first = proxies.pick(1, &[]).unwrap();
+    first.standing.blame(crate::rpc::score::Blame::SLOW, Instant::now());
+    assert_ne!(proxies.pick(1, &[]).unwrap().key, first.key);
+    proxies.note_answer(&first.key);
+    assert_eq!(proxies.pick(1, &[]).unwrap().key, first.key);
+}
