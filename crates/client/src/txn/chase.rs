@@ -38,6 +38,8 @@ const BUSY_REFUSALS: u32 = 3;
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 /// Even an idle log has a newer block than this, unless it has stalled.
 const STALLED: Duration = Duration::from_secs(2);
+/// After about this many blocks, an honest batcher has either got a transaction into the log or turned it back.
+const SWALLOWED_BLOCKS: u64 = 8;
 /// A thief gains by every moment that its victim's proxies can delay a revocation, so that goes to this many members at once.
 const REVOCATION_COPIES: usize = 12;
 
@@ -53,8 +55,8 @@ struct Sent {
 enum Stage {
     /// The latest copy, if any, has been answered. The next goes when the timer fires.
     Due,
-    /// The latest copy is unanswered, and will be overdue when the timer fires.
-    Awaiting(Sent),
+    /// The latest copy is unanswered, and will be overdue at this time, or once it is overtaken. The timer says when to look.
+    Awaiting(Sent, Instant),
     /// The latest copy is overdue. The next needs a log that has moved since, unless it is the hedge, and room in the budget
     /// for resends. The timer says when to look again.
     Overdue(Sent),
@@ -148,7 +150,10 @@ impl Chase<'_> {
     fn handle_timer(&mut self) {
         match &self.stage {
             Stage::Due => self.send(),
-            Stage::Awaiting(sent) => {
+            Stage::Awaiting(sent, due) if Instant::now() < *due && !self.core.is_overtaken(sent.at) => {
+                self.timer = (Instant::now() + RESEND_MIN).min(*due);
+            }
+            Stage::Awaiting(sent, _) => {
                 self.core.proxies.note_failure(&sent.to.key, Failure::Silent);
                 self.resend(sent.clone())
             }
@@ -177,7 +182,11 @@ impl Chase<'_> {
         if stands_still && core.age(&tip) > STALLED {
             core.proxies.excuse_silence();
         }
-        if stands_still || !core.may_resend(overdue.at, self.timeout()) {
+        // This cannot wait for the budget, which a client whose proxies all swallow earns nothing for.
+        if tip.height.since(overdue.height) >= SWALLOWED_BLOCKS {
+            core.proxies.escape(&core.remotes);
+        }
+        if stands_still || !core.may_resend(overdue.at) {
             let wait = (overdue.at.elapsed() / 4).min(BUSY_PAUSE_MAX);
             return self.enter(Stage::Overdue(overdue), wait);
         }
@@ -208,8 +217,9 @@ impl Chase<'_> {
             others.take(REVOCATION_COPIES - 1).for_each(|other| _ = self.hand(other.clone()));
         }
         self.tried.push(to.key);
-        let sent = self.hand(to);
-        self.enter(Stage::Awaiting(sent), self.timeout());
+        let (sent, timeout) = (self.hand(to), self.timeout());
+        // Nothing is overtaken much sooner.
+        self.enter(Stage::Awaiting(sent, Instant::now() + timeout), timeout.min(3 * RESEND_MIN));
     }
 
     fn hand(&mut self, to: Arc<Remote>) -> Sent {
@@ -251,13 +261,13 @@ impl Chase<'_> {
 
     fn handle_word(&mut self, sent: Sent, word: Result<Word, Trouble>) -> Option<(Fate, Instant)> {
         let (core, from) = (self.core, &sent.to);
-        let is_latest = matches!(&self.stage, Stage::Awaiting(latest) | Stage::Overdue(latest)
+        let is_latest = matches!(&self.stage, Stage::Awaiting(latest, _) | Stage::Overdue(latest)
             if (latest.to.key, latest.at) == (from.key, sent.at));
         let why = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
-                let is_prompt = is_latest && matches!(self.stage, Stage::Awaiting(_));
+                let is_prompt = is_latest && matches!(self.stage, Stage::Awaiting(..));
                 core.proxies.note_receipt(is_prompt.then_some(&from.key), self.signed.encoded_len());
-                core.note_receipt(from, sent.at);
+                core.note_receipt(from, sent.at, self.timeouts == 0 && self.refusals == 0);
                 return Some((Fate::Included(receipt), arrived));
             }
             Ok(Word::Receipt(late, _)) => {

@@ -31,8 +31,8 @@ pub const RESEND_MAX: Duration = Duration::from_secs(3);
 pub struct Outbox {
     parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
     filled: Notify,
-    /// When the newest transaction to have got a receipt was sent.
-    overtaker: Mutex<Option<Instant>>,
+    /// What was sent before this has been overtaken: another transaction was sent two of its own trips later, and got through.
+    overtaken_until: Mutex<Option<Instant>>,
     /// The height that was last doubted, and when that was first and last done.
     doubted: Mutex<Option<(Height, Instant, Instant)>>,
 }
@@ -45,19 +45,24 @@ struct Parcel {
 
 impl Core {
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So a resend is paid
-    /// for from the retry budget, unless a transaction that was sent well after has got through.
-    pub fn may_resend(&self, sent: Instant, timeout: Duration) -> bool {
-        *self.outbox.overtaker.lock() > Some(sent + 2 * timeout)
-            || self.retries.lock().spend(Instant::now(), Retry::Transaction)
+    /// for from the retry budget, unless the last copy has been overtaken.
+    pub fn may_resend(&self, sent: Instant) -> bool {
+        self.is_overtaken(sent) || self.retries.lock().spend(Instant::now(), Retry::Transaction)
     }
 
-    pub fn note_receipt(&self, from: &Remote, sent: Instant) {
+    pub fn is_overtaken(&self, sent: Instant) -> bool {
+        Some(sent) < *self.outbox.overtaken_until.lock()
+    }
+
+    pub fn note_receipt(&self, from: &Remote, sent: Instant, is_only_copy: bool) {
         let now = Instant::now();
         self.receipt_time.lock().note(now, now - sent);
         self.retries.lock().note_success();
         from.grant(Service::Writes).note_success(now);
-        let overtaker = &mut *self.outbox.overtaker.lock();
-        *overtaker = Some(sent).max(*overtaker);
+        // A further copy may be answered at once, for what an earlier one got into the log.
+        let trip = if is_only_copy { now - sent } else { self.receipt_time.lock().timeout() };
+        let until = &mut *self.outbox.overtaken_until.lock();
+        *until = sent.checked_sub(2 * trip.clamp(RESEND_MIN, RESEND_MAX)).max(*until);
     }
 
     /// Asks whether the log has moved on. However many transactions wait, that is done less often as the tip ages.

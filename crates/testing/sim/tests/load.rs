@@ -304,6 +304,13 @@ fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withho
     assert!(p99 <= 5000, "the p99 is {p99} ms");
 }
 
+/// On this seed, all that one client gives to its first three proxies is swallowed.
+#[test]
+fn a_busy_client_leaves_proxies_that_all_swallow_before_any_booking_fails() {
+    let first = measure_with(5, &with_66_faulty_seats(Some(withholding()), 1)).remove(0);
+    assert_eq!(first.refused + first.failed, 0, "{first}");
+}
+
 #[test]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
     let p99 = worst_p99_ms(&measure(&with_66_faulty_seats(None, 1)));
