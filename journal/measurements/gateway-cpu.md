@@ -16,7 +16,7 @@ One commit holds each. They were built and timed only together, so the last colu
 | change | its share before |
 | --- | --- |
 | Callers that read the same sealing keys or page at the same certified height share one proof | reads of keys took 6.6% in the gateway and 2.8% in keepers. This spares a busy gateway three of the five |
-| Version 1's marker is read only where version 1 has written | one of those five |
+| Version 1's marker is read only where version 1 has written: e117e013, **since reverted** | one of those five |
 | Each sealing key is checked once | 2.1% |
 | A page is kept parsed, and only its new rows are replayed. Views are shared, not copied | 2.2%, and 60% beside a flood |
 | Doors' names share their text | 1.0% |
@@ -28,6 +28,7 @@ No cache chooses a height. A caller fixes its height first, and then gets what w
 ## Results
 
 Four peers and the driver shared four cores of a Xeon that was also compiling, so only CPU time and bytes mean much. The builds ran in turn with new seeds, as `scripts/appointments 3300 --seconds 8 --extras`, and every history passed `check`.
+The later build still had the change that was reverted.
 
 | for each booking | before | after |
 | --- | --- | --- |
@@ -63,6 +64,7 @@ Such a guard now counts as a read, which gives 897. **That is a new price, and n
 ## What is left
 
 - The gateway is still over its budget, at an estimated 580 µs, and its profile is flat. Allocation and `memmove` are a tenth of all CPU.
-- A gateway that books seldom shares nothing, and an upgraded federation still reads version 1's marker.
+- A gateway that books seldom shares nothing.
+- Every booking still reads version 1's marker. Skipping that helped only federations that never ran version 1, and blinded the tests of stolen keys, which use such federations.
 - A gateway's first read of a flooded page costs all of its rows, and each later change copies the list of rows once.
 - The first booking in a minute reads its sealing key a round before its record, since a keeper must not see a name under a key that may have been stolen. To avoid that, every gateway would read its key each minute.
