@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use client::Tx;
+use futures::FutureExt;
 use futures::future::try_join;
 use proofs::Hash;
 use proofs::claims::{Against, Guard};
@@ -96,7 +97,7 @@ impl Freight {
         let ask = &Ask::new(request_key, &parsed, &("book", request))?.after(parsing).sealing();
 
         let body =
-            |tx: Tx| Box::pin(async move { self.decide_booking(&tx, ask, facility, wanted, load).await });
+            |tx: Tx| async move { self.decide_booking(&tx, ask, facility, wanted, load).await }.boxed();
         match self.write(ask, &PLACED, body).await? {
             Written::Now(Booking::New(placing), receipt) => placing.saved(receipt, Some(load.clone())),
             Written::Now(Booking::Found(placed), _) => {
