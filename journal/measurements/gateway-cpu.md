@@ -37,6 +37,8 @@ The later build still had the change that was reverted.
 | p99, ms | 4,489 / 1,278 / 983 | 4,080 / 643 / 2,933 |
 | weight, with retries and refusals | 958 / 946 / 946 | 919 / 892 / 927 |
 
+After the revert, on a quieter machine, two runs took 759 and 742 µs, at a p99 of 367 and 745 ms. A run of the earlier build between them took 881 µs, at 692 ms. So **about 15% of the CPU is saved**.
+
 These are single federations, with each time in order. The first of a list is of cold caches, and each includes up to 200 ms for a proof of freshness.
 
 | | before | after |
@@ -63,7 +65,7 @@ Such a guard now counts as a read, which gives 897. **That is a new price, and n
 
 ## What is left
 
-- The gateway is still over its budget, at an estimated 580 µs, and its profile is flat. Allocation and `memmove` are a tenth of all CPU.
+- The gateway is still over its budget, at an estimated 600 µs, and its profile is flat. Allocation and `memmove` are a tenth of all CPU.
 - A gateway that books seldom shares nothing.
 - Every booking still reads version 1's marker. Skipping that helped only federations that never ran version 1, and blinded the tests of stolen keys, which use such federations.
 - A gateway's first read of a flooded page costs all of its rows, and each later change copies the list of rows once.
