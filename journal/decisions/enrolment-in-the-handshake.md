@@ -57,3 +57,20 @@ In the middle build the kernel took 22% of the time, about 240 µs. So about 300
 A release build was not measured.
 
 **Links are kept** for ten idle minutes. A peer keeps 4,096 clients' links, and a client as many of its own, or a quarter of the limit on files if that is less. A client used to run out of files instead.
+
+## What was tried against it
+
+**No peer ever sent its proof.** Each peer renewed its proof and gave it to its links, but only clients called `send_with_credentials`. So a peer outside the pool was refused chunks, runs and archived pieces by every other peer outside it.
+Small federations hid that, since their members keep shards and a refused keeper rebuilds from blocks. A peer's proof now precedes each question that needs enrolment.
+`a_wiped_keeper_outside_the_pool_copies_its_shard_from_another_outside_it` checks where the rows came from. Without the fix the keeper was refused twice and sent none.
+
+**A wiped founder showed its proof from genesis,** so that test still failed. A peer preferred its own registry, however old, to a member's. It now also asks a member when it starts, and after a refusal.
+
+**A read outlived its admission.** By reading: a keeper that has just restarted admits an expired proof by its old headers, and a read may wait a second for its height, in which the keeper can catch up any distance.
+Each read now carries the height at which it was admitted, and gets no rows from over 32 blocks later (`a_reader_that_was_admitted_far_behind_is_given_no_new_rows`).
+
+**What held, by reading.** A proof with its row hidden makes no claim, and one with a forged row or height has another root. A revoked key's row leaves the registry. A proof from before a recovery is dropped.
+A proof's decoder is bounded in depth and bytes, and it and the search for a knock are fuzzed. A client sends its first messages only once TLS has proved the callee's key.
+
+**The two tests that changed.** The revocation test keeps its bound of 128 blocks, and its thief shows more than before. `a_members_handshake_does_not_wait_for_a_flood_of_calls` is weaker by itself, since it is handed the party that a knock earns.
+`a_members_call_overtakes_a_flood_of_calls` covers that gap on real sockets, with the same limit of 200 calls.

@@ -57,6 +57,21 @@ that a pool of up to 64 members means a small federation. Only a client with no 
 With 600 peers, 100 voters and 100 appointments a second, the old program booked 4.5 a second on 6.9 cores. The new one booked 88 on 6.0, with a p99 of 3.1 s.
 Each cost 0.4 handshakes by gateways, 0.9 new links between peers and 0.9 registry messages.
 
+## What was tried against it
+
+A keeper answers a forwarded read on the member's right to read. That made two leaks:
+
+- **A member that is behind** admits a revoked key by its old registry. It used to have only old rows to give, but now fetched the newest from any keeper. It now passes on no proof of over 32 blocks past the height at which it admitted the client (`a_member_that_is_far_behind_passes_on_no_new_rows`).
+- **A member with `answers_strangers`** forwarded strangers' reads, which opened every shard and not only its own. It now refuses those (`a_peer_answers_strangers_if_its_owner_says_so`).
+
+A remembered certificate passes for no other epoch, round, motion, seats, signature or pool (`a_certificate_that_a_pool_remembers_passes_for_no_other`). A stranger, a self-made pass and a stolen pass are refused a forwarded read.
+
+These held by reading:
+
+- A later answer serves a transaction only if it shows that no row has changed since the read height. Otherwise the read is made again at exactly that height.
+- The gateway's tip is used only if it is at or above the lease, the caller's `min_height` and any proof of freshness. A refusal that rests on it is either guarded or proved fresh, and even a move that changes nothing sends a guarded note.
+- A host's header joins the client's log by the same tie as any other, and never lowers its height.
+
 ## What is left
 
 - Gateways' traffic still rises in a stall. Half of the members were paused, so reads were hedged and proxies replaced.

@@ -17,7 +17,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::readers::{LAG_BLOCKS_MAX, Readers};
+use crate::readers::Readers;
 
 /// Tells this request from those of the peer's roles.
 pub const ENROLMENT_ASK: AskId = AskId(3 << 61);
@@ -54,36 +54,44 @@ impl Enrolment {
 
     /// Renews the proof for ever. `send` sends a message to one member.
     pub async fn keep_renewing(&self, send: impl Fn(PeerKey, Message)) {
-        let (mut expires, mut pause) = (Height(0), Duration::ZERO);
+        // A peer that has just started, or has been refused, may be far behind, and its own registry with it.
+        let (mut held, mut pause, mut may_be_behind) = (None, Duration::ZERO, true);
         loop {
-            let proof = match self.readers.prove(&self.links.key()) {
-                Some(proof) => Some(proof),
-                None => self.fetch(&send, pause.is_zero(), expires).await,
-            };
-            if let Some(proof) = proof {
-                self.publish(encoded(&proof));
-                (expires, pause) = (proof.height.plus(EnrolmentClaim::LIFE_BLOCKS), Duration::ZERO);
-                let refused = async {
-                    sleep(PAUSE_MAX).await;
-                    self.refused.notified().await
-                };
-                tokio::select! {
-                    () = self.readers.reach(proof.height.plus(EnrolmentClaim::RENEWAL_BLOCKS)) => {}
-                    () = refused => {}
-                }
-            } else {
-                pause = (2 * pause).clamp(PAUSE_MIN, PAUSE_MAX);
-                sleep(pause).await;
+            let own = self.readers.prove(&self.links.key());
+            if let Some(proof) = own.as_ref().filter(|proof| Some(proof.height) > held) {
+                self.publish(encoded(proof));
+                held = Some(proof.height);
             }
+            if own.is_none() || may_be_behind {
+                if let Some(proof) = self.fetch(&send, pause.is_zero(), held, may_be_behind).await {
+                    self.publish(encoded(&proof));
+                    held = Some(proof.height);
+                } else if own.is_none() {
+                    pause = (2 * pause).clamp(PAUSE_MIN, PAUSE_MAX);
+                    sleep(pause).await;
+                    continue;
+                }
+            }
+            pause = Duration::ZERO;
+            let due = held.expect("a proof has been published").plus(EnrolmentClaim::RENEWAL_BLOCKS);
+            let refused = async {
+                sleep(PAUSE_MAX).await;
+                self.refused.notified().await
+            };
+            may_be_behind = tokio::select! {
+                () = self.readers.reach(due) => false,
+                () = refused => true,
+            };
         }
     }
 
-    /// A checked proof from one member. The present proof `expires` at that height.
+    /// A checked proof from one member. The present proof is of the height `held`.
     async fn fetch(
         &self,
         send: impl Fn(PeerKey, Message),
         is_first_try: bool,
-        expires: Height,
+        held: Option<Height>,
+        may_be_behind: bool,
     ) -> Option<EnrolmentProof> {
         let (member, (waiter, answer)) = (self.pick_member(is_first_try)?, oneshot::channel());
         *self.awaited.lock() = Some((member, waiter));
@@ -94,9 +102,10 @@ impl Enrolment {
             return None;
         };
         let proof = excerpt.into_enrolment_proof(height);
-        let claim = proof.claim().filter(|_| known.since(height) < LAG_BLOCKS_MAX)?;
+        let claim = proof.claim().filter(|_| known.since(height) < EnrolmentClaim::LAG_BLOCKS_MAX)?;
         // A peer that is catching up cannot check a proof yet, and loses nothing by showing a false one.
-        if known >= expires {
+        let tip = if may_be_behind { known.max(height) } else { known };
+        if held.is_none_or(|held| tip.since(held) >= EnrolmentClaim::LIFE_BLOCKS) {
             self.links.set_credentials(vec![encoded(&proof)]);
         }
         timeout(HEADER_TIME_MAX, self.readers.reach(height)).await.ok()?;
@@ -106,10 +115,15 @@ impl Enrolment {
     /// A first try keeps to the links that exist, so that a renewal costs no handshake.
     fn pick_member(&self, is_first_try: bool) -> Option<PeerKey> {
         let (pool, rng) = (self.readers.pool(), &mut rand::rng());
-        let members = pool.roster().members.iter().map(|member| member.contact.key);
-        let others = members.filter(|key| *key != self.links.key());
-        let linked = others.clone().filter(|key| is_first_try && self.links.is_up(key));
-        linked.choose(rng).or_else(|| others.choose(rng))
+        let members = pool.roster().members.iter().map(|member| &member.contact);
+        let others = members.filter(|member| member.key != self.links.key());
+        let linked = others.clone().filter(|member| is_first_try && self.links.is_up(&member.key));
+        let member = linked.choose(rng).or_else(|| others.choose(rng))?;
+        // At start-up the node has yet to fill the address book.
+        if !self.links.knows(&member.key) {
+            self.links.introduce(member.clone());
+        }
+        Some(member.key)
     }
 
     /// Takes `member`'s answer, or `None` if its link is down.

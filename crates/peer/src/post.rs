@@ -181,7 +181,9 @@ impl Post {
                 Some(read) if matches!(&read, Message::Ask { question, .. } if question.needs_enrolment()) => {
                     reads.push((read, cost, bytes.clone()))
                 }
-                Some(message) => self.deliver(self.caller(from), arrived, is_known, message, cost),
+                Some(message) => {
+                    self.deliver(self.origin(self.caller(from), arrived), is_known, message, cost)
+                }
                 None => {}
             }
         }
@@ -211,6 +213,8 @@ impl Post {
     /// Delivers `reads` if their link may read, and otherwise says why not.
     async fn admit(&self, from: PeerKey, arrived: Instant, mut reads: Vec<Read>) {
         let readers = self.readers.as_ref().filter(|_| !reads.is_empty());
+        // The height is read first, so that it is never above the one at which the link is judged.
+        let mut tip = readers.map(|readers| readers.tip());
         let (mut caller, mut access) =
             readers.map_or((Caller::stranger(from), Access::Granted), |readers| readers.access(from));
         if let (Some(readers), &Access::Pending(height)) = (readers, &access) {
@@ -220,6 +224,7 @@ impl Post {
             _ = self.node.offer_for(Some(caller), Rank::Strangers, from, node::Input::Open, 0);
             _ = tokio::time::timeout(HEADER_WAIT_MAX, readers.reach(height)).await;
             reads = self.hear(from, arrived, &encoded);
+            tip = Some(readers.tip());
             (caller, access) = readers.access(from);
         }
         let refusal = match access {
@@ -227,12 +232,17 @@ impl Post {
             Access::Refused(why) => Some(why),
             Access::Pending(_) => Some(readers.map_or(Cannot::Busy, |readers| Cannot::Behind(readers.tip()))),
         };
+        let origin =
+            Origin { admitted_at: tip.filter(|_| caller.may_read()), ..self.origin(caller, arrived) };
         for (read, cost, _) in reads {
+            // A peer that answers strangers opens only its own shards to them.
+            let is_forward = matches!(read, Message::Ask { question: Question::Forward(_), .. });
+            let refusal = refusal.or((is_forward && !caller.may_read()).then_some(Cannot::NotEnrolled));
             if let (Some(why), Message::Ask { id, .. }) = (refusal, &read) {
                 self.metrics.refused_reads.add(1);
                 self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
             } else {
-                self.deliver(caller, arrived, self.links.knows(&from), read, cost);
+                self.deliver(origin, self.links.knows(&from), read, cost);
             }
         }
     }
@@ -241,9 +251,13 @@ impl Post {
         self.readers.as_ref().map_or(Caller::stranger(link), |readers| readers.caller(link))
     }
 
+    fn origin(&self, caller: Caller, arrived: Instant) -> Origin {
+        Origin { caller, arrived: Some(Tick(arrived - self.started)), admitted_at: None }
+    }
+
     /// Only a sender that `is_known`, as those in the address book are, can rank above the clients.
-    fn deliver(&self, caller: Caller, arrived: Instant, is_known: bool, message: Message, bytes: usize) {
-        let origin = Origin { caller, arrived: Some(Tick(arrived - self.started)) };
+    fn deliver(&self, origin: Origin, is_known: bool, message: Message, bytes: usize) {
+        let caller = origin.caller;
         let (from, is_enrolled) = (caller.link(), caller.class() <= Class::Enrolled);
         let rank = match (is_known, is_enrolled) {
             (true, _) => rank(&message),
@@ -303,14 +317,17 @@ impl Post {
             if let Message::Ask { id, .. } = message {
                 to.iter().for_each(|peer| self.asked.lock().note(*peer, id));
             }
-            let is_reply = matches!(message, Message::Answer { .. } | Message::Feed { .. });
-            let send = if is_reply { Links::reply } else { Links::send };
+            let send = match &message {
+                Message::Answer { .. } | Message::Feed { .. } => Links::reply,
+                Message::Ask { question, .. } if question.needs_enrolment() => Links::send_with_credentials,
+                _ => Links::send,
+            };
             let count = others.map(|peer| send(&self.links, peer, lane, bytes.clone())).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());
         }
         if to.contains(&own) {
             let bytes = codec::encoded_len(&message);
-            self.deliver(self.caller(own), Instant::now(), true, message, bytes);
+            self.deliver(self.origin(self.caller(own), Instant::now()), true, message, bytes);
         }
     }
 }

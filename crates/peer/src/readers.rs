@@ -18,8 +18,6 @@ use protocol::Stored;
 use protocol::wire::Cannot;
 use tokio::sync::watch;
 
-/// How far behind the log a peer may be, and still keep the promise that a revoked key is refused within 128 blocks.
-pub const LAG_BLOCKS_MAX: u64 = 128 - EnrolmentClaim::LIFE_BLOCKS;
 /// An expired proof that is older than this is not worth a read of the disk.
 const EXPIRED_BLOCKS_MAX: u64 = 4096;
 /// Twice as many as there can be links to clients.
@@ -199,7 +197,9 @@ impl Readers {
         let state = self.state.lock();
         let claim = state.shown.get(&link).and_then(|shown| shown.claim).filter(|_| state.registry.is_none());
         let access = match claim.map(|claim| claim.height()) {
-            Some(height) if height.since(state.tip.height) <= LAG_BLOCKS_MAX => Access::Pending(height),
+            Some(height) if height.since(state.tip.height) <= EnrolmentClaim::LAG_BLOCKS_MAX => {
+                Access::Pending(height)
+            }
             Some(_) => Access::Refused(Cannot::Behind(state.tip.height)),
             None => Access::Refused(Cannot::NotEnrolled),
         };
@@ -227,7 +227,8 @@ impl Readers {
     /// A recent proof that `key` is enrolled, if this peer holds the registry.
     pub fn prove(&self, key: &PeerKey) -> Option<EnrolmentProof> {
         let state = self.state.lock();
-        let (registry, oldest) = (state.registry.as_ref()?, state.tip.height.minus(LAG_BLOCKS_MAX));
+        let (registry, oldest) =
+            (state.registry.as_ref()?, state.tip.height.minus(EnrolmentClaim::LAG_BLOCKS_MAX));
         let root = registry.root();
         let (height, _) = state.headers.range(oldest..).rfind(|(_, header)| header.registry == root)?;
         registry.prove_enrolment(key, *height)

@@ -293,7 +293,7 @@ impl Core {
                 let wire::Answer::Keeper(answer) = reply.answer else {
                     return Err(Trouble::OFF_THE_POINT);
                 };
-                let height = height_of(&answer).ok_or(Trouble::OFF_THE_POINT)?;
+                let height = answer.height().ok_or(Trouble::OFF_THE_POINT)?;
                 match at {
                     At::AtLeast(least) | At::Preferably(least) if height < least => {
                         return Err(Trouble::Cannot(Cannot::Behind(height)));
@@ -322,16 +322,5 @@ impl Core {
             keeper.map(|(keeper, asked)| keeper.standing.blame(Blame::STALE, asked));
             (at, is_second_try) = (At::AtLeast(self.height()), true);
         }
-    }
-}
-
-fn height_of(answer: &Answer) -> Option<Height> {
-    match answer {
-        Answer::Read(proof) => Some(proof.height()),
-        Answer::List(proof) => Some(proof.height()),
-        Answer::Scan(proof) => Some(proof.height()),
-        Answer::Changes(proof) => Some(proof.height()),
-        Answer::History(proof) => Some(proof.height()),
-        _ => None,
     }
 }

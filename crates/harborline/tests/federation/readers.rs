@@ -10,12 +10,13 @@ use proofs::pass::Pass;
 use proofs::read::Watched;
 use proofs::registry::{Bundle, Topic};
 use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
+use protocol::wire::forward::Forward;
 use protocol::wire::keeper::At;
 use protocol::wire::{Answer, AskId, Cannot, Message, Question, keeper};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use crate::harness::{DAY, Federation, PATIENCE, SLOT, eventually};
+use crate::harness::{DAY, Federation, PATIENCE, Peer, SLOT, eventually};
 
 const LOAD: &str = "26 pallets of saffron";
 
@@ -102,6 +103,7 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
         keeper::Question::Runs { shard, after: Height(0), last: Default::default() },
     ];
     let of_others = [
+        Question::Forward(Forward { rank: 0, question: of_keepers[0].clone() }),
         Question::Share(CertifiedHeader::genesis(genesis).id()),
         Question::Archive(protocol::wire::archive::Question::Former {
             block: CertifiedHeader::genesis(genesis).id(),
@@ -315,7 +317,46 @@ fn a_peer_answers_strangers_if_its_owner_says_so() {
     fs::write(settings, text.replace("answers_strangers = false", "answers_strangers = true")).unwrap();
     federation.resume();
     let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    {
+        let runtime = Runtime::new().unwrap();
+        let _inside = runtime.enter();
+        let stranger = Asker::new(&genesis, &contact(&federation, "p0"), anyone());
+        let mut all = questions(&genesis, At::AtLeast(booked)).into_iter();
+        let forward = all.find(|question| matches!(question, Question::Forward(_))).unwrap();
+        assert_eq!(
+            stranger.ask(&forward),
+            Err(Cannot::NotEnrolled),
+            "it would ask any keeper for a stranger"
+        );
+    }
     let config = client::Config { patience: Duration::from_secs(60), ..client::Config::new(genesis.into()) };
     let read = async { client::Client::connect(config)?.get(&[SLOT.parse().unwrap()], booked).await };
     assert_eq!(Runtime::new().unwrap().block_on(read).unwrap().rows[0].value(), LOAD.parse().ok().as_ref());
+}
+
+/// In a large federation nearly all of a shard's keepers are outside the pool, where a peer must show its proof.
+#[test]
+fn a_wiped_keeper_outside_the_pool_copies_its_shard_from_another_outside_it() {
+    let federation = Federation::start("--peers 5 --voters 1 --keepers 2 --shards 8 --fold-period 4");
+    let shards = |peer: &Peer| peer.get("/v1/status")["shards"].as_array().unwrap().clone();
+    let (member, outsiders) = federation.peers.split_first().unwrap();
+    let shard = (0..8).map(|shard| json!(shard)).find(|shard| !shards(member).contains(shard)).unwrap();
+    let keepers = Vec::from_iter(outsiders.iter().filter(|peer| shards(peer).contains(&shard)));
+    let [wiped, source] = keepers[..] else { panic!("a shard has two keepers") };
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let is_in_shard =
+        |key: &proofs::Key| genesis.federation().settings.shards.of(&key.folder_hash()).0 == shard;
+    let key = (0..).map(|day| format!("dock/{day}/0800").parse().unwrap()).find(is_in_shard).unwrap();
+    let booked = member.book(key.as_str(), LOAD);
+    let folded = booked["height"].as_u64().unwrap() + 80;
+    while member.put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap() < folded {}
+
+    wiped.kill();
+    fs::remove_dir_all(&wiped.data).unwrap();
+    let sent = || source.metric("offered_bytes_total{kind=\"rows\"}");
+    let (before, _running) = (sent(), wiped.restart());
+    wiped.wait_until_serving();
+    assert!(sent() > before, "it was refused {} times", source.metric("refused_reads_total"));
+    source.kill();
+    assert_eq!(member.read(key.as_str(), &booked)["value"], LOAD);
 }

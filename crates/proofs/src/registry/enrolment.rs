@@ -67,6 +67,8 @@ impl EnrolmentClaim {
     /// How long a proof is honoured. So a revoked key is answered for no more than 128 blocks, even by a peer that is 32
     /// behind. Only a block can revoke a key, so no proof expires while the log is stalled.
     pub const LIFE_BLOCKS: u64 = 96;
+    /// How far past the height at which a reader was admitted its answer may be, if those 128 blocks are to hold.
+    pub const LAG_BLOCKS_MAX: u64 = 128 - Self::LIFE_BLOCKS;
     /// The age at which a proof's holder fetches the next.
     pub const RENEWAL_BLOCKS: u64 = 48;
 

@@ -26,6 +26,24 @@ fn a_certificate_takes_134_seats() {
 }
 
 #[test]
+fn a_certificate_that_a_pool_remembers_passes_for_no_other() {
+    let (log, other_pool) = (log(0), found(&[(1, 1)], settings()).pool().clone());
+    let pool = log.genesis.pool();
+    let known = votes(pool, SKIP, 0..134);
+    let forgeries = [
+        Aggregate { statement: Statement { epoch: Epoch(2), ..SKIP }, ..known },
+        Aggregate { statement: Statement { round: Round(2), ..SKIP }, ..known },
+        Aggregate { statement: Statement { motion: Motion::Certify(log.tip.id), ..SKIP }, ..known },
+        Aggregate { seats: (0..200).collect(), ..known },
+        Aggregate { signature: votes(pool, SKIP, 66..200).signature, ..known },
+    ];
+    for forged in forgeries {
+        assert!(known.verify(pool).is_ok() && known.verify(&other_pool).is_err());
+        assert!(Aggregate::verify_all(&[known, forged], pool).is_err() && forged.verify(pool).is_err());
+    }
+}
+
+#[test]
 fn another_rounds_seats_make_no_certificate() {
     let pool = log(0).genesis.pool().clone();
     let moved = Aggregate { statement: SKIP, ..votes(&pool, Statement { round: Round(2), ..SKIP }, 0..134) };

@@ -12,7 +12,7 @@ use super::disk::Disk;
 use super::job::Spell;
 use super::{Effect, FEED_BLOCKS, FEED_PATIENCE, Lane};
 use crate::recent::Recent;
-use crate::runtime::Tick;
+use crate::runtime::{Origin, Tick};
 use crate::wire;
 use crate::wire::keeper::{Answer, Question};
 use crate::wire::{AskId, Cannot, Message};
@@ -32,7 +32,7 @@ fn seat_of(keeper: PeerId, nth: usize) -> usize {
 }
 
 pub struct Request {
-    pub from: PeerKey,
+    pub from: Origin,
     pub id: AskId,
     pub known: Height,
     pub question: Question,
@@ -179,6 +179,9 @@ impl Context {
     /// Sends `answer`, with the header of `height` unless that is the asker's own. If the header's votes were not
     /// checked it is left out too, and an asker that lacks it asks the node.
     pub fn answer(&mut self, request: &Request, answer: Answer, height: Option<Height>) {
+        if let Err(admitted_at) = request.from.check_readable(height) {
+            return self.refuse(request, Cannot::Behind(admitted_at));
+        }
         let advance =
             match height.filter(|height| *height != request.known).map(|height| self.recent.get(height)) {
                 Some(Some(header)) => header.is_sealed().then(|| self.recent.advance(request.known, header)),
@@ -189,12 +192,15 @@ impl Context {
         if request.id.is_forwarded() && encoded_len(&(&advance, &answer)) > wire::forward::ANSWER_BYTES_MAX {
             return self.refuse(request, Cannot::TooLarge);
         }
-        self.effects.push(Effect::Send(request.from, Message::Answer { id: request.id, advance, answer }));
+        self.effects
+            .push(Effect::Send(request.from.link(), Message::Answer { id: request.id, advance, answer }));
     }
 
     pub fn refuse(&mut self, request: &Request, why: Cannot) {
         let answer = wire::Answer::Cannot(why);
-        self.effects
-            .push(Effect::Send(request.from, Message::Answer { id: request.id, advance: None, answer }));
+        self.effects.push(Effect::Send(
+            request.from.link(),
+            Message::Answer { id: request.id, advance: None, answer },
+        ));
     }
 }

@@ -208,7 +208,7 @@ impl Keeper {
         if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
             input
         {
-            self.hear(Request { from: from.link(), id, known, question });
+            self.hear(Request { from, id, known, question });
             self.context.hurry(self.holdings.iter().flatten().map(|(shard, _)| *shard));
         } else {
             // A header without checked votes is always followed by a later one, so nothing is done at its height.

@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofs::caller::Caller;
 use proofs::codec::encoded_len;
 use proofs::registry::Registry;
 use proofs::{BrokerId, Height, PeerKey, Shards};
 
-use crate::runtime::{Tick, ms};
+use crate::runtime::{Origin, Tick, ms};
 use crate::wire::forward::{self, ANSWER_BYTES_MAX, Forward, RANKS};
 use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
 
@@ -43,7 +42,7 @@ pub struct Forwarder {
 }
 
 struct Pending {
-    client: Caller,
+    client: Origin,
     client_id: AskId,
     keeper: PeerKey,
     expires: Tick,
@@ -77,7 +76,7 @@ impl Budget {
     }
 }
 
-fn refusal(client: &Caller, id: AskId, why: Cannot) -> Outgoing {
+fn refusal(client: &Origin, id: AskId, why: Cannot) -> Outgoing {
     (client.link(), Message::Answer { id, advance: None, answer: Answer::Cannot(why) })
 }
 
@@ -87,7 +86,7 @@ impl Forwarder {
         &mut self,
         now: Tick,
         (registry, shards): (Option<&Registry>, Shards),
-        (client, client_id, known): (Caller, AskId, Height),
+        (client, client_id, known): (Origin, AskId, Height),
         Forward { rank, question }: Forward,
     ) -> Outgoing {
         if !forward::is_forwardable(&question) {
@@ -99,9 +98,15 @@ impl Forwarder {
         let Some(&keeper) = keepers.get(usize::from(rank)) else {
             return refusal(&client, client_id, Cannot::NotHeld);
         };
-        let own = self.pending.values().filter(|each| each.client.broker() == client.broker()).count();
+        let own = self
+            .pending
+            .values()
+            .filter(|each| each.client.caller.broker() == client.caller.broker())
+            .count();
         let has_room = own < BROKER_PENDING_MAX && is_within_share(own, self.pending.len(), PENDING_MAX);
-        if !has_room || !self.budget.spend(now, client.broker(), QUESTION_BYTES + encoded_len(&question)) {
+        if !has_room
+            || !self.budget.spend(now, client.caller.broker(), QUESTION_BYTES + encoded_len(&question))
+        {
             return refusal(&client, client_id, Cannot::Busy);
         }
         self.serial += 1;
@@ -122,12 +127,15 @@ impl Forwarder {
         let Pending { client, client_id, .. } = self.pending.remove(&id)?;
         let bytes = encoded_len(&(&advance, &answer));
         if bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge)) {
-            self.budget.spend(now, client.broker(), TOO_LARGE_BYTES);
+            self.budget.spend(now, client.caller.broker(), TOO_LARGE_BYTES);
             return Some(refusal(&client, client_id, Cannot::TooLarge));
         }
-        Some(match self.budget.spend(now, client.broker(), bytes) {
-            true => (client.link(), Message::Answer { id: client_id, advance, answer }),
-            false => refusal(&client, client_id, Cannot::Busy),
+        // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
+        let height = if let Answer::Keeper(answer) = &answer { answer.height() } else { None };
+        Some(match (self.budget.spend(now, client.caller.broker(), bytes), client.check_readable(height)) {
+            (true, Ok(())) => (client.link(), Message::Answer { id: client_id, advance, answer }),
+            (true, Err(admitted_at)) => refusal(&client, client_id, Cannot::Behind(admitted_at)),
+            (false, _) => refusal(&client, client_id, Cannot::Busy),
         })
     }
 

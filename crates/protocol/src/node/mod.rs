@@ -312,8 +312,7 @@ impl Roles {
                 // A member of the last pool goes on for a while, since its clients may not have seen the epoch end.
                 let state = self.seat.fresh_state(cx.chain.tip().height.minus(WINDOW_BLOCKS));
                 let keepers = (state.map(|state| &*state.registry), cx.federation().settings.shards);
-                let (to, message) =
-                    self.forwarder.hear_read(cx.now.tick, keepers, (origin.caller, id, known), read);
+                let (to, message) = self.forwarder.hear_read(cx.now.tick, keepers, (origin, id, known), read);
                 cx.out.send(to, message);
             }
             Input::Heard(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {

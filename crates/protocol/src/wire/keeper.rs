@@ -100,6 +100,18 @@ impl Question {
 }
 
 impl Answer {
+    /// The height that a proof is of.
+    pub fn height(&self) -> Option<Height> {
+        match self {
+            Self::Read(proof) => Some(proof.height()),
+            Self::List(proof) => Some(proof.height()),
+            Self::Scan(proof) => Some(proof.height()),
+            Self::Changes(proof) => Some(proof.height()),
+            Self::History(proof) => Some(proof.height()),
+            Self::Chunk(_) | Self::Runs { .. } => None,
+        }
+    }
+
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Chunk(_) | Self::Runs { .. })
     }

@@ -31,6 +31,20 @@ fn any_of_the_last_64_heights_can_be_read() {
     );
 }
 
+/// A keeper that has just restarted admits a revoked key by its old headers, and catches up while the read waits.
+#[test]
+fn a_reader_that_was_admitted_far_behind_is_given_no_new_rows() {
+    let mut world = World::new(1, Vec::new());
+    world.traffic(40);
+    let tip = world.tip();
+    let refusals = [32, 33].map(|lag| {
+        let read = Question::History { key: key("dock/3/0"), at: At::AtLeast(Height(0)) };
+        let id = world.ask_admitted_at(Some(tip.minus(lag)), 0, read);
+        world.answer(id).unwrap().err()
+    });
+    assert_eq!(refusals, [None, Some(Cannot::Behind(tip.minus(33)))]);
+}
+
 /// Its rows are large enough to be stored at every flush, and its runs too many to be spared.
 fn busy(blocks: u64) -> World {
     let mut world = World::new(1, Vec::new());

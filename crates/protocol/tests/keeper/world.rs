@@ -378,9 +378,19 @@ impl World {
     }
 
     pub fn ask(&mut self, index: usize, question: wire::keeper::Question) -> AskId {
+        self.ask_admitted_at(None, index, question)
+    }
+
+    pub fn ask_admitted_at(
+        &mut self,
+        admitted_at: Option<Height>,
+        index: usize,
+        question: wire::keeper::Question,
+    ) -> AskId {
+        let origin = Origin { admitted_at, ..Origin::of(CLIENT) };
         self.asks += 1;
         let (id, question) = (AskId(self.asks), Question::Keeper(question));
-        self.give(index, Input::Heard(Origin::of(CLIENT), Message::Ask { id, known: Height(0), question }));
+        self.give(index, Input::Heard(origin, Message::Ask { id, known: Height(0), question }));
         id
     }
 

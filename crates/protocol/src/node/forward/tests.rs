@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use proofs::caller::Caller;
 use proofs::codec::List;
 use proofs::settings::Settings;
 use proofs::{Genesis, Key, Shard};
@@ -43,7 +44,8 @@ impl Member {
         question: keeper::Question,
     ) -> Result<(PeerKey, AskId), Cannot> {
         let (registry, shards) = (self.genesis.registry(), self.shards());
-        let client = Caller::stranger(fixtures::peer(broker, 0).key).as_enrolled(registry).unwrap();
+        let caller = Caller::stranger(fixtures::peer(broker, 0).key).as_enrolled(registry).unwrap();
+        let client = Origin { caller, arrived: None, admitted_at: Some(Height(0)) };
         let (asker, read) = ((client, AskId(7), Height(0)), Forward { rank, question });
         match self.forwarder.hear_read(self.now, (Some(registry), shards), asker, read) {
             (keeper, Message::Ask { id, .. }) => Ok((keeper, id)),
@@ -112,4 +114,17 @@ fn a_broker_that_floods_a_member_leaves_the_others_their_share() {
     assert!(is_served(&mut member, 2) && !is_served(&mut member, 1));
     member.now = member.now + ms(1000);
     assert!(is_served(&mut member, 1));
+}
+
+/// The member is still at genesis, so any of its clients may have been revoked since.
+#[test]
+fn a_member_that_is_far_behind_passes_on_no_new_rows() {
+    let (mut member, mut log) = (Member::new(), fixtures::Log::default());
+    let refusals = [32, 1].map(|blocks| {
+        log.idle(blocks);
+        let (asked, rows) =
+            (member.read(0, 0).unwrap(), keeper::Answer::Read(log.prove(key().as_str()).into()));
+        why(member.forwarder.hear_answer(member.now, asked, None, Answer::Keeper(rows)).unwrap())
+    });
+    assert_eq!(refusals, [None, Some(Cannot::Behind(Height(0)))]);
 }
