@@ -57,12 +57,14 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [leaders](decisions/leaders.md) | Liars set the p99: terms for leaders, and less patience |
 | [stragglers](measurements/stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [many-gateways](measurements/many-gateways.md) | Sites and a thousand gateways on one machine, and what they first showed |
+| [fixed-cost-by-role](decisions/fixed-cost-by-role.md) | What each role must check and be sent for one block: batches, deferred certificates and resting keepers |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
 | [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
+| [gateway-cpu](measurements/gateway-cpu.md) | What sharing proofs and replaying only new rows gained, and what long lists and floods cost |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
@@ -265,6 +267,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A liar's answers kept a peer from taking anyone else's headers](bugs/network/answers-that-kept-a-peer-behind.md)
 - [Callers at a relay took its peer's files and memory](bugs/network/relay-callers.md)
 - [The least token could stop its peer, and revoking it freed nothing](bugs/gateway/token-connections.md)
+- [`stop` hung up on open calls](bugs/gateway/stop-hung-up.md)
 - [One broker's addresses used up every member's files, or filled its log](bugs/network/false-addresses.md)
 - [One broker could hold all of a member's relays and look-ups, and gigabytes of its answers](bugs/network/shares-of-links.md)
 - [A rival had a broker's links treated as strangers'](bugs/mempool/borrowed-account.md)

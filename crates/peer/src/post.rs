@@ -318,7 +318,7 @@ impl Post {
                 to.iter().for_each(|peer| self.asked.lock().note(*peer, id));
             }
             let send = match &message {
-                Message::Answer { .. } | Message::Feed { .. } => Links::reply,
+                Message::Answer { .. } | Message::Feed { .. } | Message::Backlog { .. } => Links::reply,
                 Message::Ask { question, .. } if question.needs_enrolment() => Links::send_with_credentials,
                 _ => Links::send,
             };

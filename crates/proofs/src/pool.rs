@@ -25,6 +25,9 @@ const PRESENT_BATCHERS_MAX: usize = 64;
 /// If only the present took transactions, censors who had made everyone else absent could keep them so.
 const ABSENT_BATCHERS_MAX: usize = 16;
 
+/// How many seats a keeper may choose among, to be fed every block.
+pub const FEEDING_SEATS: usize = 3;
+
 /// A peer's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct MemberId(pub u16);
@@ -335,6 +338,18 @@ impl Pool {
     /// Liars can be most of these, so never count or draw among them: use [`Self::batchers_by_stake`].
     pub fn batchers(&self) -> &[MemberId] {
         &self.batchers
+    }
+
+    /// Whether it has more members than are batchers. Only then is it worth sparing some peers some blocks.
+    pub fn is_large(&self) -> bool {
+        self.roster.members.len() > PRESENT_BATCHERS_MAX
+    }
+
+    /// The `nth` choice of a seat for `keeper` to subscribe to, in a large pool. These are the seats for which the
+    /// batchers were drawn, since a batcher checks every certificate anyway.
+    pub fn feeding_seat(keeper: PeerId, nth: usize) -> usize {
+        let stride = PRESENT_BATCHERS_MAX / FEEDING_SEATS;
+        spread((keeper.0 as usize + nth % FEEDING_SEATS * stride) % PRESENT_BATCHERS_MAX)
     }
 
     /// The same in the same order, each as often as it has a share of their stake.
