@@ -27,8 +27,12 @@ struct Proxy {
 
 impl Proxy {
     fn start() -> Self {
+        Self::start_as(MemberId(99))
+    }
+
+    fn start_as(member: MemberId) -> Self {
         let log = Log::new(found(&[(1, 1); 100], Settings { epoch_blocks: 100, ..settings() }));
-        let (name, genesis) = (&log.genesis.pool().member(MemberId(99)).name, log.genesis.clone());
+        let (name, genesis) = (&log.genesis.pool().member(member).name, log.genesis.clone());
         let (secret, voting, options) = (secret(name), Some(voting(name)), Default::default());
         let (store, journal) = Store::open(Arc::new(Simulated::default()), genesis.id()).unwrap();
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
@@ -156,4 +160,40 @@ fn neither_a_repeat_in_a_stall_nor_what_a_member_sends_is_passed_on() {
     let passed =
         [member, CLIENTS[0], CLIENTS[0], CLIENTS[1]].map(|from| proxy.submit(from, &signed).is_some());
     assert_eq!(passed, [false, true, false, false]);
+}
+
+/// A proxy leaves a batcher that is silent, so otherwise a client with a few links could steer proxies to an accomplice.
+#[test]
+fn a_batcher_tells_a_proxy_whose_place_a_client_has_taken_with_copies() {
+    let mut batcher = Proxy::start_as(MemberId(0));
+    let (signed, proxy) = (batcher.log.sign(0, "dock/a=1"), batcher.log.genesis.pool().key(MemberId(99)));
+    let mut said = Vec::new();
+    for link in [PeerKey([1; 32]), PeerKey([2; 32]), PeerKey([3; 32]), proxy, PeerKey([4; 32])] {
+        let transactions =
+            List::first_of([Submission { transaction: signed.transaction().clone(), insist: true }]);
+        batcher.now.tick.0 += std::time::Duration::from_millis(50);
+        said.extend(batcher.hear(link, Message::Submit { known: Height(0), transactions }));
+    }
+    assert!(
+        matches!(&said[..], [(to, Message::TurnedBack(all))] if *to == proxy && all[0].1 == TurnedBack::Crowded),
+        "{said:?}"
+    );
+}
+
+#[test]
+fn a_lying_batchers_early_receipts_do_not_displace_an_honest_batchers() {
+    let mut proxy = Proxy::start();
+    let both = [0, 1].map(|broker| proxy.log.sign(broker, &format!("dock/{broker}=a")));
+    let [honest, _] = [0, 1].map(|nth| proxy.submit(CLIENTS[nth], &both[nth]).unwrap());
+    proxy.log.idle(2);
+    proxy.log.push(proxy.log.decide(&[proxy.log.batch(&both)]).block);
+    proxy.log.idle(2);
+    proxy.certify(1);
+    // A repeat goes to a fresh draw.
+    let liar = proxy.submit(CLIENTS[1], &both[1]).unwrap();
+    assert_ne!(liar, honest);
+    proxy.hear(honest, proxy.receipts([3, 3], &both[..1]));
+    (0..100).for_each(|_| _ = proxy.hear(liar, proxy.receipts([5, 3], &both[1..])));
+    let said = Vec::from_iter((2..=3).flat_map(|height| proxy.certify(height)));
+    assert!(matches!(said[..], [(to, Message::Receipts { .. })] if to == CLIENTS[0]), "{said:?}");
 }

@@ -104,7 +104,7 @@ impl Batcher {
             let evicted = self.backlog.push(now, account, transaction).ok_or_else(|| self.busy(now))?;
             self.give_back(cx, &evicted, self.busy(now));
         }
-        self.waiting.add(id, client);
+        self.waiting.add(cx, id, client);
         Ok(())
     }
 

@@ -61,11 +61,13 @@ impl Waiting {
         ids
     }
 
-    /// The earliest clients stay, so that those who copy a transaction cannot take its receipt from its owner.
-    pub fn add(&mut self, id: TransactionId, client: Client) {
+    /// The earliest clients stay, so that those who copy a transaction cannot take its receipt from its owner. One
+    /// that loses its place is told, since a proxy would hold silence against us.
+    pub fn add(&mut self, cx: &mut Context<impl Host>, id: TransactionId, client: Client) {
         let clients = self.0.entry(id).or_default();
         clients.retain(|other| other.key != client.key);
-        clients.truncate(CLIENTS_MAX - 1);
+        let displaced = clients.drain(clients.len().min(CLIENTS_MAX - 1)..);
+        turn_back(cx, displaced.map(|other| (other.key, id, TurnedBack::Crowded)));
         clients.push(client);
     }
 

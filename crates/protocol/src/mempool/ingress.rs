@@ -205,6 +205,23 @@ mod tests {
     }
 
     #[test]
+    fn strangers_who_fill_that_queue_with_heavy_transactions_displace_neither_a_broker_nor_a_newcomer() {
+        let (log, mut ingress) = (Log::default(), Ingress::default());
+        let (heavy, light) = (heavy(&log), log.sign(1, "dock/a=1"));
+        for link in (3..=255).map(stranger) {
+            [&heavy, &heavy, &light].into_iter().for_each(|each| _ = admit(&mut ingress, link, each));
+        }
+        assert!(admit(&mut ingress, stranger(1), &light));
+        assert!(admit(&mut ingress, stranger(0), &log.order(0, Order::Revoke(proofs::PeerId(0)))));
+        assert!(admit(&mut ingress, enrolled(&log, 2, "b1.0"), &heavy));
+        (3..=255).for_each(|link| _ = admit(&mut ingress, stranger(link), &heavy));
+        assert!(ingress.queue.weight() <= UNCHECKED_WEIGHT_MAX);
+        assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [2]);
+        let next = links_of_next_job(&mut ingress, Lane::Strangers);
+        assert!(next.contains(&0) && next.contains(&1), "{next:?}");
+    }
+
+    #[test]
     fn a_stolen_key_on_many_links_takes_one_turn_beside_its_brokers_other_keys() {
         let (log, mut ingress) = (Log::new(found(&[(1, 2); 4], settings())), Ingress::default());
         let booking = log.sign(0, "dock/a=1");

@@ -12,10 +12,10 @@ use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{BlockId, Height, PeerKey};
 
 use super::Host;
-use super::clients::Client;
+use super::clients::{Client, turn_back};
 use crate::ledger::{Block, Step};
 use crate::runtime::{Context, Tick, ms};
-use crate::wire::{Answer, AskId, Cannot, Message, SeatMessage};
+use crate::wire::{Answer, AskId, Cannot, Message, SeatMessage, TurnedBack};
 
 const BLOCKS_MAX: usize = 256;
 /// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
@@ -128,6 +128,12 @@ impl RecentOutcomes {
                 .push(id);
         }
         for (height, clients) in by_block {
+            // A proxy would hold silence against us.
+            let refusals = Vec::from_iter(
+                clients
+                    .iter()
+                    .flat_map(|(client, (_, ids))| ids.iter().map(|id| (*client, *id, TurnedBack::Crowded))),
+            );
             let Some((header, (_, outcomes))) = cx
                 .chain
                 .recent
@@ -135,19 +141,23 @@ impl RecentOutcomes {
                 .filter(|header| header.is_sealed())
                 .zip(self.after(height.previous()).next())
             else {
+                turn_back(cx, refusals);
                 continue;
             };
             let advance = |(client, (known, ids))| (client, cx.chain.recent.advance(known, header), ids);
             let (clients, outcomes): (Vec<(_, _, Vec<_>)>, _) =
                 (clients.into_iter().map(advance).collect(), outcomes.clone());
             let Some(&(first, ..)) = clients.first() else { continue };
-            cx.serve(&first, move || {
+            let is_served = cx.serve(&first, move || {
                 let tree = outcomes.tree();
                 let receipts = |(client, advance, ids): (_, _, Vec<_>)| {
                     (client, Message::Receipts { advance, outcomes: tree.prove(&ids) })
                 };
                 clients.into_iter().map(receipts).collect()
             });
+            if !is_served {
+                turn_back(cx, refusals);
+            }
         }
     }
 

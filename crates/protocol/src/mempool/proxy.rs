@@ -6,7 +6,7 @@
 //! A proxy never sends anything twice by itself, so it multiplies no load. It leaves a batcher only for what no client can
 //! make an honest batcher do. Otherwise a flood could steer every proxy to an accomplice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,21 +74,22 @@ pub struct Proxy {
     batchers: BTreeMap<Epoch, PeerKey>,
     /// The next message for each batcher, and its bytes.
     unsent: BTreeMap<PeerKey, (Vec<Submission>, usize)>,
-    early: VecDeque<(PeerKey, SealedHeader, OutcomeProof)>,
+    /// Receipts that await their block. They are unchecked, so no batcher's may displace those of one that has fewer.
+    early: fair::Queue<(), (), PeerKey, (SealedHeader, OutcomeProof)>,
     swept: Height,
     delays: Delays<(Class, Option<BrokerId>), PeerKey>,
 }
 
 impl Default for Proxy {
     fn default() -> Self {
-        let (forwarded, waiting, batchers, unsent, early) = Default::default();
+        let (forwarded, waiting, batchers, unsent) = Default::default();
         Self {
             room: fair::Queue::new(usize::MAX),
             forwarded,
             waiting,
             batchers,
             unsent,
-            early,
+            early: fair::Queue::new(EARLY_RECEIPTS_MAX),
             swept: Height(0),
             delays: Delays::default(),
         }
@@ -142,7 +143,11 @@ impl Proxy {
         let earlier = self.forwarded.get(&id);
         // One copy in each block is enough, however often a client repeats itself.
         if earlier.is_some_and(|earlier| earlier.since >= tip) {
-            return self.waiting.has(&id).then(|| self.waiting.add(id, client)).ok_or(no_room_for(payer.0));
+            return self
+                .waiting
+                .has(&id)
+                .then(|| self.waiting.add(cx, id, client))
+                .ok_or(no_room_for(payer.0));
         }
         let (is_repeat, sender) = (earlier.is_some(), earlier.map_or(sender(&payer), |it| it.sender));
         if !is_repeat {
@@ -164,7 +169,7 @@ impl Proxy {
         }
         holders.iter().for_each(|batcher| self.post(cx, *batcher, signed));
         self.forwarded.insert(id, Forwarded { sender, since: tip.max(signed.read_height()), holders });
-        self.waiting.add(id, client);
+        self.waiting.add(cx, id, client);
         Ok(())
     }
 
@@ -207,8 +212,7 @@ impl Proxy {
         if proof.found.iter().any(|outcome| is_owed(&outcome.id)) && encoded_len(proof) <= RECEIPTS_BYTES_MAX
         {
             cx.chain.hear_header(cx.now.tick, from, sealed.clone(), cx.out);
-            self.early.push_back((from, sealed.clone(), proof.clone()));
-            self.early.drain(..self.early.len().saturating_sub(EARLY_RECEIPTS_MAX));
+            _ = self.early.push(((), (), from), (sealed.clone(), proof.clone()), 1);
         }
     }
 
@@ -280,10 +284,11 @@ impl Proxy {
     /// in blocks, so a stall changes nothing.
     pub fn advance(&mut self, cx: &mut Context<impl Host>) {
         let (tip, quiet) = (cx.chain.tip().height, u64::from(cx.chain.tip().quiet));
-        for (from, sealed, proof) in std::mem::take(&mut self.early) {
+        let early = Vec::from_iter(std::iter::from_fn(|| self.early.pop()));
+        for fair::Entry { sender: sender @ (.., from), item: (sealed, proof), weight } in early {
             match sealed.leaf.header.height <= tip {
                 true => self.pass_on(cx, from, sealed, &proof),
-                false => self.early.push_back((from, sealed, proof)),
+                false => _ = self.early.push(sender, (sealed, proof), weight),
             }
         }
         if std::mem::replace(&mut self.swept, tip) == tip {

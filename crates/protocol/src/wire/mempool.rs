@@ -26,7 +26,7 @@ pub enum TurnedBack {
     },
     /// This peer is not a member, or is too far behind the client, or has lost its batcher.
     NotGathering,
-    /// There is no more room for links that have not yet brought anything of a broker's. Strangers can cause that,
+    /// There is no more room for strangers, or for another copy of this transaction. Anyone can cause that,
     /// so it says nothing of the federation's load.
     Crowded,
 }

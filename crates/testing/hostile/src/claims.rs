@@ -87,7 +87,15 @@ fn accept(claim: Claim) -> Option<()> {
             evidence.check(log.pool(1)).ok()?;
             assert_eq!(evidence.voter, HISTORY.other(0));
         }
-        Claim::Outcomes(proof) => proof.receipts(tip).ok()?.iter().for_each(assert_true),
+        Claim::Outcomes(proof) => {
+            proof.receipts(tip).ok()?.iter().for_each(assert_true);
+            // No batcher can have a proxy pass on a proof that its client would take for a lie.
+            let opened = proof.open(tip).unwrap();
+            for outcome in &proof.found {
+                let [receipt] = &opened.prove(&[outcome.id]).receipts(tip).unwrap()[..] else { panic!() };
+                assert_true(receipt);
+            }
+        }
         Claim::Search(id, after, search) => match search.check(&id, after, header(search.last()?)?).ok()? {
             Searched::Found(receipt) => assert_true(&receipt),
             Searched::AbsentThrough(last) => {

@@ -92,12 +92,13 @@ fn a_queue_that_one_broker_has_filled_still_takes_anothers_booking() {
 fn a_queue_that_a_flood_has_slowed_neither_refuses_nor_holds_back_another_broker() {
     let log = Log::default();
     let mut backlog = flooded(&log);
+    let full = backlog.queue.weight();
     assert!(take(&mut backlog, &log, Some(1), log.sign(1, "dock/a=1")));
-    backlog.payloads += QUEUED_PAYLOADS;
+    backlog.payloads += MISSES_MAX;
     assert!((0..500).all(|_| take(&mut backlog, &log, Some(1), log.sign(1, "dock/a=1"))));
     // The last eviction may have freed more than was needed, and the flood gets back no more than that.
-    take(&mut backlog, &log, Some(0), log.sign(0, &format!("@b0/a={}", "x".repeat(16_000))));
-    assert!(!take(&mut backlog, &log, Some(0), log.sign(0, "dock/a=1")));
+    assert!((0..100).any(|_| !take(&mut backlog, &log, Some(0), log.sign(0, "dock/a=1"))));
+    assert!(backlog.queue.weight() <= full);
     assert_eq!(backlog.beside_a_flood(), 501 * weight(&log.sign(1, "dock/a=1")));
 }
 
