@@ -96,9 +96,10 @@ impl Core {
         let known = order.read().clone();
         known.unwrap_or_else(|| {
             let (first, batchers) = (self.config.genesis.registry(), self.batchers());
-            let founders = batchers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
+            let founders =
+                batchers.all().iter().map(|member| member.key).filter(|key| first.find(key).is_some());
             let hosts = self.host_registry();
-            let registry = hosts.as_deref().or((2 * founders > batchers.all().len()).then_some(first));
+            let registry = hosts.as_deref().or(batchers.are_most(founders).then_some(first));
             let guess = registry.into_iter().flat_map(|registry| registry.keepers(shard));
             order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, FRONT))).clone()
         })

@@ -204,7 +204,7 @@ impl Survey {
     fn is_shut_out(&self, peers: &Order) -> bool {
         let refusals =
             self.troubles.iter().filter(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::NotEnrolled));
-        2 * refusals.count() > peers.all().len()
+        peers.are_most(refusals.map(|(remote, _)| remote.key))
     }
 
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.

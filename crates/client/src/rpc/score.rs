@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
-use proofs::pool::Pool;
+use proofs::pool::{MemberId, Pool};
 use proofs::{Contact, Epoch, Hash, PeerKey};
 use protocol::wire::Service;
 use tokio::time::Instant;
@@ -86,9 +86,19 @@ impl Standing {
 /// Peers that could all do one job, in this client's own order.
 pub struct Order {
     remotes: Vec<Arc<Remote>>,
+    /// If they are a pool's members, that pool.
+    pool: Option<Arc<Pool>>,
 }
 
 impl Order {
+    /// Whether `some` of these peers, each named once, are most of them. Members count by stake, since a broker can
+    /// enrol any number of voters.
+    pub fn are_most(&self, some: impl Iterator<Item = PeerKey>) -> bool {
+        let Some(pool) = &self.pool else { return 2 * some.count() > self.remotes.len() };
+        let stake: usize = some.filter_map(|key| pool.find(&key)).map(|id| pool.batcher_stake(id)).sum();
+        2 * stake > pool.batchers_by_stake().len()
+    }
+
     pub fn all(&self) -> &[Arc<Remote>] {
         &self.remotes
     }
@@ -96,7 +106,10 @@ impl Order {
     /// The same peers, each once, behind those that go `first`.
     pub fn after(&self, first: impl Iterator<Item = Arc<Remote>>) -> Self {
         let mut seen = BTreeSet::new();
-        Self { remotes: first.chain(self.remotes.iter().cloned()).filter(|it| seen.insert(it.key)).collect() }
+        Self {
+            remotes: first.chain(self.remotes.iter().cloned()).filter(|it| seen.insert(it.key)).collect(),
+            pool: self.pool.clone(),
+        }
     }
 
     /// The least blamed of those not in `passed`, and of those one that has room.
@@ -183,7 +196,7 @@ impl Remotes {
         let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
         let shuffled = shuffled.min(remotes.len());
         remotes[..shuffled].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
-        Order { remotes }
+        Order { remotes, pool: None }
     }
 }
 
@@ -197,7 +210,10 @@ impl Core {
     }
 
     pub fn strangers(&self, contacts: &[Contact]) -> Order {
-        Order { remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect() }
+        Order {
+            remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect(),
+            pool: None,
+        }
     }
 
     /// The members of the newest known pool to ask about the log. This client's proxies come first.
@@ -216,21 +232,36 @@ impl Core {
         self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone()
     }
 
-    fn batchers_of(&self, pool: &Pool) -> Arc<Order> {
+    fn batchers_of(&self, pool: &Arc<Pool>) -> Arc<Order> {
         if let Some(order) = self.remotes.batchers.read().get(&pool.epoch()) {
             return order.clone();
         }
-        let mut places =
-            Vec::from_iter(pool.batchers_by_stake().iter().map(|id| pool.member(*id)).zip(0u32..));
-        places.sort_by_cached_key(|(member, nth)| {
-            (!member.is_present, Hash::of("order", &(self.remotes.salt, nth)))
-        });
-        let mut seen = BTreeSet::new();
-        places.retain(|(member, _)| seen.insert(member.contact.key));
-        let order = Arc::new(self.remotes.order(places.iter().map(|(member, _)| member.contact.clone()), 0));
+        let meet = |id| self.remotes.meet(pool.member(id).contact.clone());
+        let remotes = batchers_to_ask(pool, self.remotes.salt).into_iter().map(meet).collect();
+        let order = Arc::new(Order { remotes, pool: Some(pool.clone()) });
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());
         order
     }
+}
+
+/// A question goes to every peer of an [`Order`] before it goes to any again, so a broker has only this many slight batchers
+/// there. One is slight if it has under a quarter of the stake of the batcher that holds the median place.
+const SLIGHT_BATCHERS_MAX: usize = 5;
+
+/// Batchers with over half of the batchers' stake, shuffled by stake. Those known to be present come first.
+fn batchers_to_ask(pool: &Pool, salt: Hash) -> Vec<MemberId> {
+    let mut places = Vec::from_iter(pool.batchers_by_stake().iter().copied().zip(0u32..));
+    places.sort_by_cached_key(|(id, _)| pool.batcher_stake(*id));
+    let usual = places.get(places.len().saturating_sub(1) / 2).map_or(0, |(id, _)| pool.batcher_stake(*id));
+    places.sort_by_cached_key(|(id, nth)| (!pool.member(*id).is_present, Hash::of("order", &(salt, nth))));
+    let (mut seen, mut slight) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
+    let has_room = |id: &MemberId| {
+        let is_slight = 4 * pool.batcher_stake(*id) < usual;
+        let count = slight.entry(pool.member(*id).broker).or_default();
+        *count += usize::from(is_slight);
+        !is_slight || *count <= SLIGHT_BATCHERS_MAX
+    };
+    places.into_iter().map(|(id, _)| id).filter(|id| seen.insert(*id)).filter(has_room).collect()
 }

@@ -145,6 +145,11 @@ impl Chase<'_> {
         usual.mul_f64(1.5f64.powi(self.timeouts.min(8))).min(RESEND_MAX)
     }
 
+    /// An action on the registry may be what ends a flood, so no allowance holds one back.
+    fn is_admitted(&self) -> bool {
+        self.signed.action().is_some() || self.core.proxies.has_room()
+    }
+
     fn handle_timer(&mut self) {
         match &self.stage {
             Stage::Due => self.send(),
@@ -153,7 +158,7 @@ impl Chase<'_> {
                 self.resend(sent.clone())
             }
             Stage::Overdue(sent) => self.resend(sent.clone()),
-            Stage::Aside(height) if self.core.height() > *height && self.core.proxies.has_room() => {
+            Stage::Aside(height) if self.core.height() > *height && self.is_admitted() => {
                 self.tried.clear();
                 self.send()
             }

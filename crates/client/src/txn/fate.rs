@@ -184,7 +184,7 @@ impl Core {
                 searched
             };
             let members = self.batchers();
-            let is_forgotten = 2 * forgetful.lock().len() > members.all().len();
+            let is_forgotten = members.are_most(forgetful.lock().iter().copied());
             let from_pool = if is_forgotten {
                 Err(Error::NotHeld)
             } else {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use proofs::codec::List;
 use proofs::registry::Order;
 use proofs::{BrokerId, Height, PeerId};
 use protocol::Message;
+use protocol::wire::{Allowance, Answer, Cannot, Service, TurnedBack, Window};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::{Federation, PEERS, key, put, root_of, value};
+use crate::harness::{Federation, PEERS, Wire, key, put, root_of, value};
 
 #[tokio::test(start_paused = true)]
 async fn a_broker_with_a_fifth_of_the_stake_and_many_silent_voters_holds_up_no_write_for_long() {
@@ -20,6 +22,51 @@ async fn a_broker_with_a_fifth_of_the_stake_and_many_silent_voters_holds_up_no_w
         waits.push(done.ok().map(|_| began.elapsed().as_secs()));
     }
     assert!(waits.iter().all(|wait| wait.is_some_and(|wait| wait < 5)), "the writes took {waits:?} seconds");
+}
+
+/// The honest members answer every question with "busy" for this long.
+fn keep_members_busy(wire: &Wire, spell: Duration) {
+    let until = Instant::now() + spell;
+    wire.tamper(move |_, message| match message {
+        Message::Ask { id, .. } if Instant::now() < until => {
+            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::Busy) }]
+        }
+        message => vec![message],
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_voters_with_a_fifth_of_the_stake_cannot_tell_a_client_that_it_is_not_enrolled() {
+    let (client, wire) = Federation::with_ghosts(100).await.client();
+    keep_members_busy(&wire, Duration::from_secs(4));
+    wire.have_ghosts_refuse(Cannot::NotEnrolled);
+    client.latest().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_silent_voters_do_not_keep_a_client_from_members_that_were_busy_for_a_moment() {
+    let (client, wire) = Federation::with_ghosts(100).await.client();
+    keep_members_busy(&wire, Duration::from_secs(2));
+    timeout(Duration::from_secs(15), client.latest()).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_met_full_queues_waits_for_no_allowance() {
+    let federation = Federation::start().await;
+    let ((client, wire), until) = (federation.client(), Instant::now() + Duration::from_secs(3));
+    wire.tamper(move |_, message| match message {
+        Message::Submit { transactions, .. } if Instant::now() < until => {
+            let id = transactions[0].transaction.id(federation.genesis.id());
+            vec![
+                Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.0))),
+                Message::TurnedBack(List::first_of([(id, TurnedBack::Busy { retry_after_ms: 200 })])),
+            ]
+        }
+        message => vec![message],
+    });
+    let root = client.broker(root_of(0));
+    let revoked = root.order(BrokerId(0), Order::Revoke(PeerId(PEERS)));
+    timeout(Duration::from_secs(8), revoked).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -365,6 +365,22 @@ impl Wire {
         *self.tamper.lock() = Box::new(tamper);
     }
 
+    /// From now on, the voters that do not run refuse every question for this reason.
+    pub fn have_ghosts_refuse(&self, why: protocol::wire::Cannot) {
+        let wire = self.clone();
+        tokio::spawn(async move {
+            loop {
+                for (ghost, message) in std::mem::take(&mut *wire.strays.lock()) {
+                    let Message::Ask { id, .. } = message else { continue };
+                    let answer = protocol::wire::Answer::Cannot(why);
+                    let refusal = Message::Answer { id, advance: None, answer };
+                    _ = wire.sent_back.send((Instant::now(), ghost.key, refusal));
+                }
+                sleep(DELAY).await;
+            }
+        });
+    }
+
     /// Collects the questions that the client asks from now on.
     pub fn questions(&self) -> Arc<Mutex<Vec<protocol::wire::Question>>> {
         let questions = Arc::<Mutex<Vec<_>>>::default();
@@ -385,7 +401,10 @@ impl Wire {
     }
 
     fn pass(&self, peer: PeerKey, message: Message) -> Vec<Message> {
-        self.tamper.lock()((0..=PEERS).find(|number| peer_key(*number) == peer).unwrap(), message)
+        match (0..=PEERS).find(|number| peer_key(*number) == peer) {
+            Some(number) => self.tamper.lock()(number, message),
+            None => vec![message],
+        }
     }
 
     async fn deliver(self, mut mail: mpsc::UnboundedReceiver<Post>, inbox: Inbox) {
