@@ -65,3 +65,8 @@ The gateway's sharing among tokens stays as it is. It counts connections and byt
 - By reading, leaders that have rounds skipped again and again, or a flood, keep an overload from being shed. Its excess is then refused only once a client's queue is 7 s long.
 - A keeper's allowance does not reach a client whose reads a member forwards. The member's own bounds then apply.
 - A far client's window is no larger than a near one's, so it gets less in an overload.
+
+## What was tried against it
+
+A revocation that three full queues had turned back then waited for an allowance, like any booking. Actions on the registry no longer do.
+By reading, a request is refused only before anything is signed, and peers' heartbeats and readiness pass no controller. The ported tests of the old limiter keep their workloads and limits.

@@ -44,7 +44,9 @@ So twice the usual held in nine spells of ten, and its test is an expected failu
 
 ## The price
 
-- A broker that has most of a federation's load, as in an import, gets less than before once it adds 25 ms to a round, and on a noisy machine may get only 128 KiB a block. Heavy transactions still pass at one a payload.
+- A broker that has most of a federation's load, as in a bulk load, gets less than before once it adds 25 ms to a round, and on a noisy machine may get only 128 KiB a block. Heavy transactions still pass at one a payload.
+  One broker wrote for 6 s to four real peers, twice in turn with dd16e7e4. With 96 writes of 16 KB under way it got 720 and 860 KiB a block, against 1,430 and 1,440. With 16 of 240 KB it got 2,150 and 2,700, against 3,660 and 3,570.
+  None was refused. That is a test build against a release build, on a busy machine, and dd16e7e4 took nearly all that was offered.
 - A leader queues each transaction twice. The simulation does not price that, and it was not measured.
 
 ## What is left

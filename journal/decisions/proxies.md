@@ -33,7 +33,7 @@ Counted by `no_member_of_a_thousand_has_1500_links_of_200_000_clients`, the busi
 - **More proxies are earned by receipts,** and not by what is in hand, which grows in a stall.
 - **A proxy insists.** To prove a transaction doomed, a client must search outcomes, which takes a link to a batcher. A certified conflict takes none.
 - **Batchers count by stake.** The set is again the roster's first 64, but a draw among them, and a leader's time for checking, go by places in crews. That replaces the rule for [slight batchers](../bugs/mempool/many-small-batchers.md).
-  Liars can still be most of them by count, which now decides only a client's majorities for "not enrolled" and "forgotten". No roster's encoding changes.
+  Liars can still be most of them by count. No roster's encoding changes.
 
 ## What is left
 
@@ -41,3 +41,23 @@ Counted by `no_member_of_a_thousand_has_1500_links_of_200_000_clients`, the busi
 - A proxy does not prefer a near batcher. Among four sites that would often save both hops.
 - A batcher that refuses everything keeps its proxies for the epoch. Their clients lose a round trip, and move on.
 - In a lasting overload every proxy refuses, so each client replaces one about every 12 s. That is 17 handshakes a second at each member.
+
+## What was tried against it
+
+Each of these has a test that failed before its fix.
+
+| attack | what happened | fix |
+| --- | --- | --- |
+| A broker with a fifth of the stake has 60 of the 64 batchers, and they say "not enrolled" while the honest four are busy | The client believed them | `Order::are_most` counts members by stake, for all three of the client's majorities |
+| The same 60 are silent, and the four are busy for 2 s | The question was unanswered after 15 s, since it visits all before it asks any again | The rule for slight batchers is back, for the client's list only. Several lying brokers still get round it, so that known issue stays |
+| A client sends one transaction to a batcher over four links and through a proxy | The batcher keeps four links for a transaction, and dropped the proxy in silence. Silence moves a proxy, so by reading a few links could have moved every proxy until it met an accomplice | A link that loses its place is told "crowded". So is one whose old receipt there is no time to send, which has no test |
+| A batcher that has been sent a repeat answers with 100 receipts from a later block | They displaced the honest batcher's, which awaited the proxy's next header | Those receipts are in a fair queue |
+
+**What held.** By reading, only a receipt, a search or rows that doom a transaction end its chase, so no refusal, hedge or late copy can make a request say "nothing changed" or sign again.
+The client checks each receipt that a proxy has cut, and the fuzzer now checks that every cut of a sound proof is sound. The list of batchers is worked out from the roster, and is in nothing that is stored or signed.
+
+On real peers, `scripts/gateways steady:20 --peers 100 --seconds 40 --dev-flags='--crew 1 --epoch-blocks 40 --liars 10'` booked 821 appointments and found 36 taken, across three ends of epochs. None failed, and the history passed `check`.
+The median was 0.9 s and the p99 2.6 s, in a test build before these fixes, on a machine with three times as many runnable threads as cores.
+
+**A test that was itself wrong.** `a_read_needs_one_honest_keeper_and_with_none_is_never_wrong` failed after one change to heartbeats, and passed again after unrelated ones. The first block had not got later: dd16e7e4's founders also vote after 2.5 s,
+since a founder cannot tell a new folder from an old copy of one. A client that drew a patience of 2 s and read at once was bound to fail. Its brokers now wait for the first block, and the half with an honest keeper runs ten seeds, where it ran one.

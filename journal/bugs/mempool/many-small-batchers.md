@@ -47,4 +47,4 @@ In a pool of over 64, every other turn now goes by stake. The rest still go by c
 
 **The cost.** In a large pool, large members are asked more, and a turn through all members takes twice as long. In a small one, 60 silent voters still cost up to 24 s.
 
-What this left open has since been [fixed](../../decisions/proxies.md).
+Draws and majorities have since [gone by stake](../../decisions/proxies.md#what-was-tried-against-it). The rule for slight batchers now bounds only whom a client asks, and leaves the same gap there.

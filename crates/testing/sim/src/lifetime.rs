@@ -138,6 +138,7 @@ impl Plan {
             // No shelf is pruned before height 1,024.
             blocks: one_of(&[300, 300, 300, 500, 500, 1400, 1600, 2300], rng),
             churn_from: 0,
+            awaits_first_block: false,
             has_own_peers: false,
             latency_ms: one_of(&[1, 5, 20, 60], rng),
             slowness_ms: one_of(&[1, 5, 30], rng),

@@ -59,6 +59,8 @@ pub struct Plan {
     pub blocks: u64,
     /// No founder is replaced until it is this high.
     pub churn_from: u64,
+    /// Whether brokers begin only once there is a block. The first takes longer than the least patient will wait.
+    pub awaits_first_block: bool,
     /// Whether each client has an honest peer of its own to second landmarks, as a gateway or a command has.
     pub has_own_peers: bool,
     /// The most that a message usually takes, and a job or a sync.
@@ -162,6 +164,7 @@ impl Plan {
             slowness_ms: one_of(&[1, 5, 30], rng),
             loss: 0.0,
             churn_from: 0,
+            awaits_first_block: false,
             has_own_peers: false,
             rest_ms: one_of(&[200, 1000, 4000], rng),
             flood_per_s: 10,

@@ -78,6 +78,9 @@ pub async fn tell(sim: &Sim) {
     if sim.plan.is_timed() {
         return timing::book_steadily(sim).await;
     }
+    if sim.plan.awaits_first_block {
+        expect_block(sim).await;
+    }
     let (books, mut offices): ([Rc<Books>; WRITERS], JoinSet<()>) = Default::default();
     for (office, books) in books.iter().enumerate() {
         offices.spawn_local(brokers::work(sim.clone(), office, books.clone()));

@@ -54,7 +54,7 @@ fn with_liar(seed: u64, lies: &[Lie]) -> Plan {
 }
 
 fn with_lying_keepers(seed: u64, count: usize) -> Plan {
-    let mut plan = Plan { work: vec![Work::Book, Work::Read], ..calm(seed) };
+    let mut plan = Plan { work: vec![Work::Book, Work::Read], awaits_first_block: true, ..calm(seed) };
     let lies = vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork];
     plan.peers[..count]
         .iter_mut()
@@ -270,8 +270,10 @@ fn one_key_on_both_sides_of_a_partition_cannot_fork_the_log() {
 
 #[test]
 fn a_read_needs_one_honest_keeper_and_with_none_is_never_wrong() {
-    let with_one = pass(with_lying_keepers(1, 3));
-    assert!(with_one.count("read: done") > 20 && with_one.count("read: Failed") == 0, "{with_one:?}");
+    for seed in 1..=10 {
+        let with_one = pass(with_lying_keepers(seed, 3));
+        assert!(with_one.count("read: done") > 20 && with_one.count("read: Failed") == 0, "{with_one:?}");
+    }
     // To call an empty slot empty is no lie, so many of these reads are answered. `scripts/reads.rs` leaves no such luck.
     for seed in 1..=10 {
         let with_none = pass(with_lying_keepers(seed, 4));
