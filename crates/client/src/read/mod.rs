@@ -1,6 +1,7 @@
 //! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
+pub mod coalesce;
 pub mod filter;
 pub mod forward;
 pub mod history;
@@ -15,6 +16,7 @@ pub mod watch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use proofs::codec::List;
 use proofs::read::{KnownRuns, ListProof, ProvenPage, ProvenRow, ReadProof};
@@ -208,8 +210,9 @@ impl Core {
             }
             _ => Err(Trouble::OFF_THE_POINT),
         };
+        // Erasing the type keeps callers' futures shallow enough for the compiler to prove them `Send`.
         let (header, (rows, proof)) =
-            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await?;
         Ok(ShardRead { header, proof, rows })
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::row::Row;
@@ -12,6 +13,7 @@ use protocol::wire::keeper::{Answer, At, Question};
 use tokio::time::Instant;
 
 use crate::client::Core;
+use crate::read::coalesce::Coalesced;
 use crate::rpc::ask::Pace;
 use crate::{Error, Trouble};
 
@@ -20,7 +22,10 @@ pub type Scanned = Arc<[Row]>;
 
 /// The ranges that were read lately, each as of some height. When the newer half is full, the older is dropped.
 #[derive(Default)]
-pub struct ScanCache(Mutex<Halves>);
+pub struct ScanCache {
+    halves: Mutex<Halves>,
+    pub under_way: Coalesced<Vec<KeyRange>, Vec<Scanned>>,
+}
 
 #[derive(Default)]
 struct Halves {
@@ -37,13 +42,19 @@ impl ScanCache {
         RANGE_BYTES + size_of_val(rows) + rows.iter().map(Row::bytes).sum::<usize>()
     }
 
-    fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
-        let halves = self.0.lock();
+    pub fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
+        let halves = self.halves.lock();
         halves.newer.get(range).or_else(|| halves.older.get(range)).cloned()
     }
 
     fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
-        let (bytes, halves) = (Self::bytes(rows), &mut *self.0.lock());
+        if let Some((kept, _)) =
+            self.halves.lock().newer.get_mut(range).filter(|(_, same)| Arc::ptr_eq(same, rows))
+        {
+            *kept = height.max(*kept);
+            return;
+        }
+        let (bytes, halves) = (Self::bytes(rows), &mut *self.halves.lock());
         if bytes > Self::HALF_BYTES_MAX / 4
             || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
         {
@@ -78,12 +89,7 @@ impl Core {
             |((range, known), ProvenRange { rows, is_update }): ((&KeyRange, Option<(_, Scanned)>), _)| {
                 let rows = match known.filter(|_| is_update) {
                     Some((_, old)) if rows.is_empty() => old,
-                    Some((_, old)) => {
-                        let mut all = Vec::from_iter(rows.into_iter().chain(old.iter().cloned()));
-                        all.sort_by(|a, b| a.key.cmp(&b.key));
-                        all.dedup_by(|older, newer| older.key == newer.key);
-                        range.clone().select(all).collect()
-                    }
+                    Some((_, old)) => range.update(&old, rows).into(),
                     None => rows.into(),
                 };
                 self.scans.put(range, header.height, &rows);
@@ -124,6 +130,6 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&scan.ranges()[0].0.folder().hash());
-        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await
     }
 }

@@ -18,6 +18,7 @@ use crate::client::Core;
 use crate::flow::estimator::Estimator;
 use crate::flow::grant::Grant;
 use crate::rpc::memory::{Kept, Room};
+use crate::rpc::meter::note_fetched;
 use crate::rpc::score::Standing;
 
 /// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
@@ -143,7 +144,7 @@ impl Remote {
             key: contact.key,
             address: RwLock::new((contact.address, Source::Hearsay)),
             standing: Standing::new(),
-            answer_time: Mutex::new(Estimator::new(Duration::from_millis(150))),
+            answer_time: Mutex::new(Estimator::new(Duration::from_millis(50))),
             grants: Default::default(),
             questions: Owed::new(),
             transactions: Owed::new(),
@@ -220,7 +221,7 @@ impl Core {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known, question };
         let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
-        untaken.take().ok_or(Trouble::Cannot(Cannot::Busy))
+        untaken.take().inspect(|reply| note_fetched(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
     }
 
     pub fn name(&self, remote: &Remote) -> String {

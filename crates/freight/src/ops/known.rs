@@ -12,6 +12,7 @@ use crate::model::pair::PairKeys;
 use crate::ops::frozen::Cells;
 use crate::ops::maker::Maker;
 use crate::ops::owner::Title;
+use crate::ops::pages::Pages;
 use crate::ops::site::Site;
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
@@ -28,6 +29,7 @@ pub struct Known {
     pub old_folders: Cache<proofs::Hash, bool, 8192>,
     /// Each is used only while its rows are the same.
     pub sites: Cache<claims::Name, Arc<Site>, 2048>,
+    pub pages: Pages,
     /// Only cells that were read after the switch froze them. Those at named doors alone are kept by the count of namings.
     pub cells: Cache<CellsRead, Arc<[Cells]>, 2048>,
     /// The strandings that this program has noted, or has found that it may not note.
@@ -38,6 +40,8 @@ pub struct Known {
     pub old_runs: Cache<(claims::Label, std::ops::RangeInclusive<u32>), Arc<[proofs::BrokerId]>, 8192>,
     /// Where version 1's markers may lie.
     pub old_markers: std::sync::OnceLock<crate::ops::naming::EarlierMarkers>,
+    /// Whether anything can be sealed to each key, which takes a square root to tell.
+    pub recipients: Cache<proofs::PeerKey, bool, 4096>,
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
@@ -72,6 +76,14 @@ impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
         };
         self.put(key.clone(), older.clone());
         Some(older)
+    }
+
+    pub fn get_or(&self, key: &K, make: impl FnOnce() -> V) -> V {
+        self.get(key).unwrap_or_else(|| {
+            let value = make();
+            self.put(key.clone(), value.clone());
+            value
+        })
     }
 
     pub fn put(&self, key: K, value: V) {

@@ -85,6 +85,13 @@ pub enum Question {
     Handover(archive::Handover),
     /// Members of the pool pass this on to a keeper, and pass back its answer.
     Forward(Forward),
+    /// The runs after `after` and up to `height` that a member has, of those `shards` that the asker keeps. The answer
+    /// is an [`Answer::Feed`], with the shards' entries unless the asker knows a later height.
+    Segments {
+        after: Height,
+        height: Height,
+        shards: List<Shard, { Shards::COUNT_MAX }>,
+    },
 }
 
 impl Question {
@@ -96,7 +103,9 @@ impl Question {
             Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
             // A revoked peer needs old headers to prove the pieces that it hands over.
             Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
-            Keeper(_) | Forward(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
+            Keeper(_) | Forward(_) | Feed { .. } | Segments { .. } | Share(_) | Archive(_) | Inherited(_) => {
+                true
+            }
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }

@@ -18,7 +18,7 @@ use proofs::outcome::OutcomeProof;
 use proofs::pass::Pass;
 use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
-use proofs::{Height, SealedHeader, Shard, Shards};
+use proofs::{BareHeader, Height, SealedHeader, Shard, Shards};
 
 pub use self::allowance::{Allowance, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
@@ -84,12 +84,40 @@ pub enum Message {
     Allowance(Service, Allowance),
     /// From a client that is being limited, and so has few answers: to a keeper of this shard, or else to a member.
     WantAllowance(Option<Shard>),
+    WantFeed(keeper::FeedRequest),
+    /// From a member, on request: the headers after the asker's, of which only the last has votes that the sender
+    /// vouches for. `feed` is as of that one, with the runs of the blocks that the sender decided.
+    Backlog {
+        headers: List<BareHeader, ANSWERED_HEADERS_MAX>,
+        feed: keeper::Feed,
+        changed: Height,
+    },
 }
 
 impl Message {
     /// Whether this carries a fold, which no round waits for.
     pub fn is_fold(&self) -> bool {
         matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
+    }
+
+    /// Whether a member whose certified height is `tip` should catch up before it handles this.
+    pub(crate) fn may_need_blocks_after(&self, tip: Height) -> bool {
+        use Question::*;
+        match self {
+            Self::Receipts { advance, .. }
+            | Self::Answer { advance: Some(advance), answer: Answer::Fresh(_), .. } => {
+                advance.header.leaf.header.height > tip
+            }
+            Self::Ask { question, known, .. } => match question {
+                Feed { height, .. } | Segments { height, .. } | Consistency { new: height, .. } => {
+                    *height > tip
+                }
+                Header(height) => *height.max(known) > tip,
+                Tip | Next | Headers { .. } | Roster(_) | Registry(_) | Outcome { .. } => true,
+                _ => false,
+            },
+            _ => false,
+        }
     }
 
     /// What a message may take in memory, besides twice its length. A part of the sparsest registry takes less.
@@ -116,6 +144,9 @@ impl Message {
                 message,
                 Fold(_) | Witness { .. } | Part(_) | Shred { .. } | Step(_) | Snapshot(_) | Rows(_)
             ),
+            Self::Backlog { feed, .. } | Self::Answer { answer: Answer::Feed { feed, .. }, .. } => {
+                !feed.segments.is_empty()
+            }
             Self::Parcel(_) | Self::Ask { question: Question::Handover(_), .. } => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {
