@@ -52,6 +52,7 @@ Each of these has a test that failed before its fix.
 | The same 60 are silent, and the four are busy for 2 s | The question was unanswered after 15 s, since it visits all before it asks any again | The rule for slight batchers is back, for the client's list only. Several lying brokers still get round it, so that known issue stays |
 | A client sends one transaction to a batcher over four links and through a proxy | The batcher keeps four links for a transaction, and dropped the proxy in silence. Silence moves a proxy, so by reading a few links could have moved every proxy until it met an accomplice | A link that loses its place is told "crowded". So is one whose old receipt there is no time to send, which has no test |
 | A batcher that has been sent a repeat answers with 100 receipts from a later block | They displaced the honest batcher's, which awaited the proxy's next header | Those receipts are in a fair queue |
+| A damaged genesis file names a member that its roster lacks | Working out the batchers panicked, as the fuzzer found | A roster that is read from a file is checked like one from a peer |
 
 **What held.** By reading, only a receipt, a search or rows that doom a transaction end its chase, so no refusal, hedge or late copy can make a request say "nothing changed" or sign again.
 The client checks each receipt that a proxy has cut, and the fuzzer now checks that every cut of a sound proof is sound. The list of batchers is worked out from the roster, and is in nothing that is stored or signed.

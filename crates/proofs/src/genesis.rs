@@ -157,13 +157,14 @@ impl Genesis {
         }
         let seed = founding.digest();
         let pool = Pool::draw(founding.federation(seed), Epoch(1), seed, &founding.registry, &[]);
-        Ok(Self::with(founding, pool.ok_or(BadGenesis::Setting("no one can vote"))?.roster().clone()))
+        Self::with(founding, pool.ok_or(BadGenesis::Setting("no one can vote"))?.roster().clone())
     }
 
-    fn with(founding: Founding, roster: Roster) -> Self {
+    fn with(founding: Founding, roster: Roster) -> Result<Self, BadGenesis> {
         let federation =
             founding.federation(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
-        Self { founding, federation, pool: Pool::new(federation, roster), signatures: BTreeMap::new() }
+        let pool = Pool::of_any(federation, roster).map_err(|_| changed())?;
+        Ok(Self { founding, federation, pool, signatures: BTreeMap::new() })
     }
 
     /// Reads all of a genesis file, and checks that the first pool was fairly drawn.
@@ -200,7 +201,7 @@ impl Genesis {
         };
         let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
         let (founding, roster, id) = front.map_err(|error| codec::Malformed(error.to_string()))?;
-        let genesis = Self::with(founding, roster);
+        let genesis = Self::with(founding, roster)?;
         if genesis.id() != id || (version >= oldest && genesis.founding.file_version() != Some(version)) {
             return Err(changed());
         }

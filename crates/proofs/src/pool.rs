@@ -240,7 +240,7 @@ impl Pool {
         Ok(Self::new(federation, roster))
     }
 
-    pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
+    fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
         let (batchers_by_stake, mut stakes) = (roster.batchers_by_stake(), vec![0; roster.members.len()]);
         roster.crews.iter().for_each(|id| stakes[usize::from(id.0)] += 1);
