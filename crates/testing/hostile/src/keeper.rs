@@ -252,7 +252,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     use Move::*;
     let ask = |question| Ask(Height(1), question);
     let asks: Vec<_> = questions().into_iter().map(ask).collect();
-    let fed = [&[Certify(9, true)], &asks[..]].concat();
+    // A watch with no news is answered only when its time is up.
+    let fed = [&[Certify(9, true)], &asks[..], &[Wait(30_000)]].concat();
     assert_eq!(play(&script::write(&fed)).answered, asks.len());
     let known = Stretch { after: Height(0), through: Height(TIP) };
     let knowing = vec![
