@@ -124,7 +124,8 @@ def calendar(rig: Rig) -> Figures:
 
 def beside(rig: Rig, crowder: int, crowd: Iterable[Figures], day: int) -> Figures:
     """Bookings at an empty facility and at one that has the `crowd`, in turn, ten at a time."""
-    broker, figures = Gateway(rig, 1), {"ok": True}
+    broker = Gateway(rig, 1)
+    figures: Figures = {"ok": True}
     Gateway(rig, 0).make_facilities(["empty", "crowded"], DOORS + 10)
     in_parallel(Gateway(rig, crowder).book, crowd)
     for first in range(DOORS * SLOTS_A_DAY, DOORS * SLOTS_A_DAY + 600, 200):
