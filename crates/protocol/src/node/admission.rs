@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofs::Height;
 use proofs::caller::Class;
 
 use crate::gate::{Gate, STALL};
@@ -15,6 +16,7 @@ pub struct Admission {
     /// When the log last moved, and when it last did so after a stall.
     moved_at: Tick,
     resumed_at: Tick,
+    height: Height,
     usual_gap: Duration,
 }
 
@@ -43,21 +45,25 @@ impl Admission {
     }
 
     /// Adds allowances to the answers among the effects from the `first` on.
-    pub fn advance(&mut self, cx: &mut Context<impl Host>, first: usize) {
+    pub fn advance(&mut self, cx: &mut Context<impl Host>, seat: &Seat, first: usize) {
         let (now, moved_at) = (cx.now.tick, cx.chain.moved_at);
         if moved_at != self.moved_at {
             let gap = moved_at.since(std::mem::replace(&mut self.moved_at, moved_at));
-            self.usual_gap = (self.usual_gap * 15 + gap.min(2 * STALL)) / 16;
-            self.gate.set_busy_gap(if cx.chain.tip().quiet == 0 { gap } else { Duration::ZERO });
+            // A member that defers certificates takes several blocks at once.
+            let height = cx.chain.tip().height;
+            let blocks = height.since(std::mem::replace(&mut self.height, height));
+            let block_gap = gap.div_f64(blocks.max(1) as f64);
+            self.usual_gap = (self.usual_gap * 15 + block_gap.min(2 * STALL)) / 16;
+            self.gate.set_busy_gap(if cx.chain.tip().quiet == 0 { block_gap } else { Duration::ZERO });
             self.resumed_at = if gap > STALL { moved_at } else { self.resumed_at };
             if !cx.chain.is_member(&cx.me.key) {
                 self.gate = Gate::default();
             }
         }
-        // An idle log is slow on purpose.
+        // An idle log is slow on purpose, and so is the tip of a member that defers certificates.
         self.gate.set_silence(
             now.since(moved_at),
-            if cx.chain.tip().quiet > 0 { STALL / 2 } else { self.usual_gap },
+            if cx.chain.tip().quiet > 0 || seat.may_defer() { STALL / 2 } else { self.usual_gap },
         );
         let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
             Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {

@@ -300,7 +300,7 @@ impl Node {
         let first_effect = cx.out.pending().len();
         self.roles.take(cx, input);
         self.roles.advance(cx);
-        self.admission.advance(cx, first_effect);
+        self.admission.advance(cx, &self.roles.seat, first_effect);
         (self.handled_at, self.wake_at) = (now.tick, cx.wake_at);
     }
 }

@@ -4,11 +4,14 @@
 //! being read or is catching up, and a member of the next pool. Any other peer *rests*. Outside the pool, it then asks
 //! one member for a backlog of headers about every 3 s, and checks the newest one's certificate. Its keeper fetches
 //! whatever runs the backlog lacks from the seats that decided them.
+//!
+//! A liar can move a peer's tip with true headers, one at a time, and so put off its asking for ever. So a peer also asks
+//! whenever the log's time at its tip has fallen behind the time that has passed.
 
 use std::time::Duration;
 
 use proofs::pool::{FEEDING_SEATS, Pool};
-use proofs::{BareHeader, Epoch, Height, PeerId, PeerKey, SealedHeader};
+use proofs::{BareHeader, CertifiedHeader, Epoch, Height, PeerId, PeerKey, SealedHeader};
 
 use super::Context;
 use super::place::Place;
@@ -29,6 +32,8 @@ const PATIENCE: Duration = ms(500);
 const SOURCES: usize = 3;
 /// A backlog of this many blocks shows that the log was moving while others sent nothing.
 const WITHHELD_BLOCKS: u64 = 4;
+/// No honest member's tip is this old, even in an idle log.
+const LAG_MAX: Duration = crate::runtime::QUIET_MAX;
 
 #[derive(Default)]
 pub struct Subscription {
@@ -45,8 +50,12 @@ pub struct Subscription {
     /// How often each source has been replaced, and whose turn it is.
     replaced: [usize; SOURCES],
     turn: usize,
-    /// The tip that `wait` and `asked` are about.
-    tip: Option<Height>,
+    /// The tip that `wait` and `asked` are about, and when it came.
+    tip: Option<(CertifiedHeader, Tick)>,
+    /// How much older that tip was as it came than the freshest before it. No two clocks need agree for this.
+    lag: Duration,
+    /// When the lag last grew too long, unless a backlog has made up for it since.
+    held_back_at: Option<Tick>,
     /// How long a resting peer leaves that tip alone.
     wait: Duration,
     asked: Vec<Asked>,
@@ -104,8 +113,8 @@ impl Subscription {
             } else {
                 self.renewal = None;
             }
-            self.follow_tip(cx);
-            if is_outside && !is_fed {
+            self.follow_tip(cx, false);
+            if is_outside && (!is_fed || self.is_held_back(cx.now.tick)) {
                 self.ask_for_backlog(cx, pool, *id, is_awaited);
             }
             self.dial_ahead(cx, *id, is_awaited);
@@ -155,20 +164,45 @@ impl Subscription {
         }
     }
 
-    fn follow_tip(&mut self, cx: &mut Context) {
-        let (tip, settings) = (cx.chain.tip().height, cx.federation().settings);
-        if self.tip.replace(tip) != Some(tip) {
-            // A peer must see in time that its heartbeat is due, and that it is in the next pool.
-            let blocks =
-                FEED_BLOCKS.min(settings.presence_blocks() / 8).min(settings.epoch_blocks.div_ceil(6));
-            // Peers that share a machine should not check together.
-            self.wait = BLOCK_GAP * blocks as u32 * (768 + cx.random() % 256) as u32 / 1024;
+    /// Whether we are asking each source in turn, whatever headers come meanwhile.
+    fn is_held_back(&self, now: Tick) -> bool {
+        self.held_back_at.is_some_and(|at| now < at + PATIENCE * SOURCES as u32)
+    }
+
+    /// Notes a new tip, which may have come `by_backlog`.
+    fn follow_tip(&mut self, cx: &mut Context, by_backlog: bool) {
+        let (tip, now, settings) = (cx.chain.tip().clone(), cx.now.tick, cx.federation().settings);
+        if self.tip.as_ref().is_some_and(|(old, _)| old.height == tip.height) {
+            return;
+        }
+        if let Some((old, at)) = self.tip.replace((tip.clone(), now)) {
+            self.lag = (self.lag + now.since(at)).saturating_sub(tip.time.since(old.time));
+        }
+        // A peer must see in time that its heartbeat is due, and that it is in the next pool.
+        let blocks = FEED_BLOCKS.min(settings.presence_blocks() / 8).min(settings.epoch_blocks.div_ceil(6));
+        // Peers that share a machine should not check together.
+        self.wait = BLOCK_GAP * blocks as u32 * (768 + cx.random() % 256) as u32 / 1024;
+        if by_backlog {
+            self.held_back_at = None;
+        }
+        if !self.is_held_back(now) {
             self.asked.clear();
+        }
+        if by_backlog && tip.height == settings.closing(tip.epoch) {
+            // The next pool has the rest.
+            self.wait = Duration::ZERO;
+        } else if self.lag >= LAG_MAX {
+            self.lag = Duration::ZERO;
+            // The source that was asked last has sent old headers, or none.
+            if self.held_back_at.replace(now).is_some() || by_backlog {
+                self.replaced[self.turn] += 1;
+            }
         }
     }
 
     fn ask_for_backlog(&mut self, cx: &mut Context, pool: &Pool, id: PeerId, is_awaited: bool) {
-        let first_at = cx.chain.moved_at + if is_awaited { UNFED_MAX } else { self.wait };
+        let wait = if is_awaited { UNFED_MAX } else { self.wait };
+        let first_at = if self.is_held_back(cx.now.tick) { cx.now.tick } else { cx.chain.moved_at + wait };
         let is_waking = self.is_resting && is_awaited && self.open_by.is_none_or(|at| at > cx.now.tick);
         let (member, source) = if is_waking && self.asked.iter().all(|asked| asked.source.is_some()) {
             // A crew's first member is a batcher, whose tip is never behind on purpose.
@@ -212,11 +246,9 @@ impl Subscription {
         if height.since(tip.height) >= WITHHELD_BLOCKS {
             self.replace_the_silent(nth);
         }
-        self.follow_tip(cx);
-        if height > tip.height && height == cx.federation().settings.closing(cx.chain.tip().epoch) {
-            // The next pool has the rest.
-            self.wait = Duration::ZERO;
-        } else {
+        self.follow_tip(cx, true);
+        // After a closing block, a reader waits for the next pool's backlog too.
+        if height == tip.height || height != cx.federation().settings.closing(cx.chain.tip().epoch) {
             self.open_by = self.open_by.map(|_| cx.now.tick);
         }
         Some(())

@@ -369,6 +369,10 @@ impl Seat {
         }
     }
 
+    pub fn may_defer(&self) -> bool {
+        self.duty.as_ref().is_some_and(|duty| duty.deferred.is_allowed)
+    }
+
     /// Checks any deferred certificate, because someone wants the newest block. Returns whether that has changed.
     pub fn check_deferred(&mut self, cx: &mut Context<impl Host>) -> bool {
         self.duty.as_mut().is_some_and(|duty| duty.check_deferred(cx, &mut self.held))

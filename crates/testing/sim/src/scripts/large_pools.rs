@@ -236,6 +236,12 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
                 outside.send((0, hosts[0].key), &Vec::from_iter(hosts.iter().map(|host| host.key)), &ask)
             });
             seconds(1).await;
+            // An auditor finds true votes for every block, whichever members it asks first.
+            let auditor = Office::open(sim, 2, Rc::default(), PATIENCE).client;
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            for height in Height(RESTED).through(Height(RESTED + 40)) {
+                auditor.block(height).await.unwrap().0.sealed().clone().verify(&pool).unwrap();
+            }
         };
         under_load(sim, script).await
     });
@@ -270,6 +276,73 @@ fn no_member_defers_a_block_that_revokes_a_key() {
                     assert!(registries.all(|registry| registry.find(&world.hosts[peer].key).is_none()));
                 });
             }
+        };
+        under_load(sim, script).await
+    });
+}
+
+/// Members keep runs for 32 blocks, and a peer that is further behind may serve a revoked key for too long.
+fn assert_none_far_behind(sim: &Sim) {
+    let oldest = sim.with(|world| world.hosts.iter().map(|it| it.status().unwrap().0.tip.height).min());
+    let behind = sim.oracle().saved.since(oldest.unwrap());
+    assert!(behind < 32, "a peer is {behind} blocks behind");
+}
+
+#[test]
+fn a_member_that_trickles_true_headers_unasked_holds_no_peer_back() {
+    play(large(1000), async |sim| {
+        let script = async {
+            reach(sim, RESTED).await;
+            let client = Office::open(sim, 1, Rc::default(), PATIENCE).client;
+            for _ in 0..15 {
+                let tip_of = |host: &crate::host::Host| (host.key, host.status().unwrap().0.tip.height);
+                let tips = sim.with(|world| Vec::from_iter(world.hosts.iter().map(tip_of)));
+                let (liar, newest) = tips[1];
+                for (victim, tip) in tips.into_iter().filter(|(_, tip)| *tip < newest) {
+                    let header = Box::new(client.header(tip.next()).await.unwrap().sealed().clone());
+                    let feed = Message::Feed { header, feed: Default::default(), changed: Height(0) };
+                    sim.with(|world| world.outside.send((1, liar), &[victim], &feed));
+                }
+                seconds(1).await;
+                assert_none_far_behind(sim);
+            }
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn members_that_send_backlogs_of_one_header_are_replaced() {
+    play(large(1000), async |sim| {
+        let tap = |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Backlog { headers, changed, .. } = message else { return None };
+            let headers = List::first_of(headers.first().cloned());
+            let short = Message::Backlog { headers, feed: Default::default(), changed: *changed };
+            (from % 3 == 1).then(|| vec![(to.to_vec(), short)])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let script = async {
+            reach(sim, RESTED + 50).await;
+            for _ in 0..15 {
+                seconds(1).await;
+                assert_none_far_behind(sim);
+            }
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn a_member_does_not_take_its_own_deferring_for_a_stall_and_pace_its_clients() {
+    play(large(1000), async |sim| {
+        let script = async {
+            reach(sim, 50).await;
+            let tap = |from: Place, _: &[PeerKey], message: &Message| {
+                assert!(!matches!(message, Message::Allowance(..)), "peer {from} sent {message:?}");
+                None
+            };
+            sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+            reach(sim, RESTED).await;
         };
         under_load(sim, script).await
     });
