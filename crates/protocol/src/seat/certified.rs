@@ -9,6 +9,7 @@ use super::{Held, Host};
 use crate::runtime::Context;
 
 /// Extends the chain up to the last block that is known to be certified, as far as we hold what that takes.
+/// Returns `None` if it lacks a certificate.
 pub fn seal(cx: &mut Context<impl Host>, held: &Held, duty: &Duty) -> Option<()> {
     let ((round, last), epoch) = (duty.agreement.certified(), duty.pool.epoch());
     let certificate = |motion| {

@@ -29,7 +29,7 @@ const SMALL_POOL_BLOCKS: u64 = FEED_BLOCKS * 3 / 2;
 const LARGE_POOL_BLOCKS: u64 = FETCHED_BLOCKS + FEED_BLOCKS / 4;
 /// A feed takes no more segments' runs once it has this many bytes of them. A keeper asks again for the rest.
 const SEGMENTS_BYTES: usize = 4 << 20;
-/// No honest peer asks one member for a backlog more often than this.
+/// A peer that asks for another backlog within this time gets an empty one.
 const BACKLOG_GAP: Duration = ms(100);
 
 /// What it takes to feed a keeper one certified block. It has no window, since each block's window has its own copy of
@@ -199,9 +199,11 @@ impl Feeder {
                     self.subscribers.entry(seat).or_default().insert(from, cx.now.tick + SUBSCRIPTION_LASTS);
                 })
             }
-            FeedRequest::Backlog { after } => cx
-                .grants(from, "backlog", BACKLOG_GAP)
-                .then(|| self.send_backlog(cx, registry, entry, after))?,
+            FeedRequest::Backlog { after } if cx.grants(from, "backlog", BACKLOG_GAP) => {
+                self.send_backlog(cx, registry, entry, after)
+            }
+            // The peer may have been woken just after its last request, and its reader waits for an answer.
+            FeedRequest::Backlog { .. } => self.send_backlog(cx, registry, entry, Height(u64::MAX)),
         }
     }
 

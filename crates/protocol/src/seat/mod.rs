@@ -119,6 +119,8 @@ pub(crate) struct Seat {
     checkpoint: Height,
     /// Since when a block has been known to be certified without our being able to seal it.
     unsealed_since: Option<Tick>,
+    /// The last tip whose next headers were asked for without [`SEAL_GRACE`].
+    overtaken_at: Option<Height>,
     /// Restarted members that are up, though they do not vote until the log moves or a quorum is back.
     recalling: BTreeSet<PeerKey>,
     /// Members that have said why they do not vote until the log moves.
@@ -147,6 +149,7 @@ impl Seat {
             is_following: true,
             checkpoint: Height(0),
             unsealed_since: None,
+            overtaken_at: None,
             recalling: BTreeSet::new(),
             abstaining: BTreeMap::new(),
         }
@@ -404,12 +407,15 @@ impl Seat {
     pub fn seal(&mut self, cx: &mut Context<impl Host>) {
         let Some(duty) = &mut self.duty else { return };
         duty.follow_chain(cx);
-        if duty.agreement.certified().1.height > cx.chain.tip().height {
-            certified::seal(cx, &self.held, duty);
-        }
+        let lacks_certificate = duty.agreement.certified().1.height > cx.chain.tip().height
+            && certified::seal(cx, &self.held, duty).is_none();
+        // A member off duty hears from one collector only. If a later round's has overtaken it, it is not waited for.
+        let is_overtaken = lacks_certificate
+            && duty.pool.is_large()
+            && self.overtaken_at.replace(cx.chain.tip().height) != Some(cx.chain.tip().height);
         if duty.agreement.certified().1.height <= cx.chain.tip().height {
             self.unsealed_since = None;
-        } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + SEAL_GRACE) {
+        } else if is_overtaken || cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + SEAL_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + SEAL_GRACE);
             // In a large pool, only batchers have checked every header's votes.

@@ -336,14 +336,82 @@ fn members_that_send_backlogs_of_one_header_are_replaced() {
 fn a_member_does_not_take_its_own_deferring_for_a_stall_and_pace_its_clients() {
     play(large(1000), async |sim| {
         let script = async {
-            reach(sim, 50).await;
-            let tap = |from: Place, _: &[PeerKey], message: &Message| {
-                assert!(!matches!(message, Message::Allowance(..)), "peer {from} sent {message:?}");
+            reach(sim, RESTED).await;
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            let hosts =
+                sim.with(|world| Vec::from_iter(world.hosts.iter().map(|host| (host.place, host.key))));
+            let client = *hosts.iter().find(|(_, key)| pool.find(key).is_none()).unwrap();
+            let proxies = pool.members().filter(|(id, _)| !pool.is_batcher(*id));
+            let proxies = Vec::from_iter(proxies.map(|(id, _)| pool.key(id)));
+            let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+                let is_limited = to == [client.1] && matches!(message, Message::Allowance(..));
+                assert!(!is_limited, "peer {from} sent {message:?}");
                 None
             };
             sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-            reach(sim, RESTED).await;
+            // The first question has a member check each certificate, and the second lets it defer them again.
+            let of_the_past = Question::Consistency { old: Height(RESTED - 6), new: Height(RESTED - 5) };
+            for question in [Question::Tip, of_the_past] {
+                let ask = Message::Ask { id: AskId(1 << 50), known: Height(RESTED), question };
+                for _ in 0..60 {
+                    sim.with(|world| world.outside.send(client, &proxies, &ask));
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
         };
         under_load(sim, script).await
+    });
+}
+
+#[test]
+fn an_epoch_whose_collector_forged_votes_is_archived_and_a_member_that_was_down_catches_up() {
+    let mut plan = large(100);
+    plan.peers[1].is_faulty = true;
+    play(plan, async |sim| {
+        let signature = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Seat(SeatMessage::Certificates(all)) = message else { return None };
+            let votes = *all.first().filter(|it| matches!(it.statement.motion, Motion::Certify(_)))?;
+            let forged = List::first_of([proofs::certificate::Aggregate { signature, ..votes }]);
+            (from == 1 && votes.statement.round.0 > 40)
+                .then(|| vec![(to.to_vec(), SeatMessage::Certificates(forged).into())])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let script = async {
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            let defers =
+                |host: &crate::host::Host| pool.find(&host.key).is_some_and(|id| !pool.is_batcher(id));
+            let member = sim.with(|world| world.hosts.iter().position(defers)).unwrap();
+            reach(sim, 35).await;
+            kill(sim, member);
+            reach(sim, 90).await;
+            start(sim, member);
+            seconds(5).await;
+            assert_none_far_behind(sim);
+            let archived = |world: &mut World| world.hosts[0].status().unwrap().0.archive.health.archived;
+            assert!(within(sim, 30, |world| archived(world) >= proofs::Epoch(1)).await);
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn a_second_request_for_a_backlog_is_answered_however_soon_it_comes() {
+    play(large(1000), async |sim| {
+        reach(sim, 5).await;
+        let (answers, [member, peer]) =
+            (Rc::new(RefCell::new(0)), sim.with(|world| [0, 1].map(|at| world.hosts[at].key)));
+        let counted = answers.clone();
+        let tap = move |_: Place, to: &[PeerKey], message: &Message| {
+            *counted.borrow_mut() += u32::from(to == [peer] && matches!(message, Message::Backlog { .. }));
+            None
+        };
+        let request = Message::WantFeed(keeper::FeedRequest::Backlog { after: Height(1) });
+        sim.with(|world| {
+            world.outside.tap = Some(Box::new(tap));
+            world.outside.send((1, peer), &[member, member], &request);
+        });
+        seconds(1).await;
+        assert_eq!(*answers.borrow(), 2);
     });
 }
