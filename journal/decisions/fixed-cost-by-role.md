@@ -80,3 +80,21 @@ A third run, with resting keepers alone and 4.2 cores, collapsed, as dd16e7e4 do
   So an archivist asks a batcher for a new epoch, and so does a peer that keeps finding no headers.
 - A member of a large pool keeps 32 blocks' runs and 72 tables, where it kept 24 of each.
 - The simulation prices a backlog as so many feeds and one check. It still charges for every certificate, deferred or not, and no cost was lowered.
+
+## What was tried against it
+
+All of this ran in the simulation's `large_pools` scripts, once proxies, forwarded reads and admission had been merged. None ran on real peers.
+
+| what broke | cause | fix |
+| --- | --- | --- |
+| One member kept every resting peer behind, past the 32 blocks for which seats keep runs | A peer asked for a backlog only once its tip had stood still, and one true header, sent unasked, moved it | A peer compares the log's time with the time that has passed, and asks at once when it has lost 1.8 s |
+| Sources that answered with one header did the same | Only a silent source was replaced | The same measure replaces the source |
+| A member stayed two blocks behind, and served a revoked key | It was not sent the first block's certificate, so the second's could seal nothing, and it waited 160 ms to ask | It asks a batcher at once. We did not find why its collector sent nothing |
+| A resting keeper's first read waited 500 ms | Its request came within 100 ms of its last, and was dropped | Such a request gets an empty backlog |
+| An idle proxy paced its clients | Admission took a deferred tip for a late block | A proxy with nothing in flight is as patient as in an idle log, and gaps are divided by their blocks |
+
+What held: with a collector that forges every certificate, an auditor finds true votes for each block, the epoch is archived, and a member that was down catches up.
+By reading: a batch's weights cover every signature, key and digest; each signature is checked alone for the subgroup and infinity; a segment's first link is hashed whole; and a salvage's reader checks a later header's votes.
+
+Not tried: the loss of all honest batchers after such a forgery. An epoch's votes are fetched whole from one peer, so that epoch might never be archived, and would then never be pruned.
+`cargo build --workspace` and `cargo test` compile the memo into the program, though nothing there turns it on. A plain `cargo build` leaves it out.

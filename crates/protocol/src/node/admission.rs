@@ -63,7 +63,7 @@ impl Admission {
         // An idle log is slow on purpose, and so is the tip of a member that defers certificates.
         self.gate.set_silence(
             now.since(moved_at),
-            if cx.chain.tip().quiet > 0 || seat.may_defer() { STALL / 2 } else { self.usual_gap },
+            if cx.chain.tip().quiet > 0 || seat.may_lag() { STALL / 2 } else { self.usual_gap },
         );
         let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
             Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {

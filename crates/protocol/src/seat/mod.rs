@@ -372,8 +372,10 @@ impl Seat {
         }
     }
 
-    pub fn may_defer(&self) -> bool {
-        self.duty.as_ref().is_some_and(|duty| duty.deferred.is_allowed)
+    /// Whether this member lets its tip fall behind on purpose, since no transaction waits for it.
+    pub fn may_lag(&self) -> bool {
+        self.mempool.proxy.is_idle()
+            && self.duty.as_ref().is_some_and(|duty| duty.pool.is_large() && !duty.pool.is_batcher(duty.me))
     }
 
     /// Checks any deferred certificate, because someone wants the newest block. Returns whether that has changed.
