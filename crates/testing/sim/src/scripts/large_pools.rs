@@ -236,6 +236,12 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
                 outside.send((0, hosts[0].key), &Vec::from_iter(hosts.iter().map(|host| host.key)), &ask)
             });
             seconds(1).await;
+            // An auditor finds true votes for every block, whichever members it asks first.
+            let auditor = Office::open(sim, 2, Rc::default(), PATIENCE).client;
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            for height in Height(RESTED).through(Height(RESTED + 40)) {
+                auditor.block(height).await.unwrap().0.sealed().clone().verify(&pool).unwrap();
+            }
         };
         under_load(sim, script).await
     });
@@ -272,5 +278,140 @@ fn no_member_defers_a_block_that_revokes_a_key() {
             }
         };
         under_load(sim, script).await
+    });
+}
+
+/// Members keep runs for 32 blocks, and a peer that is further behind may serve a revoked key for too long.
+fn assert_none_far_behind(sim: &Sim) {
+    let oldest = sim.with(|world| world.hosts.iter().map(|it| it.status().unwrap().0.tip.height).min());
+    let behind = sim.oracle().saved.since(oldest.unwrap());
+    assert!(behind < 32, "a peer is {behind} blocks behind");
+}
+
+#[test]
+fn a_member_that_trickles_true_headers_unasked_holds_no_peer_back() {
+    play(large(1000), async |sim| {
+        let script = async {
+            reach(sim, RESTED).await;
+            let client = Office::open(sim, 1, Rc::default(), PATIENCE).client;
+            for _ in 0..15 {
+                let tip_of = |host: &crate::host::Host| (host.key, host.status().unwrap().0.tip.height);
+                let tips = sim.with(|world| Vec::from_iter(world.hosts.iter().map(tip_of)));
+                let (liar, newest) = tips[1];
+                for (victim, tip) in tips.into_iter().filter(|(_, tip)| *tip < newest) {
+                    let header = Box::new(client.header(tip.next()).await.unwrap().sealed().clone());
+                    let feed = Message::Feed { header, feed: Default::default(), changed: Height(0) };
+                    sim.with(|world| world.outside.send((1, liar), &[victim], &feed));
+                }
+                seconds(1).await;
+                assert_none_far_behind(sim);
+            }
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn members_that_send_backlogs_of_one_header_are_replaced() {
+    play(large(1000), async |sim| {
+        let tap = |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Backlog { headers, changed, .. } = message else { return None };
+            let headers = List::first_of(headers.first().cloned());
+            let short = Message::Backlog { headers, feed: Default::default(), changed: *changed };
+            (from % 3 == 1).then(|| vec![(to.to_vec(), short)])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let script = async {
+            reach(sim, RESTED + 50).await;
+            for _ in 0..15 {
+                seconds(1).await;
+                assert_none_far_behind(sim);
+            }
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn a_member_does_not_take_its_own_deferring_for_a_stall_and_pace_its_clients() {
+    play(large(1000), async |sim| {
+        let script = async {
+            reach(sim, RESTED).await;
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            let hosts =
+                sim.with(|world| Vec::from_iter(world.hosts.iter().map(|host| (host.place, host.key))));
+            let client = *hosts.iter().find(|(_, key)| pool.find(key).is_none()).unwrap();
+            let proxies = pool.members().filter(|(id, _)| !pool.is_batcher(*id));
+            let proxies = Vec::from_iter(proxies.map(|(id, _)| pool.key(id)));
+            let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+                let is_limited = to == [client.1] && matches!(message, Message::Allowance(..));
+                assert!(!is_limited, "peer {from} sent {message:?}");
+                None
+            };
+            sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+            // The first question has a member check each certificate, and the second lets it defer them again.
+            let of_the_past = Question::Consistency { old: Height(RESTED - 6), new: Height(RESTED - 5) };
+            for question in [Question::Tip, of_the_past] {
+                let ask = Message::Ask { id: AskId(1 << 50), known: Height(RESTED), question };
+                for _ in 0..60 {
+                    sim.with(|world| world.outside.send(client, &proxies, &ask));
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn an_epoch_whose_collector_forged_votes_is_archived_and_a_member_that_was_down_catches_up() {
+    let mut plan = large(100);
+    plan.peers[1].is_faulty = true;
+    play(plan, async |sim| {
+        let signature = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Seat(SeatMessage::Certificates(all)) = message else { return None };
+            let votes = *all.first().filter(|it| matches!(it.statement.motion, Motion::Certify(_)))?;
+            let forged = List::first_of([proofs::certificate::Aggregate { signature, ..votes }]);
+            (from == 1 && votes.statement.round.0 > 40)
+                .then(|| vec![(to.to_vec(), SeatMessage::Certificates(forged).into())])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let script = async {
+            let pool = sim.with(|world| world.outside.genesis.pool().clone());
+            let defers =
+                |host: &crate::host::Host| pool.find(&host.key).is_some_and(|id| !pool.is_batcher(id));
+            let member = sim.with(|world| world.hosts.iter().position(defers)).unwrap();
+            reach(sim, 35).await;
+            kill(sim, member);
+            reach(sim, 90).await;
+            start(sim, member);
+            seconds(5).await;
+            assert_none_far_behind(sim);
+            let archived = |world: &mut World| world.hosts[0].status().unwrap().0.archive.health.archived;
+            assert!(within(sim, 30, |world| archived(world) >= proofs::Epoch(1)).await);
+        };
+        under_load(sim, script).await
+    });
+}
+
+#[test]
+fn a_second_request_for_a_backlog_is_answered_however_soon_it_comes() {
+    play(large(1000), async |sim| {
+        reach(sim, 5).await;
+        let (answers, [member, peer]) =
+            (Rc::new(RefCell::new(0)), sim.with(|world| [0, 1].map(|at| world.hosts[at].key)));
+        let counted = answers.clone();
+        let tap = move |_: Place, to: &[PeerKey], message: &Message| {
+            *counted.borrow_mut() += u32::from(to == [peer] && matches!(message, Message::Backlog { .. }));
+            None
+        };
+        let request = Message::WantFeed(keeper::FeedRequest::Backlog { after: Height(1) });
+        sim.with(|world| {
+            world.outside.tap = Some(Box::new(tap));
+            world.outside.send((1, peer), &[member, member], &request);
+        });
+        seconds(1).await;
+        assert_eq!(*answers.borrow(), 2);
     });
 }
