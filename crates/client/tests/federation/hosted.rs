@@ -47,7 +47,9 @@ async fn a_hosted_client_that_has_rested_for_many_epochs_asks_for_no_header_or_r
         questions.lock().clear();
         count_up(&broker).await;
         let mut asked = questions.lock().clone();
-        asked.retain(|question| !matches!(question, Question::Keeper(_) | Question::Tip));
+        asked.retain(|question| {
+            !matches!(question, Question::Keeper(_) | Question::Tip | Question::Fresh { .. })
+        });
         assert!(asked.is_empty(), "{asked:?}");
     }
 }

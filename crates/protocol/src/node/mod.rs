@@ -300,7 +300,7 @@ impl Node {
         let first_effect = cx.out.pending().len();
         self.roles.take(cx, input);
         self.roles.advance(cx);
-        self.admission.advance(cx, first_effect);
+        self.admission.advance(cx, &self.roles.seat, first_effect);
         (self.handled_at, self.wake_at) = (now.tick, cx.wake_at);
     }
 }
@@ -312,8 +312,7 @@ impl Roles {
                 // A member of the last pool goes on for a while, since its clients may not have seen the epoch end.
                 let state = self.seat.fresh_state(cx.chain.tip().height.minus(WINDOW_BLOCKS));
                 let keepers = (state.map(|state| &*state.registry), cx.federation().settings.shards);
-                let (to, message) =
-                    self.forwarder.hear_read(cx.now.tick, keepers, (origin.caller, id, known), read);
+                let (to, message) = self.forwarder.hear_read(cx.now.tick, keepers, (origin, id, known), read);
                 cx.out.send(to, message);
             }
             Input::Heard(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
