@@ -76,11 +76,19 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.running as f64 + self.draw < self.limit.window
     }
 
+    /// Room comes only with a block's receipts. So a lane within its equal part overdraws the window, by a quarter at most,
+    /// and the busy lanes make up for that.
+    fn may_borrow(&self, lane: L) -> bool {
+        (self.lanes[&lane].operations * self.lanes.len()) as f64 <= self.limit.window
+            && self.queue.weight_of_broker(&(), &lane) == 0
+            && self.running < OPERATIONS_MAX.min((1.25 * self.limit.window) as usize)
+    }
+
     /// Counts an operation in, until it [leaves](Self::leave). Returns whether it runs at once.
     pub fn arrive(&mut self, lane: L, draw: f64) -> bool {
         self.draw = draw;
         self.lanes.entry(lane).or_default().operations += 1;
-        let starts = self.queue.is_empty() && self.has_room();
+        let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(lane);
         self.running += usize::from(starts);
         starts
     }
@@ -133,5 +141,18 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         if *operations == 0 {
             self.lanes.remove(&lane);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_lane_overdraws_a_full_window_by_a_quarter_and_a_busy_one_not_at_all() {
+        let mut controller = Controller::<u8, ()>::new(|_| 1);
+        controller.set_limit(Limit { window: 20.0, sheds: true });
+        let started = [0, 1].map(|lane| (0..).take_while(|_| controller.arrive(lane, 0.0)).count());
+        assert_eq!(started, [20, 5]);
     }
 }

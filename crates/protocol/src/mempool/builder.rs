@@ -9,7 +9,7 @@ use std::sync::Arc;
 use proofs::identity::all_signed;
 use proofs::pool::MemberId;
 use proofs::transaction::{SignedTransaction, Transaction};
-use proofs::{Epoch, FederationId, Round, Shard};
+use proofs::{BrokerId, Epoch, FederationId, Round, Shard};
 
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
@@ -61,8 +61,9 @@ pub struct Builder {
     sealed: BTreeSet<Round>,
     /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
     /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
-    /// Each batcher is named with its stake, and its heavy transactions queue apart from its light ones.
-    unchecked: fair::Queue<(), (MemberId, u32), bool, Unchecked>,
+    /// Each batcher is named with its stake. Its brokers take turns too, so what is left unchecked is the busiest's.
+    /// Heavy transactions queue apart from light ones.
+    unchecked: fair::Queue<(), (MemberId, u32), (Option<BrokerId>, bool), Unchecked>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
@@ -117,7 +118,13 @@ impl Builder {
         is_open.then(|| self.open.entry(round).or_default())
     }
 
-    pub fn hear_part(&mut self, schedule: &Schedule, cap: usize, from: MemberId, part: Part) {
+    pub fn hear_part(
+        &mut self,
+        (schedule, tip): (&Schedule, &State),
+        cap: usize,
+        from: MemberId,
+        part: Part,
+    ) {
         let Part { round, number, transactions, .. } = part;
         if schedule.pool().is_batcher(from)
             && !self.shunned.contains(&from)
@@ -131,7 +138,8 @@ impl Builder {
             for (index, (weight, transaction)) in
                 Vec::from_iter(weighed.filter(move |(_, each)| admits(each.0)))
             {
-                let sender = ((), batcher, weight > LIGHT_WEIGHT_MAX);
+                let broker = tip.registry.sponsor(&transaction.signer(), None, tip.header().time);
+                let sender = ((), batcher, (broker, weight > LIGHT_WEIGHT_MAX));
                 _ = self.unchecked.push(sender, (round, (from, number, index), transaction), weight);
             }
         }
@@ -349,7 +357,12 @@ mod tests {
         let (log, mut builder) = (Log::default(), Builder::default());
         let (schedule, all, batchers) = (leading(&log), padded(&log, 15), [0, 1, 2, 3].map(MemberId));
         for (batcher, count) in batchers.into_iter().zip([12, 12, 15, 12]) {
-            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, all[..count].to_vec()));
+            builder.hear_part(
+                (&schedule, &State::genesis(&log.genesis)),
+                BLOCK_WEIGHT_MAX,
+                batcher,
+                part(0, all[..count].to_vec()),
+            );
         }
         let mut counts = [0; 4];
         run_job(&log, &mut builder, &mut counts);
@@ -366,7 +379,12 @@ mod tests {
         bad[0] =
             Transaction::new(log.genesis.id(), bad[0].signer(), &bad[0].offer(), bad[1].signature()).unwrap();
         for (batcher, transactions) in batchers.into_iter().zip([&bad, &good, &good, &good]) {
-            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, transactions.clone()));
+            builder.hear_part(
+                (&schedule, &State::genesis(&log.genesis)),
+                BLOCK_WEIGHT_MAX,
+                batcher,
+                part(0, transactions.clone()),
+            );
         }
         (0..2).for_each(|_| run_job(&log, &mut builder, &mut [0; 4]));
         assert_eq!(taken(builder, &schedule), [0, 15, 15, 15]);
@@ -378,7 +396,12 @@ mod tests {
         let (schedule, booking) = (leading(&log), log.sign(0, "dock/a=1"));
         let mut hear = |batcher, number, count| {
             let part = part(number, vec![booking.transaction().clone(); count]);
-            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, MemberId(batcher), part);
+            builder.hear_part(
+                (&schedule, &State::genesis(&log.genesis)),
+                BLOCK_WEIGHT_MAX,
+                MemberId(batcher),
+                part,
+            );
         };
         // Empty parts cost their sender nothing, and full ones cost the leader most.
         (0..=u8::MAX).for_each(|number| hear(0, number, usize::from(number % 2) * 200));
@@ -388,6 +411,17 @@ mod tests {
         assert!(
             first_job.iter().all(|(_, part)| !part.is_empty()) && builder.unchecked.weight() > JOB_WEIGHT
         );
+    }
+
+    #[test]
+    fn a_quiet_broker_does_not_wait_for_all_that_its_batcher_sent_of_a_busy_one() {
+        let (log, mut builder) = (Log::default(), Builder::default());
+        let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
+        let quiet = log.sign(1, "dock/a=1").transaction().clone();
+        for (number, all) in (0..).zip([padded(&log, 60), vec![quiet.clone()]]) {
+            builder.hear_part((&schedule, &tip), BLOCK_WEIGHT_MAX, MemberId(0), part(number, all));
+        }
+        assert!(builder.take_unchecked()[&MemberId(0)].iter().any(|(.., it)| it.signer() == quiet.signer()));
     }
 
     #[test]

@@ -144,7 +144,9 @@ impl Duty {
         message: SeatMessage,
     ) {
         match message {
-            SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
+            SeatMessage::Part(part) => {
+                self.builder.hear_part((&self.schedule, &held.blocks.tip), held.cap.weight(), from, part)
+            }
             SeatMessage::NonceRoots(roots) => self.nonces.hear(&self.schedule, from, roots),
             SeatMessage::FoldCertificate { certificate, .. } => {
                 self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
