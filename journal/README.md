@@ -103,6 +103,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`audit --from` took any of 100 leaders' lots](bugs/consensus/audit-of-lots.md)
 - [A proof of freshness hides the age of its broker's queue](bugs/mempool/proof-hides-an-old-queue.md)
 - [One broker's flood had the others' bookings refused](bugs/mempool/refused-beside-a-flood.md)
+- [A flood doubled any load](bugs/mempool/a-flood-doubled-the-load.md)
+- [Clients stayed with proxies that swallowed](bugs/client/stranded-by-swallowing-proxies.md)
 - [A restored peer was told that it never voted](bugs/consensus/never-voted.md)
 - [A peer whose headers were damaged voted again in old rounds](bugs/storage/damaged-headers.md)
 - [One file was taken at its word, though another that it relies on was not the same](bugs/storage/files-that-rely-on-others.md)

@@ -77,7 +77,7 @@ These are single runs of an earlier draft's debug build, on a machine with a loa
 - By reading, leaders that have rounds skipped again and again, or a flood, keep an overload from being shed. Its excess is then refused only once a client's queue is 7 s long.
 - A keeper's allowance does not reach a client whose reads a member forwards. The member's own bounds then apply.
 - A far client's window is no larger than a near one's, so it gets less in an overload.
-- Beside a flood, `one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load_of_literal_bookings` has no margin. It passed on several drafts, and last failed at 5,064 ms against 5,000. On one draft, that spell's p99 was 3,980 ms with the gate switched off.
+- Beside a flood, others' p99 once reached 5,064 ms. We suspected the gate, but [the leaders' shares](../bugs/mempool/a-flood-doubled-the-load.md) were the cause.
 
 ## What was tried against it
 

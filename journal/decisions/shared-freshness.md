@@ -75,6 +75,9 @@ Spacing nonces by a third of a proof's time saved little at 7,300 a second: core
 
 Never waiting is best on this load, which has no races. In a race it would cost each loser a second transaction, which we did not measure, so we kept 300 ms.
 
+At first only the last proof said whether proofs were late. Under load, one that was prompt by luck made the next bookings wait 300 ms for nothing. Proofs now count as late for a second.
+After a skipped round, on seeds 1 to 3, that took the p99 from 888 to 1,049 ms down to 636 to 708. Adding the gap between nonces to the last proof's time gave only 838 to 961.
+
 ## Tests
 
 `client/tests/federation/freshness.rs` has an idle log, version 1, replayed and forged proofs, members that swallow, epochs' edges, a stall and a flood. The simulation's liars swallow and refuse nonces, replay and forge proofs,
