@@ -24,3 +24,28 @@ The shared 4 TiB is more than a day of full blocks, so a broker whose traffic fo
 
 **What a budget cannot cure.** A liar that writes in its own namespace still fills 20 MB disks. The 40,000 tombstones that end a listing, and the names that make a huge fold, weigh some megabytes, which is seconds of a busy
 honest broker's peak. No budget can refuse one and allow the other, so those two expected failures remain. They need listings that skip tombstones, and folds that are bounded in bytes.
+
+## What was tried against it
+
+**Two faults were fixed.**
+
+- A trimmed batch was compressed again, so the block's identity depended on the compressor. `lz4_flex` hashes differently by word size and byte order, and any release may find other matches. Seats that differed would have decided different blocks.
+  A trimmed batch is now one run of LZ4 literals. It is stored uncompressed, which its weight already allows for.
+- Heartbeats shared the reserve with deletions, amendments and proofs of freshness. A busy overdrawn broker would have spent that too and lost its seats, which raises the liars' share. Peers' duties now have a fund of their own.
+
+The stated bound on growth left out unpaid weight, and the share of a broker with much stake. `FullPayload` had stopped making full blocks under version 2, which eased every random seed that tells it. It now pays, with the same draws, and `UnpaidPayload` is the lie that seats trim.
+
+**What held.**
+
+| attempt | why it fails | shown by |
+| --- | --- | --- |
+| Send some seats the bare batch with a forgery, and others padded ones | A seat that trims checks all that it keeps, so only the 67 seats that leave that slice of the bare batch are fooled | a test |
+| Spend a rival's budget by copying its transactions | Only a first verdict within the window is charged | a test |
+| Make an audit disagree | The trimmed batch alone decides to the same block | a test |
+| Vary the folds | Every seat checks every fold certificate, and trimming keeps the results | reading |
+| Hide a request key's success behind `Overdrawn` | That verdict is never stored, and under a key it ends as unknown | reading |
+| Lose a trimmed transaction | It has no verdict, and its batcher queues again whatever a notarized block lacks | reading |
+| Overflow the list of debts | It has room for every bucket of a full registry | reading |
+
+**What is left, from reading.** An honest leader does not keep its payload within the cap on unpaid weight, so a client that floods it with forbidden writes causes a trim for free. Seats then check five-thirds of the kept signatures, where they checked two-thirds.
+A batcher whose transaction was trimmed also takes that leader for a liar, and passes over the last round of its term. The simulation prices neither billing nor trimming.

@@ -166,11 +166,39 @@ impl<'a, Offers: Iterator<Item = (&'a [u8], Hash)>> Reader<'a, Offers> {
     }
 }
 
+/// An LZ4 block that is one run of literals: a token, the rest of the run's length, and `bytes`.
+fn lz4_literals(bytes: &[u8]) -> Vec<u8> {
+    let mut block = vec![(bytes.len().min(15) as u8) << 4];
+    if let Some(rest) = bytes.len().checked_sub(15) {
+        block.resize(1 + rest / 255, 255);
+        block.push((rest % 255) as u8);
+    }
+    block.extend_from_slice(bytes);
+    block
+}
+
 impl Batch {
     /// Encodes `transactions`, which must be within a block's limits. Those that share a signature come out together.
     pub fn encode<'a>(
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
+    ) -> Bytes {
+        Self::encode_with(federation, transactions, lz4_flex::block::compress)
+    }
+
+    /// The same with no compression, for a batch whose bytes every seat must derive alike. LZ4 fixes only how to
+    /// decompress: a compressor's output varies with its release and with the machine's word size.
+    pub fn encode_canonical<'a>(
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+    ) -> Bytes {
+        Self::encode_with(federation, transactions, lz4_literals)
+    }
+
+    fn encode_with<'a>(
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+        compress: fn(&[u8]) -> Vec<u8>,
     ) -> Bytes {
         let transactions = Vec::from_iter(transactions);
         let (mut trees, mut places) = (Vec::new(), HashMap::with_capacity(transactions.len()));
@@ -199,7 +227,7 @@ impl Batch {
             tree.write(&mut shape, &mut offers);
         }
         assert!(offers.len() <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
-        let compressed = lz4_flex::block::compress(&offers);
+        let compressed = compress(&offers);
         let front = Front {
             federation,
             signers: List::new(signers).expect("a batch is within a block's limits"),

@@ -52,6 +52,11 @@ fn may_use_reserve(transaction: &Transaction) -> bool {
     transaction.action().is_some() || writes.all(|write| write.value.is_none() || Key::is_marker(write.key))
 }
 
+/// Whether a peer sends `action` unasked, to keep its seats, shards and vaults.
+fn is_duty(action: &Action) -> bool {
+    !matches!(action, Action::Order { .. } | Action::Join(..) | Action::Resolve(..) | Action::Bar { .. })
+}
+
 /// Whether a block may hold transactions of these `unpaid` weights. Bytes of its batch that no weight explains count too.
 pub(super) fn is_within_cap(paid: usize, unpaid: impl Iterator<Item = u32>, batch_bytes: usize) -> bool {
     let (sum, heaviest) =
@@ -121,9 +126,10 @@ impl<'a> Bill<'a> {
 
 /// The funds that may pay for `transaction`, in the order in which they are tried.
 fn funds(registry: &Registry, payer: Writer, transaction: &Transaction) -> impl Iterator<Item = Fund> {
-    [Fund::General, Fund::Reserve, Fund::Root].into_iter().filter(move |fund| match fund {
+    [Fund::General, Fund::Reserve, Fund::Duties, Fund::Root].into_iter().filter(move |fund| match fund {
         Fund::General => true,
         Fund::Reserve => may_use_reserve(transaction),
+        Fund::Duties => transaction.action().is_some_and(|action| is_duty(action)),
         Fund::Root => registry.is_root(payer.broker, &transaction.signer()),
     })
 }

@@ -14,7 +14,7 @@ use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
 use proofs::{BrokerId, Hash, PeerId, Writer};
 
 const DAY_MS: u128 = 24 * 60 * 60 * 1000;
-/// More than two buckets for each peer that a registry can hold, and five for each broker.
+/// More than three buckets for each peer that a registry can hold, and seven for each broker.
 const DEBTS_MAX: usize = 4 << 20;
 
 /// Weight times [`DAY_MS`], so that a millisecond earns a whole number and nothing is rounded.
@@ -28,6 +28,8 @@ pub(super) enum Fund {
     Reserve,
     /// For the root key, once the other funds are spent.
     Root,
+    /// For what peers say of themselves, such as heartbeats, so that a broker's own traffic never costs it its seats.
+    Duties,
 }
 
 /// A broker's fund, or one key's share of that fund.
@@ -91,8 +93,8 @@ impl Budgets {
         match (bucket.fund, bucket.key) {
             (Fund::General, None) => daily,
             (Fund::General, Some(_)) => daily / 4 * 3,
-            (Fund::Reserve, None) => daily / 16,
-            (Fund::Reserve, Some(_)) | (Fund::Root, _) => daily / 64,
+            (Fund::Reserve | Fund::Duties, None) => daily / 16,
+            (Fund::Reserve | Fund::Duties, Some(_)) | (Fund::Root, _) => daily / 64,
         }
     }
 

@@ -8,7 +8,7 @@
 //! of those is honest.
 //!
 //! That holds only of bytes that the block's identity commits to, since votes name a block and not a payload. A block
-//! has its batch byte for byte. It has no fold certificate, so payloads that differ in those can make one block, and
+//! has its batch byte for byte, unless seats trimmed that and so checked all of it. It has no fold certificate, so payloads that differ in those can make one block, and
 //! every seat checks them all.
 
 use borsh::BorshDeserialize;
@@ -110,7 +110,7 @@ impl Payload {
     /// Many payloads trim to one block, each with its signatures in other slices. So every seat checks all that are kept.
     pub(super) fn trimmed(&self, federation: FederationId, places: &[u16]) -> Self {
         let kept = places.iter().map(|place| &self.transactions[usize::from(*place)]);
-        Batch::decode(Batch::encode(federation, kept))
+        Batch::decode(Batch::encode_canonical(federation, kept))
             .filter(|batch| all_signed(batch.signatures()))
             .and_then(|batch| Self::unchecked(federation, batch, self.folds.clone()))
             .unwrap_or_else(|| Self { folds: self.folds.clone(), ..Self::default() })

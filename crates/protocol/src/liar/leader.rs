@@ -29,7 +29,7 @@ impl Liar {
             Lie::FalseFold,
             Lie::LateSeal,
             Lie::FullPayload,
-            Lie::PaidPayload,
+            Lie::UnpaidPayload,
         ])?;
         let committee =
             Some(self.pool.committee(sealed.round())).filter(|_| self.pool.epoch() == sealed.epoch())?;
@@ -48,8 +48,10 @@ impl Liar {
             Lie::ForgedPayload => *sealed = seal(self.forged_payload()?),
             Lie::FalseFold => *sealed = seal(self.false_fold(&committee)?),
             Lie::LateSeal => {}
-            Lie::FullPayload => *sealed = seal(self.full_payload("nowhere/full")?),
-            Lie::PaidPayload => *sealed = seal(self.full_payload("dock/full")?),
+            Lie::FullPayload if self.pool.protocol() >= proofs::Protocol::V2 => {
+                *sealed = seal(self.full_payload("dock/full")?);
+            }
+            Lie::FullPayload | Lie::UnpaidPayload => *sealed = seal(self.full_payload("nowhere/full")?),
             _ => {
                 let (other, members) = (seal(self.replayed_payload()?), committee.members());
                 let (some, _) = self.halves(members.into_iter().map(|id| self.pool.key(id)).collect());

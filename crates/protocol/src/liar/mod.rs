@@ -61,7 +61,8 @@ pub enum Lie {
     FalseFold,
     /// A leader seals as the seats are about to give up on it, or just after.
     LateSeal,
-    /// A leader fills its payload to the hard limit, with writes of its own that will be denied.
+    /// A leader fills its block to the hard limit with writes of its own. They are denied under protocol version 1, and
+    /// after that its broker pays for them, so that none is trimmed.
     FullPayload,
     /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit, and to
     /// throttle some broker.
@@ -115,8 +116,8 @@ pub enum Lie {
     /// A leader sends the seats different payloads that make one block. Often each has an unsigned fold, where its
     /// seat is least likely to look. It is a member's lie, which a habit has only if asked for.
     PayloadForEachSeat,
-    /// A leader fills its payload with writes to `dock/`, which its broker pays for. A habit has this too only if asked for.
-    PaidPayload,
+    /// A leader fills its payload with forbidden writes, which seats trim. A habit has this too only if asked for.
+    UnpaidPayload,
 }
 
 impl Lie {

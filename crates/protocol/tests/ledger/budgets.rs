@@ -6,7 +6,7 @@ use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
 use proofs::registry::{Action, Budget, Decree, Order, Refusal};
 use proofs::transaction::{Admissible, Batch, SignedTransaction, Transaction};
-use proofs::{BrokerId, Hash};
+use proofs::{BrokerId, Hash, Height};
 
 use crate::{COMMITTED, refused, winners};
 
@@ -115,6 +115,71 @@ fn a_forgery_does_not_survive_the_trimming_of_its_payload() {
     let batch = Batch::decode(Batch::encode(id, padding.iter().map(|each| &**each).chain([&forged])));
     let payload = Payload::unchecked(id, batch.unwrap(), Vec::new()).unwrap();
     assert_eq!(log.tip.decide(&pool, &opening, &payload).block.state.header().transactions, 0);
+}
+
+/// Seats with different compressors would otherwise decide different blocks.
+#[test]
+fn a_trimmed_block_owes_nothing_to_a_compressor_and_is_decided_alike_from_its_own_batch() {
+    let log = Log::default();
+    let (id, (pool, opening)) = (log.genesis.id(), log.opening());
+    let decide = |bytes| {
+        let payload = Payload::unchecked(id, Batch::decode(bytes).unwrap(), Vec::new()).unwrap();
+        log.tip.decide(&pool, &opening, &payload).block.state
+    };
+    let sign = |len| log.sign(0, &format!("dock/a={}", "x".repeat(len)));
+    let early = |_| {
+        let mut draft = log.draft(0, &format!("dock/b={}", "x".repeat(16_000)));
+        draft.offer.read_height = Height(9);
+        draft.sign()
+    };
+    let (kept, padding) = (sign(16_000), Vec::from_iter((0..40).map(early)));
+    let trimmed = decide(Batch::encode(id, padding.iter().chain([&kept]).map(|each| &**each)));
+    assert!(trimmed.header().body.len > 16_000);
+    assert_eq!(trimmed.id, decide(Batch::encode_canonical(id, [&*kept])).id);
+    for signed in (1..600).map(sign) {
+        let batch = Batch::decode(Batch::encode_canonical(id, [&*signed])).unwrap();
+        assert_eq!(batch.admit(id).unwrap()[0].id(), signed.id());
+    }
+}
+
+/// The leader sends each member the bare batch or any padded one, whichever gets its vote for the forgery.
+#[test]
+fn no_mix_of_padded_and_bare_payloads_gets_a_forgery_a_quorum() {
+    let log = Log::default();
+    let (id, real, (pool, opening)) = (log.genesis.id(), log.sign(0, "dock/a=1"), log.opening());
+    let forged = Transaction::new(id, real.signer(), &log.draft(0, "dock/a=2").offer, real.signature());
+    let (forged, committee) =
+        (Admissible::check(id, forged.unwrap()).unwrap(), pool.committee(opening.round));
+    let padding = heavy(&log, "nobody", "dock", 22);
+    let payloads = [0, 20, 21, 22].map(|count| {
+        Payload::encode(id, padding[..count].iter().map(|each| &**each).chain([&forged]), Vec::new())
+    });
+    let fooled = committee.seats_by_member().into_values().filter(|seats| {
+        let mut valid =
+            payloads.iter().filter_map(|it| Payload::check(it.clone().into(), &committee, *seats));
+        valid.any(|payload| log.tip.decide(&pool, &opening, &payload).block.state.has_decided(&forged))
+    });
+    assert!((1..=67).contains(&fooled.map(|seats| seats.count()).sum::<usize>()));
+}
+
+/// Otherwise a busy honest broker would lose its seats, and the liars' share of the rest would grow.
+#[test]
+fn a_peer_whose_deletions_have_spent_its_reserve_still_sends_heartbeats() {
+    let mut log = frugal();
+    exhaust(&mut log, "b0.0");
+    let deletions = Vec::from_iter((0..2000).map(|nth| log.sign(0, &format!("@b0/gone/{nth}="))));
+    assert!(log.add(&deletions).into_iter().any(is_overdrawn));
+    assert_eq!(log.submit(log.act("b0.0", Action::Present(log.tip.header().epoch))), COMMITTED);
+}
+
+#[test]
+fn copies_of_a_transaction_cost_its_broker_once() {
+    let mut log = frugal();
+    let one = heavy(&log, "b0.0", "@b0", 1).remove(0);
+    for _ in 0..70 {
+        log.add(&[one.clone(), one.clone()]);
+        assert!(log.tip.budgets.left(BrokerId(0)) >= (16 << 20) - weight(&one) as u64);
+    }
 }
 
 #[test]

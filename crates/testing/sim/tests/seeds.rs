@@ -157,6 +157,12 @@ fn a_leader_that_sends_each_seat_its_own_payload_gets_no_false_fold_into_a_block
 }
 
 #[test]
+fn seats_agree_on_the_blocks_that_they_trim() {
+    let plan = |seed| with_liar(seed, &[Lie::UnpaidPayload, Lie::TwoPayloads]);
+    expect_to_see(&["lie: UnpaidPayload".into()], plan);
+}
+
+#[test]
 fn every_fault_strikes_and_does_no_harm() {
     for fault in Fault::ALL {
         let report = pass(Plan { faults: vec![*fault], rest_ms: 1000, blocks: 25, ..calm(1) });

@@ -16,7 +16,7 @@ use crate::plan::text;
 #[test]
 fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
     let mut plan = with_liar(7, 6);
-    plan.peers[6].habits = Some(Habits { lies: vec![Lie::PaidPayload], percent: 100 });
+    plan.peers[6].habits = Some(Habits { lies: vec![Lie::FullPayload], percent: 100 });
     plan.settings.epoch_blocks = 2;
     play(plan, async |sim| {
         let full = Rc::new(Cell::new(None));
@@ -40,7 +40,7 @@ fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
 /// Returns whether a courier was seen to open a full epoch meanwhile: while the liar led, and after it stopped.
 fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
     let (mut plan, mut prompt) = (Plan { protocol, ..with_liar(4, 3) }, [false; 2]);
-    plan.peers[3].habits = Some(Habits { lies: vec![Lie::PaidPayload], percent: 100 });
+    plan.peers[3].habits = Some(Habits { lies: vec![Lie::FullPayload], percent: 100 });
     plan.settings.epoch_blocks = 2;
     play(plan, async |sim| {
         let sent = Rc::new(RefCell::new(Vec::new()));

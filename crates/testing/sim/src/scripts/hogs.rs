@@ -39,21 +39,21 @@ fn book_beside_a_leader(lie: Lie, room: Option<usize>) {
 #[test]
 fn bookings_fit_on_small_disks_and_outlast_full_payloads_on_large_ones() {
     book_beside_a_leader(Lie::LateSeal, Some(2 << 20));
+    book_beside_a_leader(Lie::UnpaidPayload, None);
     book_beside_a_leader(Lie::FullPayload, None);
-    book_beside_a_leader(Lie::PaidPayload, None);
 }
 
 /// The disks have ten times what the bookings need. All that the liar adds is denied, so seats trim it from the block.
 #[test]
 fn a_leader_that_fills_every_payload_does_not_fill_the_disks() {
-    book_beside_a_leader(Lie::FullPayload, Some(20 << 20));
+    book_beside_a_leader(Lie::UnpaidPayload, Some(20 << 20));
 }
 
 /// A default budget must allow a busy broker's peak, which is far more than these disks hold.
 #[test]
 #[should_panic(expected = "bookings failed on disks with room")]
 fn a_leader_that_spends_its_brokers_budget_does_not_fill_small_disks() {
-    book_beside_a_leader(Lie::PaidPayload, Some(20 << 20));
+    book_beside_a_leader(Lie::FullPayload, Some(20 << 20));
 }
 
 /// A hundredth of 20 Mbit/s.
