@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use fixtures::is_nonce;
 use futures::future::join_all;
-use harborline_client::{Booked, Client, Error};
+use harborline_client::{Booked, Booking, Broker, Client, Error, Won};
 use parking_lot::Mutex;
-use proofs::{CertifiedHeader, Hash, Height, Nonces};
+use proofs::{CertifiedHeader, Hash, Height, Key, Nonces, Protocol};
 use protocol::Message;
 use protocol::wire::{Answer, AskId, Question, keeper};
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Federation, PEERS, Wire, booking, get, put, won};
+use crate::harness::{Federation, PEERS, Wire, booking, get, key, put, value, won};
 
 const SLOT: &str = "dock/d/0800";
 /// By then a new federation has sent its heartbeats, and is idle.
@@ -139,10 +140,8 @@ async fn a_booking_whose_proof_is_late_takes_its_best_choice_unless_it_has_its_f
     assert_eq!(book("L2").await.value, Booked::Choice(0));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_booking_with_an_old_read_and_no_proof_is_not_made_beside_its_own_fallback() {
-    let (federation, fallback) = (idle_federation().await, "dock/d/0900");
-    let ((behind, wire), (ahead, _)) = (federation.broker(0), federation.broker(0));
+/// Until it sends a transaction, `behind` is shown only the present height, and its nonces are lost.
+async fn lag_until_it_submits(behind: &Broker, wire: &Wire) {
     let mut stuck = Some(behind.client().latest().await.unwrap().height);
     wire.tamper(move |_, mut message| {
         match &mut message {
@@ -157,6 +156,13 @@ async fn a_booking_with_an_old_read_and_no_proof_is_not_made_beside_its_own_fall
         }
         Vec::from_iter((stuck.is_none() || !is_nonce(&message)).then_some(message))
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_with_an_old_read_and_no_proof_is_not_made_beside_its_own_fallback() {
+    let (federation, fallback) = (idle_federation().await, "dock/d/0900");
+    let ((behind, wire), (ahead, _)) = (federation.broker(0), federation.broker(0));
+    lag_until_it_submits(&behind, &wire).await;
     ahead.request().book(&booking(&[fallback], "L1")).await.unwrap();
     let again = behind.request().book(&booking(&[SLOT, fallback], "L1")).await.unwrap();
     assert_eq!((again.value, again.is_repeat), (Booked::Choice(1), true));
@@ -219,4 +225,92 @@ async fn a_flood_of_nonces_at_every_member_delays_no_other_clients_proof() {
         }
     };
     tokio::select! { () = flood => {}, () = prove => {} }
+}
+
+/// Each case is played in two folders: by a client that lags and has no proof, and by one that proves freshness first.
+#[tokio::test(start_paused = true)]
+async fn bookings_and_moves_that_go_without_a_proof_end_as_those_with_one_do() {
+    let federation = idle_federation().await;
+    let writers = [0, 1].map(|number| federation.broker(number).0);
+    let play = async |seed, lags: bool| {
+        let random = &mut rand_chacha::ChaCha12Rng::seed_from_u64(seed);
+        let namespace = ["dock", "held"][random.random_range(0..2)];
+        let slots = Vec::from_iter((0..5).map(|nth| key(&format!("{namespace}/{seed}-{lags}/{nth}"))));
+        let (behind, wire) = federation.broker(0);
+        let pair = |first: usize| slots[first..first + 2].to_vec();
+        let mut last = 0;
+        for step in 0..4 {
+            if step == 2 && lags {
+                behind.client().fresh_height().await.unwrap();
+                lag_until_it_submits(&behind, &wire).await;
+            }
+            let (writer, first) = (usize::from(random.random_ratio(1, 3)), random.random_range(0..4));
+            let made = Booking::new(vec![pair(first)], value("L"));
+            let done = writers[writer].request().book(&made).await.unwrap();
+            if done.is_repeat {
+                writers[writer]
+                    .request()
+                    .release(&Won { keys: pair(first), value: value("L") })
+                    .await
+                    .unwrap();
+            } else if (writer, done.value) == (0, Booked::Choice(0)) {
+                last = first;
+            }
+        }
+        let (first, stride) = (random.random_range(0..4), [1, 3][random.random_range(0..2)]);
+        let any_of: Vec<Vec<Key>> = (0..3).map(|nth| pair((first + nth * stride) % 4)).collect();
+        let replaces = random.random_bool(0.5).then(|| Won { keys: pair(last), value: value("L") });
+        let request = if lags { behind.request() } else { behind.request().fresh() };
+        let done = request.book(&Booking { replaces, ..Booking::new(any_of, value("L")) }).await.unwrap();
+        let rows = writers[0].client().get(&slots, Height(0)).await.unwrap().rows;
+        let holders = rows.iter().map(|row| row.value().and(row.row()).map(|row| row.writer.broker));
+        (done.value, done.is_repeat, Vec::from_iter(holders))
+    };
+    for seeds in Vec::from_iter(0..120).chunks(10) {
+        let compare = async |&seed| {
+            let (lagging, fresh) = futures::join!(Box::pin(play(seed, true)), Box::pin(play(seed, false)));
+            assert_eq!(lagging, fresh, "seed {seed}");
+        };
+        join_all(seeds.iter().map(compare)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_was_held_back_serves_no_caller_who_came_after_its_nonce() {
+    let federation = idle_federation().await;
+    let writer = federation.broker(0).0;
+    let client = federation.slow_client(|_, message| match message {
+        Message::Answer { answer: Answer::Fresh(_), .. } => Duration::from_secs(2),
+        _ => Duration::ZERO,
+    });
+    let prove = async |nth| {
+        sleep(Duration::from_millis(70) * nth).await;
+        let written = put(&writer, &format!("dock/d/{nth}"), "L1").await;
+        assert!(client.fresh_height().await.unwrap() > written, "caller {nth}");
+    };
+    join_all((0..60).map(prove)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_are_fresh_and_prompt_while_the_log_switches_versions() {
+    let federation = Federation::on_version_1_with_epochs_of(20).await;
+    let (writer, client, away) = (federation.broker(0).0, federation.client().0, federation.client().0);
+    away.fresh_height().await.unwrap();
+    federation.is_ready.store(true, std::sync::atomic::Ordering::Relaxed);
+    let prove = async |client: &Client, nth| {
+        sleep(Duration::from_millis(130) * nth).await;
+        let (written, began) = (put(&writer, &format!("dock/d/{nth}"), "L1").await, Instant::now());
+        let proved = client.fresh_height().await.unwrap();
+        assert!(
+            proved > written && began.elapsed() < Duration::from_secs(1),
+            "caller {nth}: {:?}",
+            began.elapsed()
+        );
+        let header = client.header(proved).await.unwrap();
+        (header.protocol, header.nonces.is_some())
+    };
+    let kinds = join_all((1..150).map(|nth| prove(&client, nth))).await;
+    assert_eq!((kinds[0], kinds[148]), ((Protocol::V1, false), (Protocol::V2, true)));
+    assert!(!kinds.contains(&(Protocol::V1, true)));
+    assert_eq!(prove(&away, 0).await, (Protocol::V2, true));
 }

@@ -37,6 +37,8 @@ pub struct Federation {
     pub fast_by: Arc<Mutex<Duration>>,
     /// How far every clock has been put forward.
     pub skipped: Arc<Mutex<Duration>>,
+    /// Whether the peers say that they are ready for the newest protocol version.
+    pub is_ready: Arc<AtomicBool>,
     born: Instant,
     /// Peer 0, as a client in its process would see it.
     pub host: Arc<TestHost>,
@@ -158,7 +160,11 @@ impl Federation {
     }
 
     pub async fn for_freight_on_version_1() -> Self {
-        let founding = genesis(1000, &freight::NAMESPACES, 0).founding().clone();
+        Self::on_version_1_with_epochs_of(1000).await
+    }
+
+    pub async fn on_version_1_with_epochs_of(blocks: u64) -> Self {
+        let founding = genesis(blocks, &freight::NAMESPACES, 0).founding().clone();
         let registry = Arc::new(Registry::clone(&founding.registry).starting_on(proofs::Protocol::V1));
         Self::of(Genesis::new(Founding { registry, ..founding }).unwrap()).await
     }
@@ -179,9 +185,16 @@ impl Federation {
     }
 
     async fn of(genesis: Genesis) -> Self {
-        let (fast_by, skipped, host, mailboxes) = Default::default();
-        let federation =
-            Self { genesis: Arc::new(genesis), fast_by, skipped, born: Instant::now(), host, mailboxes };
+        let (fast_by, skipped, is_ready, host, mailboxes) = Default::default();
+        let federation = Self {
+            genesis: Arc::new(genesis),
+            fast_by,
+            skipped,
+            is_ready,
+            born: Instant::now(),
+            host,
+            mailboxes,
+        };
         for number in 0..PEERS {
             tokio::spawn(federation.clone().run_peer(number, federation.mailbox(peer_key(number)).1));
         }
@@ -299,6 +312,8 @@ impl Federation {
                     }
                     Err(_) => {
                         keeper.handle(self.now(), keeper::Input::Woke, &mut kept);
+                        let ready = node::Input::Ready(proofs::Protocol::NEWEST);
+                        inputs.extend(self.is_ready.load(Relaxed).then_some(ready));
                         inputs.push(node::Input::Woke);
                     }
                 }

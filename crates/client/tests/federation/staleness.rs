@@ -147,17 +147,22 @@ async fn readers_share_a_proof_and_one_who_comes_later_has_another_nonce() {
     let federation = Federation::start().await;
     let ((broker, wire), (sent, ids)) = (federation.broker(0), mpsc::channel());
     let (client, id) = (broker.client(), federation.genesis.id());
+    let nonces_left = std::sync::Arc::new(parking_lot::Mutex::new(i32::MAX));
+    let left = nonces_left.clone();
     wire.tamper(move |_, message| {
         if let Message::Submit { transactions, .. } = &message {
             transactions.iter().for_each(|each| sent.send(each.transaction.id(id).0).unwrap());
         }
         if let Message::Ask { question: Question::Fresh { nonce, .. }, .. } = message {
             sent.send(nonce).unwrap();
+            *left.lock() -= 1;
+            if *left.lock() < 0 {
+                return Vec::new();
+            }
         }
         vec![message]
     });
     let proofs = || BTreeSet::from_iter(ids.try_iter()).len();
-    let height = client.latest().await.unwrap().height;
     join_all((0..100).map(|_| get(client, A))).await;
     assert_eq!(proofs(), 1);
     let later = async {
@@ -166,6 +171,20 @@ async fn readers_share_a_proof_and_one_who_comes_later_has_another_nonce() {
     };
     let (first, second) = futures::join!(client.fresh_height(), later);
     assert!(first.unwrap() <= second.unwrap() && proofs() == 2);
+
+    // Both nonces may be in one block, so heights cannot tell whose proof the later reader had. Losing its own can.
+    *nonces_left.lock() = 1;
+    let later = async {
+        sleep(Duration::from_millis(1)).await;
+        client.fresh_height().await
+    };
+    let both = futures::join!(client.fresh_height(), later);
+    assert!(
+        matches!(both, (Ok(_), Err(Error::Stale { .. }))),
+        "only the first nonce was let through: {both:?}"
+    );
+    proofs();
+    let height = client.latest().await.unwrap().height;
 
     client.get(&[key(A)], height).await.unwrap();
     sleep(Duration::from_secs(30)).await;

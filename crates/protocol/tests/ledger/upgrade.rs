@@ -229,3 +229,16 @@ fn no_block_of_an_unknown_version_verifies() {
     let refused = log.sealed(first).verify(log.pool(first)).unwrap_err();
     assert!(refused.to_string().contains("a newer release"), "{refused}");
 }
+
+#[test]
+fn a_leaders_root_of_nonces_is_in_a_blocks_identity_only_from_version_2() {
+    for protocol in [Protocol::V1, Protocol::V2] {
+        let [one, other] = [(1, false), (2, true)].map(|(seed, is_urgent)| {
+            let mut log = Log::new(found_on(protocol, &[(1, 1); 4], settings()));
+            log.add_nonces(proofs::Nonces { root: proofs::Hash([seed; 32]), is_urgent });
+            assert_eq!(log.tip.header().nonces.is_none(), protocol == Protocol::V1);
+            log.tip.id
+        });
+        assert_eq!(one == other, protocol == Protocol::V1);
+    }
+}

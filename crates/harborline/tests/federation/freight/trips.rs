@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use client::Booking;
+use client::{Booking, Client};
 use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
+use futures::future::try_join_all;
+use proofs::Height;
 use proofs::codec::encode;
+use proofs::transaction::Offer;
 use protocol::wire::{Message, Question, keeper};
 
 use super::tap::Sent;
@@ -125,23 +128,72 @@ fn a_gateways_appointment_at_any_of_60_doors_weighs_at_most_900() {
     }
 }
 
-/// Whether `work` sends a proof of freshness.
+/// Whether `work` asks for a proof of freshness, by a nonce or by an empty transaction.
 async fn proves_freshness<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> bool {
-    count_proofs(sent, work).await > 0
-}
-
-async fn count_proofs<T>(sent: &Sent, work: impl Future<Output = Result<T, freight::Error>>) -> usize {
     sent.lock().clear();
     Box::pin(work).await.unwrap();
-    let sent = sent.lock();
-    // A nonce that follows another with no read between them is only a hedge.
-    let steps = sent.iter().filter_map(|(_, message)| match message {
-        Message::Ask { question: Question::Keeper(_), .. } => Some(false),
-        message => fixtures::is_nonce(message).then_some(true),
-    });
-    let mut are_nonces = Vec::from_iter(steps);
-    are_nonces.dedup();
-    are_nonces.into_iter().filter(|is_nonce| *is_nonce).count()
+    sent.lock()
+        .iter()
+        .any(|(_, message)| fixtures::is_nonce(message) || offers(message).any(|it| is_empty(&it)))
+}
+
+fn offers(message: &Message) -> impl Iterator<Item = Offer> {
+    let submitted = if let Message::Submit { transactions, .. } = message { &transactions[..] } else { &[] };
+    submitted.iter().map(|each| each.transaction.offer())
+}
+
+fn is_empty(offer: &Offer) -> bool {
+    offer.names().count() == 0 && offer.claims.is_none()
+}
+
+/// Whether a caller waited for a nonce in any block above `after`, up to `last`.
+async fn has_urgent_nonce(client: &Client, after: Height, last: Height) -> bool {
+    let headers = try_join_all(after.next().through(last).map(|height| client.header(height))).await.unwrap();
+    headers.iter().any(|header| header.nonces.is_some_and(|nonces| nonces.is_urgent))
+}
+
+/// Whether the first transaction in `sent` was read at a proof whose nonce was sent after the machine woke.
+async fn rests_on_a_later_proof(client: &Client, sent: &Sent, slept_at_first_read: bool) -> bool {
+    let sent = Vec::from_iter(sent.lock().drain(..).map(|(_, message)| message));
+    let read_height = sent.iter().flat_map(offers).next().unwrap().read_height;
+    let is_read = |message: &Message| matches!(message, Message::Ask { question: Question::Keeper(_), .. });
+    let earlier = sent.iter().take_while(|message| offers(message).next().is_none());
+    let mut awake = earlier.skip_while(|message| slept_at_first_read && !is_read(message));
+    match awake.find(|message| fixtures::is_nonce(message)) {
+        Some(Message::Ask { known, .. }) => has_urgent_nonce(client, *known, read_height).await,
+        _ => false,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
+    /// A gateway looks for its enrolment, waits for its first renewal, and then for an idle log's block.
+    const LEASE_IS_DUE: Duration = Duration::from_secs(20);
+    let federation = Federation::start("--peers 8 --brokers 4");
+    let [owner, unused, damaged, wiped, ..] = &federation.peers[..] else { unreachable!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
+    let _kiosk = federation.join("kiosk", "--kiosk --broker b0");
+    damaged.kill();
+    std::fs::write(damaged.data.join("gateway.header"), [0; 700]).unwrap();
+    let _damaged = damaged.restart();
+    damaged.wait_until_serving();
+    wiped.kill();
+    std::fs::remove_dir_all(&wiped.data).unwrap();
+    let _wiped = wiped.restart();
+    wiped.wait_until_serving();
+    tokio::time::sleep(LEASE_IS_DUE).await;
+
+    let observer = federation.tapped_client(Duration::ZERO).0;
+    for peer in [unused, damaged, wiped] {
+        assert!(peer.data.join("gateway.header").exists());
+        let (before, request) = (Height(owner.height()), wish("F", "08:00", 60, &peer.name).to_string());
+        let (_, answer) = peer.ask("POST /v1/appointments", &[("idempotency-key", "first")], &request);
+        assert_eq!(answer["result"], "booked", "{answer}");
+        let booked = Height(answer["height"].as_u64().unwrap());
+        assert!(!has_urgent_nonce(&observer, before, booked).await, "{} waited for a proof", peer.name);
+    }
+    let kiosk = federation.path("kiosk").join(owner.data.file_name().unwrap());
+    assert!(kiosk.exists() && !kiosk.join("gateway.header").exists(), "a kiosk needs no lease");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -156,8 +208,10 @@ async fn a_minutes_sleep_ends_any_proof_even_one_made_within_the_request() {
             sleep.lock().slept += client::Lease::TERM;
             sleep.lock().at_next_read = within;
             let request = AppointmentRequest::new("F", &at(clock), 60, load);
-            let count = count_proofs(&sent, freight.book(&request, key)).await;
-            assert!(count >= proofs, "{load} was sealed on a proof that was a minute old");
+            assert!(proves_freshness(&sent, freight.book(&request, key)).await);
+            assert!(sent.lock().iter().filter(|(_, message)| fixtures::is_nonce(message)).count() >= proofs);
+            let is_recent = rests_on_a_later_proof(&client, &sent, !within.is_zero()).await;
+            assert!(is_recent, "{load} was sealed on a proof that was a minute old");
         }
     }
     let id =
