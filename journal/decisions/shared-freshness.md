@@ -79,3 +79,26 @@ Never waiting is best on this load, which has no races. In a race it would cost 
 
 `client/tests/federation/freshness.rs` has an idle log, version 1, replayed and forged proofs, members that swallow, epochs' edges, a stall and a flood. The simulation's liars swallow and refuse nonces, replay and forge proofs,
 send them from blocks that are only notarized, and as leaders drop the root. Its oracle holds each proof to be above every block that was saved when the read began. The fuzzer's target is `nonces`.
+
+## What was tried against it
+
+A review by someone who did not write it found no stale or wrong answer. These are now tests:
+
+- **A late caller.** With every proof held back for 2 s, each of 60 callers gets a height above its own confirmed write. A reader whose nonces are lost is refused, though an earlier reader's proof arrives while it waits.
+- **The switch of versions.** 149 callers straddle it, and each has a fresh proof within a second. So has a client that last saw version 1.
+- **A root under version 1** changes no byte of the block. Under version 2 it changes the block's identity.
+- **A best choice that goes alone.** 120 random bookings and moves of overlapping slots, open and held, end the same from an old read with no proof as from a fresh one.
+- **A real gateway's start.** Its first booking waits for no nonce when it is unused, has a damaged header file or has a wiped disk. A kiosk opens no header file.
+
+These held by reading, and were not run:
+
+- Each step of a path hashes what is below it, so no path can leave the nonce out. The header must be certified and tied to the client's log, which rules out a block that a recovery dropped.
+- Proposals are neither signed nor stored. Seats vote for the block's identity, and store its header, so a restart and a closing block keep the root.
+- In the gateway, rows are shared only by exact height and keys. A later range serves an earlier height only where its rows and tombstones show that height. A page's replay is reused only for the same rows.
+- A write whose long answer is dropped gets 504, which means unknown. One that a stopping peer refuses has not begun, and under a request key is unknown too.
+
+What it leaves:
+
+- A stranger's urgent nonces keep an idle log at full pace, at no cost to the stranger. Its empty transactions did the same before, and cost the seats more.
+- A gateway asks for its first lease 5 s after it starts. A booking before then may wait for a proof.
+- In a stall, a booking with fallbacks may now end as unknown, with a ticket, as one with a single choice does. It used to fail before it had sent anything.

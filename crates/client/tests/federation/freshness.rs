@@ -260,6 +260,11 @@ async fn bookings_and_moves_that_go_without_a_proof_end_as_those_with_one_do() {
         let (first, stride) = (random.random_range(0..4), [1, 3][random.random_range(0..2)]);
         let any_of: Vec<Vec<Key>> = (0..3).map(|nth| pair((first + nth * stride) % 4)).collect();
         let replaces = random.random_bool(0.5).then(|| Won { keys: pair(last), value: value("L") });
+        // An answer that sends nothing must wait for a proof.
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(2)).await;
+            wire.tamper(|_, message| vec![message]);
+        });
         let request = if lags { behind.request() } else { behind.request().fresh() };
         let done = request.book(&Booking { replaces, ..Booking::new(any_of, value("L")) }).await.unwrap();
         let rows = writers[0].client().get(&slots, Height(0)).await.unwrap().rows;

@@ -169,8 +169,8 @@ async fn rests_on_a_later_proof(client: &Client, sent: &Sent, slept_at_first_rea
 async fn a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
     /// A gateway looks for its enrolment, waits for its first renewal, and then for an idle log's block.
     const LEASE_IS_DUE: Duration = Duration::from_secs(20);
-    let federation = Federation::start("--peers 8 --brokers 4");
-    let [owner, unused, damaged, wiped, ..] = &federation.peers[..] else { unreachable!() };
+    let federation = Federation::start("--peers 8 --voters 4 --brokers 4");
+    let [owner, damaged, _, _, unused, wiped, ..] = &federation.peers[..] else { unreachable!() };
     owner.expect(200, "PUT /v1/facilities/F", plan(&["1-9"]));
     let _kiosk = federation.join("kiosk", "--kiosk --broker b0");
     damaged.kill();
