@@ -187,7 +187,7 @@ async fn a_gateways_first_booking_waits_for_no_proof_whatever_its_disk_held() {
     for peer in [unused, damaged, wiped] {
         assert!(peer.data.join("gateway.header").exists());
         let (before, request) = (Height(owner.height()), wish("F", "08:00", 60, &peer.name).to_string());
-        let (_, answer) = peer.ask("POST /v1/appointments", &[("idempotency-key", "first")], &request);
+        let (_, answer) = peer.ask("POST /v1/appointments", &[("idempotency-key", &peer.name)], &request);
         assert_eq!(answer["result"], "booked", "{answer}");
         let booked = Height(answer["height"].as_u64().unwrap());
         assert!(!has_urgent_nonce(&observer, before, booked).await, "{} waited for a proof", peer.name);
