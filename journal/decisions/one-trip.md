@@ -28,7 +28,7 @@ Any receipt renews the lease, so a busy gateway sends no proofs. An idle one sen
   A gateway that has not booked for a minute reads in two rounds.
 - The opt-out is a row beside the announcement, and not a word in it. So it outlasts `revoke`, and 882db9df still parses the announcement.
 
-**The price.** `revoke` and `rekey` take 61 s longer. The revocation itself still holds from the next block. [threats.md](../../docs/design/threats.md#sealed-loads) has the frozen machine.
+**The price.** `revoke` and `rekey` take 61 s longer. The revocation itself still holds from the next block. [threats.md](../../docs/reference/sealing.md#stolen-keys) has the frozen machine.
 
 **What it gained by itself.** These are single runs of 5 s, of test builds, with 4 peers on six cores of a busy machine. At 100 appointments a second the median wait fell from 504 ms to 121, and transactions
 for each booking from 1.29 to 1.06. At 20 a second the median was 1.16 times a plain booking's. With [pair keys](pair-keys.md) too, races of 500 still took 3 blocks, and one broker won 2.5 times as often as another. The cause is not known.

@@ -48,7 +48,7 @@ enum Command {
     /// Start again under a new identity, when a third of the seats are gone for good
     #[command(
         subcommand,
-        after_help = "Example, which docs/guide/runbook.md goes on with:\n  harborline recover salvage --dir ~/peer"
+        after_help = "Example, which docs/guide/recovery.md goes on with:\n  harborline recover salvage --dir ~/peer"
     )]
     Recover(recover::Command),
     /// Move the log to this program's protocol version

@@ -21,7 +21,7 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 /// Those in a group go on from each other, in one shell.
 const GROUPS: [&[&str]; 5] = [
     &["README.md"],
-    &["docs/guide/first-day.md", "docs/guide/runbook.md"],
+    &["docs/guide/first-day.md", "docs/guide/runbook.md", "docs/guide/recovery.md"],
     &["docs/guide/office.md"],
     &["docs/guide/programs.md"],
     &["docs/promises.md"],
