@@ -305,3 +305,22 @@ The first two rows are whole waits, of which up to 0.25 s was usual, and 0.31 on
 - One run of `scripts/churn` stood still for 85 s. One of seven more had stalls of about 30 s, when another federation on the same machine had one too. [Their cause is not proved](../decisions/landmarks.md).
 - No run of `torture` fails for being slow, short of its own deadlines. On e07e968, at a load average of 250, the run with `--stakes` booked nothing during its long pause, and 41% of its
   operations failed. Its four paused peers and its liar may have had over 66 seats, but we did not count them.
+
+## Misses of single runs
+
+[promises.md](../../docs/promises.md#not-met-or-not-tested) gives what still holds of these. The first two came before admission by servers.
+
+- On 88 machines, [three times the load](../measurements/fixed-cost.md) held a booking that was let in for 31 s at the p99, and some were still refused 10 s later. At about four-fifths of capacity, 0.4% were refused, all after an epoch's end.
+- With 16 real peers and 100 clients on five cores, three times the load that was carried [committed 69% of it](../decisions/limiter.md), at over twice the bytes, and some was still refused 5 s later.
+- The simulation checks what a broker is told of a displacement, but not how soon. Amid faults, 4 of 96 such watches had heard nothing after 6 s, and we did not see whether they would have.
+- Only [earlier runs on 12 machines](earlier-checks.md) have real power loss, since kill -9 keeps unsynced writes. [Two on 53c3a93](../decisions/wrong-answers.md), with 48 peers, cut the power of every machine six times each, and lost none of 748,806 confirmed bookings.
+  They had no churn, no imported rows, no export, no overload, and neither outside checker.
+- One paused peer of 16 held bookings for 1.47 s, and for 1.63 s on 7f5474c. We did not find out why. A machine that vanishes looks the same to the others, so the aim of 1 s is not assured.
+- Churn under `torture` was not run at 300 peers. Nor were the two outside checkers. `torture --destroy` takes peers that have seats, but amid no other fault than a kill of all.
+  `scripts/churn` [replaced all of 300 peers](../decisions/landmarks.md), and `scripts/destroy` [a fifth at a time](../decisions/archive.md), but both were written with the code that they test.
+- A keeper of 2 million rows [stayed under 60 MB](../decisions/bulk-data.md) at its shard's share of the peak, which is 40 bookings a second. At 200 it reached 64 MB.
+  Since a8104ce a keeper no longer gives memory back at once, so it may take more, and that has not been measured.
+  A processor without GFNI needs 6 MB more, which we did not run. Its 240 MB of disk are doubled while it offers a snapshot, and its part of the archive is besides that.
+- [Among thousands of peers](../measurements/stragglers.md), a load past capacity gets less done, and the archive's first snapshots or many peers restarting can slow rounds to seconds.
+  One run of 10,640 peers lost a tenth of its machines and no booking, but that was a benchmark, and not a separate check.
+- A federation of release 882db9df [opens in place](../../docs/guide/runbook.md#an-upgrade). One whose genesis file is older than version 9, as those of 448b76b and earlier commits are, cannot be run, nor its receipts verified. `--exported-from` still reads a genesis file of version 8, or of release 7089d78, to check an export that is being imported.

@@ -24,7 +24,7 @@ const GROUPS: [&[&str]; 5] = [
     &["docs/guide/first-day.md", "docs/guide/runbook.md", "docs/guide/recovery.md"],
     &["docs/guide/office.md"],
     &["docs/guide/programs.md"],
-    &["docs/promises.md"],
+    &["docs/reference/checks.md"],
 ];
 
 /// Only the flags of such an example are checked, unless `cargo xtask test --skip-nothing` asks for more.

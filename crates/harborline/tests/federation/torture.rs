@@ -1,4 +1,4 @@
-//! A short run of `torture`. docs/promises.md records the long ones.
+//! A short run of `torture`. journal/testing/ records the long ones.
 
 use serde_json::json;
 
