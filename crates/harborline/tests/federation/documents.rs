@@ -21,10 +21,10 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 /// Those in a group go on from each other, in one shell.
 const GROUPS: [&[&str]; 5] = [
     &["README.md"],
-    &["docs/guide/first-day.md", "docs/guide/runbook.md"],
+    &["docs/guide/first-day.md", "docs/guide/runbook.md", "docs/guide/recovery.md"],
     &["docs/guide/office.md"],
     &["docs/guide/programs.md"],
-    &["docs/promises.md"],
+    &["docs/reference/checks.md"],
 ];
 
 /// Only the flags of such an example are checked, unless `cargo xtask test --skip-nothing` asks for more.
