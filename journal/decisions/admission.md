@@ -60,6 +60,19 @@ The gateway's sharing among tokens stays as it is. It counts connections and byt
 
 A minute at 27,000 a second from thousands committed 8,600 and 9,100 a second in two late drafts. Five seconds later the p99 was 0.5 s.
 
+## A quiet broker in an overload
+
+`an_overloaded_client_spares_a_quiet_broker` holds that broker's slowest booking to 3 s, and has little margin. A usual one takes 1.8 s. The slowest were left by two leaders in a row, which had sealed with over 1 MiB unchecked.
+
+| seeds 1 to 3 | the slowest, in ms | |
+| --- | --- | --- |
+| before | 3,004, 2,567, 2,958 | |
+| **a quiet lane may overdraw the client's window, and a leader checks brokers in turn** | 2,969, 2,677, 2,703 | Within the noise. Kept, since each removes a wait behind busy brokers |
+| also preferring the proxies that were last quick | 2,674, 2,410, 2,525 | Dropped, since it overrides their allowances |
+| or rounds that aim 200 ms shorter | 2,430, 2,539, 3,114 | |
+| or four last jobs before a seal, and not two | 2,500, 2,629, 3,018 | |
+| or no seal ahead of the round while anything is unchecked | 2,286, 2,338, 2,583 | The best. By reading, a steady stream of parts would then delay every seal, so it needs timing on real peers first |
+
 ## Real peers
 
 These are single runs of an earlier draft's debug build, on a machine with a load of over 100. **None shows that the aims are met.**
