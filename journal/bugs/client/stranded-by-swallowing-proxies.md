@@ -21,4 +21,4 @@ These are simulated p99s in ms. Each row adds to the last.
 
 **Tests.** `a_busy_client_leaves_proxies_that_all_swallow_before_any_booking_fails` and `a_proxy_that_brings_receipts_keeps_the_work_though_it_was_late_with_an_answer`.
 
-**What is left.** Where liars tell every lie, the first ten seconds still miss the limit, and seeds 1 and 2 got worse: they had p99s of 5.8 and 8.1 s, and now 1% or more of their bookings do not succeed. On seed 1 those are refused.
+**What is left.** Where liars tell every lie, the first ten seconds still miss the limit, and seeds 1 and 2 got worse: they had p99s of 5.8 and 8.1 s, and then 1% or more of their bookings did not succeed. On seed 1 those were refused, and after later merges it had a p99 of 6.4 s.
