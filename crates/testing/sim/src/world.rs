@@ -128,7 +128,12 @@ impl Outside {
 
     pub fn send(&mut self, from: Sender, to: &[PeerKey], message: &Message) {
         match self.tap.as_mut().and_then(|tap| tap(from.0, to, message)) {
-            Some(others) => others.iter().for_each(|(to, message)| self.carry(from, to, message)),
+            Some(others) => {
+                for (to, message) in &others {
+                    self.oracle.note_substitute(from.0, message);
+                    self.carry(from, to, message);
+                }
+            }
             None => self.carry(from, to, message),
         }
     }

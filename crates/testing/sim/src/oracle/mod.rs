@@ -156,6 +156,15 @@ impl Oracle {
         }
     }
 
+    /// A script has `place` send this instead of what its node meant to. A liar's vote counts towards quorums like any other.
+    pub fn note_substitute(&mut self, place: Place, message: &Message) {
+        if let Message::Seat(SeatMessage::Vote { vote, .. }) = message
+            && self.machines.get(place).is_some_and(|machine| machine.lies)
+        {
+            self.vote(place, vote.statement);
+        }
+    }
+
     /// Anyone can read these from the certified headers.
     pub fn rounds_with_blocks(&self, epoch: Epoch) -> BTreeSet<proofs::Round> {
         let headers = self.log.iter().filter_map(|block| Some(&self.leaves.get(block)?.0.header));
