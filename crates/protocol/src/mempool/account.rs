@@ -6,7 +6,8 @@ use proofs::registry::Action;
 use proofs::transaction::{Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Hash, PeerKey};
 
-use crate::ledger::State;
+use super::LIGHT_WEIGHT_MAX;
+use crate::ledger::{State, weight};
 
 /// Each purpose of a key queues as a key of its own, so a key's bookings never hold up its heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,8 +40,9 @@ impl Account {
         if tip.id.height.since(transaction.read_height()) > WINDOW_BLOCKS {
             return stranger;
         }
-        // No broker will pay for it, so it must not take the room of those who do.
-        if tip.overdraws(transaction).is_some() {
+        // No broker will pay for it, so it must not take the room of those who do. A heavy one has its own queue, and
+        // would never get its verdict among strangers'.
+        if tip.overdraws(transaction).is_some() && weight(transaction) <= LIGHT_WEIGHT_MAX {
             return stranger;
         }
         let action = transaction.action().map(AsRef::as_ref);
