@@ -73,6 +73,11 @@ A minute at 27,000 a second from thousands committed 8,600 and 9,100 a second in
 | or four last jobs before a seal, and not two | 2,500, 2,629, 3,018 | |
 | or no seal ahead of the round while anything is unchecked | 2,286, 2,338, 2,583 | The best. By reading, a steady stream of parts would then delay every seal, so it needs timing on real peers first |
 
+## A silent keeper beside keepers that lack a height
+
+The retry budget broke `a_silent_keeper_does_not_use_up_the_patience_of_a_read_at_a_height_that_the_others_forgot`. Asking again of keepers that had said "not held" drained the budget, and their slight blame ranked them level with the silent keeper.
+The rewound read then went to the silent one, with no hedge left. Those repeats are now free, and a peer that stays silent while another answers twice is blamed.
+
 ## Real peers
 
 These are single runs of an earlier draft's debug build, on a machine with a load of over 100. **None shows that the aims are met.**

@@ -24,3 +24,8 @@ The oracle already allowed recalled votes, but only from a peer marked with `dam
 
 **Checks.** The script is unchanged. It passes, and with seeds 2 to 40 too. With a host that drops peer 0's writes of pieces, the oracle still fails the run: at height 1 if they are dropped from the start,
 and at a new vote for height 10 if they are dropped only after the swap.
+
+## Votes that a script signs
+
+After the mempool was rewritten, the test of a liar that votes only to skip raised the alarm "passes over a round that was not skipped". Its script signs the liar's skip votes in the network's tap, where the oracle never saw them.
+With the new timing, those votes completed a true skip certificate for the first time. The oracle now counts a liar's substituted votes, and the test again ends in its expected failure. A separate reading found the oracle as strict as before.

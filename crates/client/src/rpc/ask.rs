@@ -128,6 +128,9 @@ impl Core {
                 Some((remote, asked, Err(trouble))) => {
                     tracing::debug!(peer = self.name(&remote), %trouble, "turning to another peer");
                     remote.standing.blame(Blame::of(&trouble), asked);
+                    if survey.has_said_not_held(&remote) {
+                        survey.blame_the_silent();
+                    }
                     survey.fail(remote, trouble);
                 }
                 None => {}
@@ -139,7 +142,8 @@ impl Core {
     }
 
     /// Whether a question may go to one more peer while others still have it. In an overload all are late, so mere lateness
-    /// must be paid for from the retry budget. Silence, and a peer that has been found out, need not.
+    /// must be paid for from the retry budget. Silence, a peer that has been found out, and asking again of a peer that has
+    /// answered "not held" need not.
     fn may_hedge(&self, peers: &Order, survey: &Survey, began: Instant) -> bool {
         let (Some((last, asked)), Some(next)) = (survey.waiting.last(), peers.pick(&survey.passed)) else {
             return true;
@@ -150,6 +154,7 @@ impl Core {
         let retry = if is_overdue { Retry::Question } else { Retry::Exploration };
         asked.elapsed() >= SILENCE.max((*asked - began).min(2 * SILENCE))
             || !survey.parked.is_zero()
+            || survey.has_said_not_held(&next)
             || last.standing.is_blamed() && !next.standing.is_blamed()
             || self.retries.lock().spend(Instant::now(), retry)
     }
@@ -200,6 +205,21 @@ impl Survey {
         self.troubles.push((remote, trouble));
     }
 
+    fn has_said_not_held(&self, remote: &Arc<Remote>) -> bool {
+        self.troubles.iter().any(|(other, trouble)| {
+            Arc::ptr_eq(other, remote) && *trouble == Trouble::Cannot(Cannot::NotHeld)
+        })
+    }
+
+    /// Another peer has answered twice. Its "not held" earns slight blame, and must not rank as low as silence does.
+    fn blame_the_silent(&self) {
+        for (remote, asked) in &self.waiting {
+            if asked.elapsed() > self.parked + 2 * remote.answer_time.lock().timeout() {
+                remote.standing.blame(Blame::STALE, *asked);
+            }
+        }
+    }
+
     fn are_all_busy(&self) -> bool {
         self.waiting.is_empty()
             && self.troubles.iter().all(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::Busy))
@@ -216,12 +236,7 @@ impl Survey {
     fn is_hopeless(&self, peers: &Order, waited: Duration) -> bool {
         let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
         // Those who have refused are asked again, and on slow links one of them is always still to answer.
-        let has_refused = |remote| {
-            self.troubles.iter().any(|(other, trouble)| {
-                Arc::ptr_eq(other, remote) && *trouble == Trouble::Cannot(Cannot::NotHeld)
-            })
-        };
-        let mut unheard = self.waiting.iter().filter(|(remote, _)| !has_refused(remote));
+        let mut unheard = self.waiting.iter().filter(|(remote, _)| !self.has_said_not_held(remote));
         let is_excuse =
             |trouble: &Trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy));
         let may_answer = waited < self.parked + EXCUSES_MAX.max(self.grace)
