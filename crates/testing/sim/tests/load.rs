@@ -111,8 +111,7 @@ fn after_three_times_capacity(literal: bool) -> Measurement {
 
 #[test]
 fn three_times_capacity_keeps_goodput_and_bytes_and_leaves_no_trace() {
-    let after = after_three_times_capacity(false);
-    may_fail(p99_ms(&after) < 1000, after);
+    assert_p99(&after_three_times_capacity(false), ..1000);
 }
 
 #[test]
