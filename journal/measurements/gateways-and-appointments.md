@@ -15,7 +15,7 @@ and 17, 2 and 23 s in 88b3a313's, which also held the runs of many gateways. **E
 | 4 peers at 10,000 a second, p99 | 1 s | 0.36, 0.42, 0.99 s | met, as 88b3a313 did here |
 | 16 peers at 6,000 | 1 s | 0.43, 0.44, 3.8 s | **missed once**; 88b3a313 met it each time |
 | light load against plain, p50 | 1.2 times | 0.97 to 1.16 | met |
-| bytes; weight | 550; 900 | 321 to 386 stored; 890 to 964, over the mix of doors | weight met only on 4 peers, within 1 |
+| bytes; weight | 550; 900 | 321 to 386 stored; 890 to 964, over the mix of doors | bytes met. Weight is 890 to 901 on 4 peers, and **up to 7% over** on 16 |
 | blocks with a race's winners | 2 | doors 3; pallets 2 to 3 | **missed** |
 | a day's list; a calendar | 0.4 s; 0.5 s | 0.31 s; 0.21 s at most | met |
 | plain and held bookings | no slower | the same rates; the open median p50 is 5% longer, and median CPU is 6 to 9% higher | **slightly costlier** |
