@@ -204,7 +204,13 @@ impl Freight {
             }
             Err(trouble) => {
                 let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));
-                Err(refusal.unwrap_or(trouble.into()))
+                // Another call under this key may already be on its way to the new version.
+                let may_be_overtaken = refusal.is_some()
+                    && ask.refusal.is_none()
+                    && ask.key.is_some()
+                    && (self.client().is_about_to_switch().await != Ok(false)
+                        || self.client().tip().protocol >= Protocol::V2);
+                Err(refusal.filter(|_| !may_be_overtaken).unwrap_or(trouble.into()))
             }
         }
     }
