@@ -57,7 +57,7 @@ fn every_link_and_anchor_resolves() {
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
-/// The journal also tells of tests that have since been replaced.
+/// The WAL also tells of tests that have since been replaced.
 #[test]
 fn every_test_that_is_named_outside_the_journal_exists() {
     let mut functions = BTreeSet::new();

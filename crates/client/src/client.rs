@@ -48,9 +48,9 @@ pub struct Config {
     /// How long an operation goes on trying. A transaction that was sent late gets a quarter as long again.
     pub patience: Duration,
     /// Peers to ask the way, since those that the client knows of may all have gone. If they have, and the client is
-    /// new or has slept for a day, it takes the word of most of these for a landmark.
+    /// new or has slept for a day, it takes the word of most of these for a checkpoint.
     pub contacts: Vec<Contact>,
-    /// The operator's own peer, whose word alone seconds a landmark. It should be the first of the contacts too.
+    /// The operator's own peer, whose word alone seconds a checkpoint. It should be the first of the contacts too.
     pub own_peer: Option<Contact>,
     /// A peer in this same process, from which the client takes headers, pools and the registry.
     pub host: Option<Arc<dyn Host>>,
@@ -65,7 +65,7 @@ pub struct Config {
 pub struct Client {
     pub(crate) core: Arc<Core>,
     /// These end with the last clone.
-    _chores: Arc<JoinSet<()>>,
+    _tasks: Arc<JoinSet<()>>,
 }
 
 pub struct Core {
@@ -200,16 +200,16 @@ impl Client {
         if let Some(reader) = &core.config.reader {
             core.reader.read_as(reader);
         }
-        let mut chores = JoinSet::new();
-        chores.spawn(core.clone().keep_sending());
-        chores.spawn(core.clone().keep_up());
-        chores.spawn(core.clone().keep_pools());
-        chores.spawn(core.clone().keep_storing());
-        chores.spawn(core.clone().keep_keepers());
-        chores.spawn(core.clone().keep_proving());
-        chores.spawn(core.clone().keep_renewing());
-        chores.spawn(core.clone().keep_enrolment());
-        Ok(Self { core, _chores: Arc::new(chores) })
+        let mut tasks = JoinSet::new();
+        tasks.spawn(core.clone().keep_sending());
+        tasks.spawn(core.clone().keep_up());
+        tasks.spawn(core.clone().keep_pools());
+        tasks.spawn(core.clone().keep_storing());
+        tasks.spawn(core.clone().keep_keepers());
+        tasks.spawn(core.clone().keep_proving());
+        tasks.spawn(core.clone().keep_renewing());
+        tasks.spawn(core.clone().keep_enrolment());
+        Ok(Self { core, _tasks: Arc::new(tasks) })
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {

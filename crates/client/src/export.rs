@@ -11,7 +11,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::provenance::{Provenance, Vouched, Witnesses};
-use proofs::registry::{Excerpt, Registry, Topic};
+use proofs::registry::{Registry, RegistryProof, Topic};
 use proofs::row::{Kept, Past, Row};
 use proofs::run::Run;
 use proofs::table::EntryProof;
@@ -81,7 +81,7 @@ impl Client {
         copies.rewind()?;
         let mut copies = BufReader::new(copies.into_inner().map_err(io::Error::from)?);
         let generation = self.genesis().federation().generation;
-        (MAGIC, provenance, brokers.excerpt(Topic::Accounts), generation).serialize(&mut out)?;
+        (MAGIC, provenance, brokers.registry_proof(Topic::Accounts), generation).serialize(&mut out)?;
         for proof in entries {
             let own = runs
                 .range((proof.shard, Height(0))..=(proof.shard, header.height))
@@ -135,10 +135,10 @@ impl Front {
                 );
             }
         };
-        let (provenance, excerpt) = <(Provenance, Excerpt)>::deserialize_reader(input)?;
+        let (provenance, registry_proof) = <(Provenance, RegistryProof)>::deserialize_reader(input)?;
         let header = &provenance.leaf.header;
         unless(!is_old || header.protocol == Protocol::V1, "it leaves out the brokers' accounts")?;
-        let registry = excerpt.check(header, if is_old { Topic::Brokers } else { Topic::Accounts })?;
+        let registry = registry_proof.check(header, if is_old { Topic::Brokers } else { Topic::Accounts })?;
         let generation = (!is_old).then(|| Generation::deserialize_reader(input)).transpose()?;
         Ok(Self { provenance, registry, generation })
     }

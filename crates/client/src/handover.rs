@@ -1,4 +1,5 @@
-//! The holder's side of handing over what is left of former epochs. `protocol::wire::archive::Handover` is the archivists' side.
+//! The holder's side of handing over what is left of pre-recovery epochs. `protocol::wire::archive::Handover` is the archivists'
+//! side.
 //!
 //! One block is in memory at a time, and a block is read only if no quorum has rebuilt it, so liars alone cause no work.
 
@@ -18,7 +19,7 @@ use protocol::archive::{self, ASKED_AT_ONCE, Leaves, Part, Trail, View};
 use protocol::storage::archive::Volume;
 use protocol::wire;
 use protocol::wire::archive::{Handover, Remnant};
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
@@ -30,11 +31,11 @@ use crate::{Client, Trouble};
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 const KEEP_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// A post that serves, with the places for which its word counts.
+/// An assignment that serves, with the places for which its word counts.
 #[derive(Clone)]
-struct Heir {
+struct Successor {
     remote: Arc<Remote>,
-    post: Height,
+    assignment: Height,
     places: Seats,
     /// Its [`archive::Wants`] in the epoch that is being handed over.
     wants: BTreeMap<Height, Option<Seats>>,
@@ -53,9 +54,9 @@ struct Holder<'a> {
     headers: BTreeMap<Height, Option<Leaf>>,
 }
 
-impl Heir {
-    fn new(remote: Arc<Remote>, post: Height, places: Seats) -> Self {
-        Self { remote, post, places, wants: BTreeMap::new(), waited: Duration::ZERO, asked_at: None }
+impl Successor {
+    fn new(remote: Arc<Remote>, assignment: Height, places: Seats) -> Self {
+        Self { remote, assignment, places, wants: BTreeMap::new(), waited: Duration::ZERO, asked_at: None }
     }
 
     fn end_wait(&mut self) {
@@ -63,67 +64,70 @@ impl Heir {
     }
 }
 
-fn is_quorum<'a>(heirs: impl IntoIterator<Item = &'a Heir>) -> bool {
-    Seats::from_iter(heirs.into_iter().flat_map(|heir| heir.places.iter())).is_quorum()
+fn is_quorum<'a>(successors: impl IntoIterator<Item = &'a Successor>) -> bool {
+    Seats::from_iter(successors.into_iter().flat_map(|successor| successor.places.iter())).is_quorum()
 }
 
 impl Client {
-    /// Gives the archivists of `vault` what they lack of its scarce former epochs, from the disks of the peer that has or
-    /// had `key`. Returns whether a quorum of places now has all of that, so that nothing would be lost with those disks.
+    /// Gives the archivists of `vault` what they lack of its scarce pre-recovery epochs, from the disks of the peer that
+    /// has or had `key`. Returns whether a quorum of places now has all of that, so that nothing would be lost with those
+    /// disks.
     pub async fn hand_over(&self, stored: &Stored, key: PeerKey, vault: Shard) -> bool {
         let Ok(view) = self.core.vault(vault, self.core.deadline()).await else { return false };
         let mut holder = Holder { core: &self.core, stored, key, view, headers: BTreeMap::new() };
-        let (mut heirs, mut is_complete) = (holder.heirs_in(&holder.view), true);
+        let (mut successors, mut is_complete) = (holder.successors_in(&holder.view), true);
         for (bundle, heights) in holder.view.to_hand_over(stored, key) {
-            is_complete &= holder.hand_over_epoch(&mut heirs, bundle, heights).await;
+            is_complete &= holder.hand_over_epoch(&mut successors, bundle, heights).await;
         }
         is_complete
     }
 }
 
 impl Holder<'_> {
-    fn heirs_in(&self, view: &View) -> Vec<Heir> {
-        let heirs = view.serving().map(|(contact, post)| {
-            Heir::new(self.core.meet_stranger(contact.clone()), post.since, post.counted)
+    fn successors_in(&self, view: &View) -> Vec<Successor> {
+        let successors = view.serving().map(|(contact, assignment)| {
+            Successor::new(self.core.meet_stranger(contact.clone()), assignment.since, assignment.counted)
         });
-        heirs.collect()
+        successors.collect()
     }
 
-    fn volume(&self, heir: &Heir, bundle: Bundle) -> Volume {
-        Volume { vault: bundle.vault(self.core.settings().shards), bundle, post: heir.post }
+    fn volume(&self, successor: &Successor, bundle: Bundle) -> Volume {
+        Volume { vault: bundle.vault(self.core.settings().shards), bundle, assignment: successor.assignment }
     }
 
-    async fn ask(&self, heir: &Heir, question: Question, patience: Duration) -> Result<Answer, Trouble> {
-        let reply = timeout(patience, self.core.ask(&heir.remote, question)).await;
+    async fn ask(&self, successor: &Successor, query: Query, patience: Duration) -> Result<Answer, Trouble> {
+        let reply = timeout(patience, self.core.ask(&successor.remote, query)).await;
         Ok(reply.map_err(|_| Trouble::Silent)??.answer)
     }
 
     /// Those of `all` that are silent are dropped, so that each is waited for only once.
     async fn hand_over_epoch(
         &mut self,
-        all: &mut Vec<Heir>,
+        all: &mut Vec<Successor>,
         bundle: Bundle,
         heights: RangeInclusive<Height>,
     ) -> bool {
-        let question = |heir| Question::Handover(Handover::Wants(self.volume(heir, bundle)));
-        let answers = join_all(all.iter().map(|heir| self.ask(heir, question(heir), ANSWER_TIME_MAX))).await;
-        let mut heirs = Vec::new();
-        for (heir, answer) in std::mem::take(all).into_iter().zip(answers) {
+        let query = |successor| Query::Handover(Handover::Wants(self.volume(successor, bundle)));
+        let answers =
+            join_all(all.iter().map(|successor| self.ask(successor, query(successor), ANSWER_TIME_MAX)))
+                .await;
+        let mut successors = Vec::new();
+        for (successor, answer) in std::mem::take(all).into_iter().zip(answers) {
             if let Ok(Answer::Wants(wants)) = &answer {
                 let wants = wants.iter().copied().filter(|(height, _)| heights.contains(height)).collect();
-                heirs.push(Heir { wants, ..heir.clone() });
+                successors.push(Successor { wants, ..successor.clone() });
             }
-            all.extend((!matches!(answer, Err(Trouble::Silent))).then_some(heir));
+            all.extend((!matches!(answer, Err(Trouble::Silent))).then_some(successor));
         }
-        if !is_quorum(&heirs) {
+        if !is_quorum(&successors) {
             return false;
         }
         self.headers.clear();
         let mut is_complete = true;
         for height in heights.start().through(*heights.end()).rev() {
-            if !is_quorum(heirs.iter().filter(|heir| !heir.wants.contains_key(&height))) {
+            if !is_quorum(successors.iter().filter(|successor| !successor.wants.contains_key(&height))) {
                 is_complete &= match self.remnants(height).await {
-                    Some(remnants) => self.give(&mut heirs, (bundle, height), &remnants).await,
+                    Some(remnants) => self.give(&mut successors, (bundle, height), &remnants).await,
                     None => false,
                 };
             }
@@ -131,11 +135,18 @@ impl Holder<'_> {
         is_complete
     }
 
-    /// Gives one block's `remnants` to `heirs` until a quorum has them, and returns whether one does. Those that have been
-    /// waited for least come first, so a slow liar is asked again only when honest heirs have taken as long in all.
-    async fn give(&self, heirs: &mut [Heir], block: (Bundle, Height), remnants: &[Remnant]) -> bool {
-        heirs.sort_by_key(|heir| heir.waited);
-        let gifts = Vec::from_iter(heirs.iter_mut().map(|heir| self.give_to(heir, block, remnants)));
+    /// Gives one block's `remnants` to `successors` until a quorum has them, and returns whether one does. Those that have
+    /// been waited for least come first, so a slow liar is asked again only when honest successors have taken as long in
+    /// all.
+    async fn give(
+        &self,
+        successors: &mut [Successor],
+        block: (Bundle, Height),
+        remnants: &[Remnant],
+    ) -> bool {
+        successors.sort_by_key(|successor| successor.waited);
+        let gifts =
+            Vec::from_iter(successors.iter_mut().map(|successor| self.give_to(successor, block, remnants)));
         let (mut answers, mut places) =
             (stream::iter(gifts).buffer_unordered(ASKED_AT_ONCE), Seats::default());
         while !places.is_quorum()
@@ -144,28 +155,28 @@ impl Holder<'_> {
             places |= more;
         }
         drop(answers);
-        heirs.iter_mut().for_each(Heir::end_wait);
+        successors.iter_mut().for_each(Successor::end_wait);
         places.is_quorum()
     }
 
-    /// Returns `heir`'s places if it says that it has kept all of `remnants` that it wanted.
+    /// Returns `successor`'s places if it says that it has kept all of `remnants` that it wanted.
     async fn give_to(
         &self,
-        heir: &mut Heir,
+        successor: &mut Successor,
         (bundle, height): (Bundle, Height),
         remnants: &[Remnant],
     ) -> Seats {
-        let wanted = heir.wants.get(&height).copied();
+        let wanted = successor.wants.get(&height).copied();
         for remnant in remnants.iter().filter(|it| wanted.is_some_and(|has| it.adds_to(has))) {
-            let keep = Handover::Keep(self.volume(heir, bundle), remnant.clone().into());
-            heir.asked_at = Some(Instant::now());
-            let answer = self.ask(heir, Question::Handover(keep), KEEP_TIME_MAX).await;
-            heir.end_wait();
+            let keep = Handover::Keep(self.volume(successor, bundle), remnant.clone().into());
+            successor.asked_at = Some(Instant::now());
+            let answer = self.ask(successor, Query::Handover(keep), KEEP_TIME_MAX).await;
+            successor.end_wait();
             if !matches!(answer, Ok(Answer::Kept)) {
                 return Seats::default();
             }
         }
-        heir.places
+        successor.places
     }
 
     async fn read(&self, height: Height) -> Option<Option<(Leaf, Vec<Share>)>> {
@@ -215,16 +226,16 @@ impl Holder<'_> {
 
     /// A search also fails if this peer is cut off, so a header is lost only if a quorum of its vault says that it lacks it.
     async fn is_lost(&self, block: BlockId) -> Option<bool> {
-        let bundle = Bundle::Former(self.core.config.genesis.former_epochs().with(block.height)?);
+        let bundle = Bundle::PreRecovery(self.core.config.genesis.pre_recovery_epochs().with(block.height)?);
         let view =
             self.core.vault(bundle.vault(self.core.settings().shards), self.core.deadline()).await.ok()?;
-        let (heirs, question) =
-            (self.heirs_in(&view), wire::archive::Question::Former { block, with_pieces: false });
+        let (successors, query) =
+            (self.successors_in(&view), wire::archive::Query::PreRecovery { block, with_pieces: false });
         let answers =
-            join_all(heirs.iter().map(|it| self.ask(it, Question::Archive(question), ANSWER_TIME_MAX)));
-        let answers = heirs.iter().zip(answers.await);
+            join_all(successors.iter().map(|it| self.ask(it, Query::Archive(query), ANSWER_TIME_MAX)));
+        let answers = successors.iter().zip(answers.await);
         let lacking = answers.filter(|(_, answer)| matches!(answer, Err(Trouble::Cannot(Cannot::NotHeld))));
-        Some(is_quorum(lacking.map(|(heir, _)| heir)))
+        Some(is_quorum(lacking.map(|(successor, _)| successor)))
     }
 }
 

@@ -16,7 +16,7 @@ use proofs::read::ReadProof;
 use proofs::row::Row;
 use proofs::{Epoch, Height, Value};
 use protocol::Message;
-use protocol::wire::{Advance, Answer, Question, keeper};
+use protocol::wire::{Advance, Answer, Query, keeper};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -75,7 +75,7 @@ async fn receipts_that_wait_for_a_liars_header_do_not_fill_a_clients_memory() {
     });
     let before = peak_megabytes();
     for _ in 0..LIES {
-        inbox.heard_encoded(peer_key(0), &lie);
+        inbox.received_encoded(peer_key(0), &lie);
         sleep(LIE_TIME).await;
     }
     let taken = peak_megabytes().saturating_sub(before);
@@ -99,7 +99,7 @@ async fn taken_by_answers(
     let ((client, inbox, wire), (liar, mut answers)) = (newcomer(federation), mpsc::unbounded_channel());
     wire.tamper(move |peer, mut message| {
         match &mut message {
-            Message::Ask { question: Question::Keeper(_), .. } if peer < liars => return vec![message],
+            Message::Ask { query: Query::Keeper(_), .. } if peer < liars => return vec![message],
             Message::Answer {
                 advance: Some(advance),
                 answer: Answer::Keeper(keeper::Answer::Read(_)),
@@ -118,7 +118,7 @@ async fn taken_by_answers(
         for _ in 0..LIES {
             let (peer, answer) = answers.recv().await.unwrap();
             let answer = [codec::encode(&answer).strip_suffix(&absent[..]).unwrap(), &padding].concat();
-            inbox.heard_encoded(peer_key(peer), &answer);
+            inbox.received_encoded(peer_key(peer), &answer);
             if !gap.is_zero() {
                 sleep(gap).await;
             }
@@ -144,7 +144,7 @@ async fn answers_that_wait_for_a_liars_header_do_not_fill_a_clients_memory() {
     wire.tamper(move |peer, message| match message {
         Message::Ask { .. } | Message::Submit { .. } => Vec::from_iter((peer == 0).then_some(message)),
         answer => {
-            inbox.heard_encoded(peer_key(peer), &codec::encode(&answer));
+            inbox.received_encoded(peer_key(peer), &codec::encode(&answer));
             Vec::new()
         }
     });
@@ -185,18 +185,17 @@ async fn answers_about_later_epochs_do_not_fill_a_clients_memory_while_a_liar_ho
     let (settings, (liar, mut asked)) = (federation.genesis.founding().settings, mpsc::unbounded_channel());
     let (client, inbox, wire) = newcomer(&federation);
     let link = inbox.clone();
-    // Peer 0 shows no landmark, gives the first epoch's true end, and holds back the second's roster.
+    // Peer 0 shows no checkpoint, gives the first epoch's true end, and holds back the second's roster.
     wire.tamper(move |peer, mut message| {
         match &mut message {
             _ if peer != 0 => return Vec::new(),
-            Message::Ask { question: Question::Roster(Epoch(2)), .. } => return Vec::new(),
-            Message::Ask { question: Question::Header(height), .. }
-                if settings.epoch_of(*height) == Epoch(1) => {}
-            Message::Ask { id, question: Question::Header(_) | Question::Roster(_), .. } => {
+            Message::Ask { query: Query::Roster(Epoch(2)), .. } => return Vec::new(),
+            Message::Ask { query: Query::Header(height), .. } if settings.epoch_of(*height) == Epoch(1) => {}
+            Message::Ask { id, query: Query::Header(_) | Query::Roster(_), .. } => {
                 _ = liar.send(*id);
                 return Vec::new();
             }
-            Message::Answer { answer: Answer::Landmark { route, members }, .. } => {
+            Message::Answer { answer: Answer::Checkpoint { route, members }, .. } => {
                 (*route, *members) = Default::default()
             }
             _ => {}
@@ -211,7 +210,10 @@ async fn answers_about_later_epochs_do_not_fill_a_clients_memory_while_a_liar_ho
     let lie = async {
         for _ in 0..19 {
             let (id, answer) = (asked.recv().await.unwrap(), Answer::Genesis(vec![1; 8 * LIE_BYTES]));
-            inbox.heard_encoded(peer_key(0), &codec::encode(&Message::Answer { id, advance: None, answer }));
+            inbox.received_encoded(
+                peer_key(0),
+                &codec::encode(&Message::Answer { id, advance: None, answer }),
+            );
             sleep(LIE_TIME).await;
         }
     };
@@ -246,7 +248,7 @@ async fn true_answers_are_all_had_though_they_come_in_bursts_and_other_callers_h
         loop {
             sleep(Duration::from_millis(100)).await;
             while let Ok(answer) = answers.try_recv() {
-                inbox.heard_encoded(peer_key(0), &answer);
+                inbox.received_encoded(peer_key(0), &answer);
             }
         }
     });

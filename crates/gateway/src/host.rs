@@ -16,7 +16,7 @@ impl Host for OwnPeer {
     }
 
     fn leaf(&self, height: Height) -> Option<Leaf> {
-        Some(self.0.shelf().certified(height)?.leaf().clone())
+        Some(self.0.block_store().certified(height)?.leaf().clone())
     }
 }
 

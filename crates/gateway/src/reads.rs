@@ -10,7 +10,7 @@ use proofs::seats::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
 use protocol::seat::SeatStatus;
-use protocol::storage::Doubt;
+use protocol::storage::AbstainReason;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -233,9 +233,10 @@ fn stuck(seat: SeatStatus) -> Stuck {
     }
     unheard.sort();
     abstaining.sort();
-    for (doubt, reason) in
-        [(Doubt::Copied, "the folder was copied or moved"), (Doubt::Lost, "the data is old or was lost")]
-    {
+    for (doubt, reason) in [
+        (AbstainReason::Copied, "the folder was copied or moved"),
+        (AbstainReason::Lost, "the data is old or was lost"),
+    ] {
         let names = abstaining.iter().filter(|each| each.1 == doubt).map(|(name, _)| name.to_string());
         let names = Vec::from_iter(names).join(", ");
         if !names.is_empty() {

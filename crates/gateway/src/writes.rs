@@ -157,8 +157,8 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         return Ok(Json(Answer::unknown(words.into())));
     }
     let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
-    let shelved = if is_inherited { shelved_fate(&gateway, ticket).await } else { None };
-    let fate = if let Some(fate) = shelved {
+    let persisted = if is_inherited { persisted_fate(&gateway, ticket).await } else { None };
+    let fate = if let Some(fate) = persisted {
         fate
     } else {
         match gateway.writer().await {
@@ -211,8 +211,8 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
 /// There is no answer if the block cannot be had.
 async fn changed_anything(gateway: &Gateway, position: Position, is_inherited: bool) -> Option<bool> {
     if is_inherited {
-        let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
-        let read = move || inherited(&genesis, &*shelf, position.height);
+        let (genesis, block_store) = (gateway.config.genesis.clone(), gateway.peer.block_store());
+        let read = move || inherited(&genesis, &*block_store, position.height);
         if let Ok(Some((_, body))) = tokio::task::spawn_blocking(read).await {
             return Some(client::changed_anything(&body, position));
         }
@@ -220,12 +220,13 @@ async fn changed_anything(gateway: &Gateway, position: Position, is_inherited: b
     gateway.writer().await.ok()?.client().changed_anything(position).await.ok()
 }
 
-/// What was undecided when the old log stopped is settled by the blocks that the recovery kept. A peer has those on its
-/// own shelf only if it accepted the recovery, and has kept its disk since.
-async fn shelved_fate(gateway: &Gateway, ticket: Ticket) -> Option<Fate> {
-    let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
-    let search =
-        move || search_inherited(&genesis, &*shelf, ticket.id, ticket.read_height, ticket.last_height());
+/// What was undecided when the old log stopped is settled by the blocks that the recovery kept. A peer has those in its
+/// own block store only if it accepted the recovery, and has kept its disk since.
+async fn persisted_fate(gateway: &Gateway, ticket: Ticket) -> Option<Fate> {
+    let (genesis, block_store) = (gateway.config.genesis.clone(), gateway.peer.block_store());
+    let search = move || {
+        search_inherited(&genesis, &*block_store, ticket.id, ticket.read_height, ticket.last_height())
+    };
     Some(match tokio::task::spawn_blocking(search).await.ok()?? {
         Searched::Found(receipt) => Fate::Included(receipt),
         Searched::AbsentThrough(_) => Fate::NeverIncluded,

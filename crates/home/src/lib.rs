@@ -281,7 +281,7 @@ impl Home {
         let name = retired.file_name().context("it has no name")?;
         let within = data.join(name);
         make_private(&within)?;
-        // This tells the successor's files from the old ones even if their journal is lost.
+        // This tells the successor's files from the old ones even if their WAL is lost.
         let whole = within.join("whole");
         if !whole.try_exists()? {
             for file in stored_in(&data)?.into_iter().filter(|_| owner == old) {
@@ -294,7 +294,7 @@ impl Home {
         Ok(sync(retired)?)
     }
 
-    /// Only for a peer whose keys are new, or whose journal is sound as it retires.
+    /// Only for a peer whose keys are new, or whose WAL is sound as it retires.
     pub fn mark_never_voted(&self, secrets: &Secrets) -> Result<()> {
         let files = Directory(self.0.clone());
         let write = || {

@@ -34,7 +34,7 @@ async fn main() {
     let address = listener.address().to_string().parse().unwrap();
     let (votes, mut heard_votes) = mpsc::unbounded_channel();
     let peer = Links::start(Config { listener: Some(listener), ..config() }, move |event| {
-        if matches!(event, Event::Heard { messages, .. } if messages.iter().any(|message| message == "vote"))
+        if matches!(event, Event::Received { messages, .. } if messages.iter().any(|message| message == "vote"))
         {
             votes.send(()).unwrap();
         }

@@ -66,16 +66,16 @@ mod tests {
 
     #[tokio::test]
     async fn both_ends_agree_on_the_newest_version_that_they_share_or_name_the_other_as_newer_or_older() {
-        let hear = async |ours, theirs| {
+        let receive = async |ours, theirs| {
             let ([ours, theirs], mut said) =
                 ([ours, theirs].map(|versions| Greeting { versions, federation: vec![7] }), Vec::new());
             theirs.say(&mut said).await.unwrap();
             ours.expect(&mut &said[..]).await
         };
-        assert_eq!([hear(2..=3, 3..=4).await, hear(3..=4, 2..=3).await], [Ok(3), Ok(3)]);
-        assert_eq!(hear(3..=4, 3..=4).await, Ok(4));
-        assert_eq!(hear(2..=3, 4..=5).await, Err(Fault::TooNew(4)));
-        assert_eq!(hear(4..=5, 2..=3).await, Err(Fault::TooOld(3)));
+        assert_eq!([receive(2..=3, 3..=4).await, receive(3..=4, 2..=3).await], [Ok(3), Ok(3)]);
+        assert_eq!(receive(3..=4, 3..=4).await, Ok(4));
+        assert_eq!(receive(2..=3, 4..=5).await, Err(Fault::TooNew(4)));
+        assert_eq!(receive(4..=5, 2..=3).await, Err(Fault::TooOld(3)));
     }
 
     #[tokio::test]

@@ -81,7 +81,7 @@ impl Lane {
 pub enum Event {
     /// All the messages that one read completed. That link reads no more until the handler is done.
     /// `arrived` is when the socket was seen to have them, which is before the link waited for its turn.
-    Heard { from: PeerKey, messages: Vec<Bytes>, arrived: Instant },
+    Received { from: PeerKey, messages: Vec<Bytes>, arrived: Instant },
     /// There is a new connection. What was sent over an earlier one may have been lost.
     Up(PeerKey),
     /// The connection ended, or an attempt to make one failed. The next message sent tries again.

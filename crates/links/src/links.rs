@@ -278,7 +278,7 @@ impl Shared {
                 local.wake.notified().await;
             } else {
                 let (messages, arrived) = (messages.into(), Instant::now());
-                (self.handler)(Event::Heard { from: self.own, messages, arrived }).await;
+                (self.handler)(Event::Received { from: self.own, messages, arrived }).await;
                 tokio::task::consume_budget().await;
             }
         }

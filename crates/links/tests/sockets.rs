@@ -74,10 +74,10 @@ impl End {
         timeout(PATIENCE, self.events.recv()).await.unwrap().unwrap()
     }
 
-    async fn hear(&mut self, sender: PeerKey) -> Bytes {
+    async fn receive(&mut self, sender: PeerKey) -> Bytes {
         while self.unread.is_empty() {
             match self.event().await {
-                Event::Heard { from, messages, .. } => {
+                Event::Received { from, messages, .. } => {
                     assert_eq!(from, sender);
                     self.unread.extend(messages);
                 }
@@ -94,7 +94,7 @@ impl End {
             match self.event().await {
                 Event::Down(key, fault) => return (key, fault),
                 Event::Up(_) => {}
-                Event::Heard { .. } => panic!("a message got through"),
+                Event::Received { .. } => panic!("a message got through"),
             }
         }
     }
@@ -106,10 +106,10 @@ async fn a_client_is_answered_over_its_own_connection_and_in_order() {
     let mut client = End::start(config(2)).knowing(&peer);
     (0..30_000).for_each(|number| client.send(&peer, format!("{number}")));
     for number in 0..30_000 {
-        assert_eq!(peer.hear(client.key).await, format!("{number}"));
+        assert_eq!(peer.receive(client.key).await, format!("{number}"));
     }
     peer.send(&client, "");
-    assert_eq!(client.hear(peer.key).await, "");
+    assert_eq!(client.receive(peer.key).await, "");
     let (sent, received) = (client.links.counters(), peer.links.counters());
     assert_eq!((sent.sent_messages, sent.handshakes), (30_000, 1));
     assert_eq!(sent.sent_bytes, received.received_bytes);
@@ -122,7 +122,7 @@ async fn a_peer_that_is_forgotten_is_hung_up_on_and_can_be_learned_again() {
     for _ in 0..3 {
         client = client.knowing(&peer);
         client.send(&peer, "hello");
-        assert_eq!(peer.hear(client.key).await, "hello");
+        assert_eq!(peer.receive(client.key).await, "hello");
         // A liar can name the client's own key too.
         [peer.key, client.key].iter().for_each(|key| client.links.forget(key));
         assert_eq!(client.down().await.0, peer.key);
@@ -136,7 +136,7 @@ async fn a_peer_that_is_forgotten_is_hung_up_on_and_can_be_learned_again() {
 async fn a_message_to_oneself_needs_no_socket() {
     let mut end = End::start(config(1));
     end.send(&end, "note");
-    assert_eq!(end.hear(end.key).await, "note");
+    assert_eq!(end.receive(end.key).await, "note");
 }
 
 #[tokio::test]
@@ -151,8 +151,8 @@ async fn urgent_overtakes_the_largest_bulk() {
         tokio::task::yield_now().await;
     }
     a.send(&b, "vote");
-    assert!(b.hear(a.key).await == "vote");
-    assert!(b.hear(a.key).await == fold);
+    assert!(b.receive(a.key).await == "vote");
+    assert!(b.receive(a.key).await == fold);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -170,7 +170,7 @@ async fn dialling_each_other_at_once_loses_nothing_and_leaves_one_connection() {
         for (end, other) in [(&mut a, b_key), (&mut b, a_key)] {
             let mut heard = Vec::new();
             for _ in 0..50 {
-                heard.push(end.hear(other).await[0]);
+                heard.push(end.receive(other).await[0]);
             }
             heard.sort();
             assert_eq!(heard, Vec::from_iter(0..50));
@@ -178,7 +178,7 @@ async fn dialling_each_other_at_once_loses_nothing_and_leaves_one_connection() {
         until(|| [&a, &b].iter().all(|end| end.links.counters().connections == 1)).await;
         a.send(&b, "still");
         b.send(&a, "here");
-        assert_eq!((b.hear(a_key).await, a.hear(b_key).await), ("still".into(), "here".into()));
+        assert_eq!((b.receive(a_key).await, a.receive(b_key).await), ("still".into(), "here".into()));
         assert_eq!(a.downs + b.downs, 0);
         crossings += usize::from(a.links.counters().handshakes == 2);
     }
@@ -190,7 +190,7 @@ async fn a_dead_peer_is_reported_and_reached_again_when_it_is_back() {
     let mut peer = End::start(listening(1));
     let mut client = End::start(config(2)).knowing(&peer);
     client.send(&peer, "first");
-    peer.hear(client.key).await;
+    peer.receive(client.key).await;
     peer.links.close();
     assert!(matches!(client.down().await, (key, Fault::Broken(_)) if key == peer.key));
     client.send(&peer, "anyone?");
@@ -199,7 +199,7 @@ async fn a_dead_peer_is_reported_and_reached_again_when_it_is_back() {
     let mut peer = End::start(listening(1));
     client.links.learn(peer.contact());
     client.send(&peer, "second");
-    while peer.hear(client.key).await != "second" {}
+    while peer.receive(client.key).await != "second" {}
 }
 
 #[tokio::test]
@@ -207,12 +207,12 @@ async fn a_new_connection_replaces_one_that_seems_alive() {
     let mut peer = End::start(listening(1));
     let before = End::start(config(2)).knowing(&peer);
     before.send(&peer, "hello");
-    peer.hear(before.key).await;
+    peer.receive(before.key).await;
     let mut after = End::start(config(2)).knowing(&peer);
     after.send(&peer, "hello again");
-    peer.hear(after.key).await;
+    peer.receive(after.key).await;
     peer.send(&after, "welcome back");
-    assert_eq!(after.hear(peer.key).await, "welcome back");
+    assert_eq!(after.receive(peer.key).await, "welcome back");
     until(|| peer.links.counters().connections == 1).await;
 }
 
@@ -256,7 +256,7 @@ async fn an_address_at_which_another_key_answers_is_called_ever_less_often_until
     assert!(calls.load(Ordering::Relaxed) <= 9);
     caller.links.learn(named.contact());
     caller.send(&named, "feed");
-    assert_eq!(named.hear(caller.key).await, "feed");
+    assert_eq!(named.receive(caller.key).await, "feed");
 }
 
 #[tokio::test]
@@ -264,7 +264,7 @@ async fn a_stranger_may_send_only_small_messages() {
     let mut peer = End::start(listening(1));
     let stranger = End::start(config(2)).knowing(&peer);
     stranger.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX]);
-    assert_eq!(peer.hear(stranger.key).await.len(), STRANGER_MESSAGE_BYTES_MAX);
+    assert_eq!(peer.receive(stranger.key).await.len(), STRANGER_MESSAGE_BYTES_MAX);
     stranger.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX + 1]);
     assert!(matches!(peer.down().await.1, Fault::Misbehaved(_)));
 }
@@ -274,9 +274,9 @@ async fn a_peer_that_is_only_introduced_can_be_dialled_and_stays_a_stranger() {
     let (mut guide, mut peer) = (End::start(listening(1)), End::start(config(2)));
     peer.links.introduce(guide.contact());
     peer.send(&guide, "which way?");
-    guide.hear(peer.key).await;
+    guide.receive(peer.key).await;
     guide.send(&peer, "this way");
-    assert_eq!(peer.hear(guide.key).await, "this way");
+    assert_eq!(peer.receive(guide.key).await, "this way");
     guide.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX + 1]);
     assert!(matches!(peer.down().await.1, Fault::Misbehaved(_)));
 }
@@ -288,7 +288,7 @@ async fn only_a_stranger_that_was_introduced_may_send_as_much_as_an_epochs_conte
     let [archivist, other] = [2, 3].map(|seed| End::start(listening(seed)).knowing(&peer));
     peer.links.introduce(archivist.contact());
     archivist.send(&peer, vec![0; introduced_bytes_max]);
-    assert_eq!(peer.hear(archivist.key).await.len(), introduced_bytes_max);
+    assert_eq!(peer.receive(archivist.key).await.len(), introduced_bytes_max);
     for (sender, bytes_max) in [(other, STRANGER_MESSAGE_BYTES_MAX), (archivist, introduced_bytes_max)] {
         sender.send(&peer, vec![0; bytes_max + 1]);
         assert!(matches!(peer.down().await, (key, Fault::Misbehaved(_)) if key == sender.key));
@@ -301,7 +301,7 @@ async fn one_stranger_too_many_displaces_the_quietest() {
     let strangers = [2, 3, 4].map(|seed| End::start(config(seed)).knowing(&peer));
     for stranger in [0, 1, 0, 2].map(|number| &strangers[number]) {
         stranger.send(&peer, "hello");
-        peer.hear(stranger.key).await;
+        peer.receive(stranger.key).await;
     }
     assert_eq!(strangers.each_ref().map(|stranger| peer.links.is_up(&stranger.key)), [true, false, true]);
     until(|| peer.links.counters().connections == 2).await;
@@ -324,7 +324,7 @@ async fn peers_whose_messages_wait_to_be_handled_share_a_budget() {
     let config = listening(1);
     let address = config.listener.as_ref().unwrap().address().to_string().parse().unwrap();
     let deaf = Links::start(config, async |event| {
-        if matches!(event, Event::Heard { .. }) {
+        if matches!(event, Event::Received { .. }) {
             std::future::pending().await
         }
     });
@@ -379,7 +379,7 @@ async fn junk_and_silence_on_the_port_change_nothing() {
     assert_eq!(peer.links.counters(), Counters::default());
     let client = End::start(config(2)).knowing(&peer);
     client.send(&peer, "hello");
-    assert_eq!(peer.hear(client.key).await, "hello");
+    assert_eq!(peer.receive(client.key).await, "hello");
 }
 
 #[tokio::test]
@@ -387,14 +387,14 @@ async fn an_idle_connection_is_closed_and_made_again_when_wanted() {
     let mut peer = End::start(listening(1));
     let mut client = End::start(config(2)).knowing(&peer);
     client.send(&peer, "morning");
-    peer.hear(client.key).await;
+    peer.receive(client.key).await;
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(601)).await;
     tokio::time::resume();
     assert_eq!(client.down().await, (peer.key, Fault::Idle));
     until(|| client.links.counters().connections == 0).await;
     client.send(&peer, "evening");
-    assert_eq!(peer.hear(client.key).await, "evening");
+    assert_eq!(peer.receive(client.key).await, "evening");
 }
 
 #[test]
@@ -423,7 +423,7 @@ async fn a_limit_is_shared_by_all_connections() {
         (End::start(limited).knowing(&peers[0]).knowing(&peers[1]), std::time::Instant::now());
     peers.iter().for_each(|peer| sender.send(peer, vec![7; 500_000]));
     for peer in &mut peers {
-        assert_eq!(peer.hear(sender.key).await.len(), 500_000);
+        assert_eq!(peer.receive(sender.key).await.len(), 500_000);
     }
     // A busy machine can only make this longer.
     assert!(began.elapsed() >= Duration::from_millis(750));
@@ -459,11 +459,11 @@ async fn a_peer_with_no_port_is_called_through_its_relay_by_the_same_key() {
     client.reach(&hidden).await;
     (0..3_000).for_each(|number| client.send(&hidden, format!("{number}")));
     for number in 0..3_000 {
-        assert_eq!(hidden.hear(client.key).await, format!("{number}"));
+        assert_eq!(hidden.receive(client.key).await, format!("{number}"));
     }
     let bulk = Bytes::from_iter((0..3_000_000u32).map(|number| (number % 251) as u8));
     hidden.links.send(&client.key, Lane::Bulk, bulk.clone());
-    assert!(client.hear(hidden.key).await == bulk);
+    assert!(client.receive(hidden.key).await == bulk);
 
     hidden.links.close();
     assert!(matches!(client.down().await, (_, Fault::Broken(_))));
@@ -499,7 +499,7 @@ async fn a_caller_that_can_be_dialled_is_called_back_and_nothing_is_lost_in_the_
         let mut unheard: Vec<_> = (0..1_000).map(|number| Bytes::from(format!("{number}"))).collect();
         unheard.iter().for_each(|message| open.send(&hidden, message.clone()));
         while !unheard.is_empty() {
-            let heard = hidden.hear(open.key).await;
+            let heard = hidden.receive(open.key).await;
             unheard.remove(unheard.iter().position(|message| *message == heard).unwrap());
         }
         let is_changed =
@@ -542,7 +542,7 @@ async fn what_waits_for_a_dead_relay_holds_up_no_link_through_another() {
     while caller.down().await.0 == lost.key {}
     caller.reach(&kept).await;
     caller.send(&kept, "through");
-    assert_eq!(kept.hear(caller.key).await, "through");
+    assert_eq!(kept.receive(caller.key).await, "through");
 }
 
 #[tokio::test]
@@ -620,7 +620,7 @@ async fn a_peer_in_the_address_book_does_not_wait_for_every_stranger() {
     let address = config.listener.as_ref().unwrap().address().to_string().parse().unwrap();
     let (tell, mut heard) = mpsc::unbounded_channel();
     let peer = Links::start(config, move |event| {
-        if let Event::Heard { from, .. } = event {
+        if let Event::Received { from, .. } = event {
             _ = tell.send(from);
         }
         async {}
@@ -663,7 +663,7 @@ async fn a_brokers_link_does_not_wait_for_every_stranger_nor_for_every_link_of_a
         ends.iter().for_each(|end| end.send(&peer, "hello"));
         let mut order = Vec::new();
         while order.len() < ends.len() {
-            let Event::Heard { from, .. } = peer.event().await else { panic!("a link changed") };
+            let Event::Received { from, .. } = peer.event().await else { panic!("a link changed") };
             order.push(from);
         }
         let ahead = order.iter().position(|from| *from == client.key).unwrap();
@@ -677,8 +677,8 @@ async fn callers_that_stall_hold_no_turn_from_a_newcomer() {
     let address = config.listener.as_ref().unwrap().address().to_string();
     let (tell, mut heard) = mpsc::unbounded_channel();
     let peer = Links::start(config, move |event| {
-        let stalls = matches!(&event, Event::Heard { messages, .. } if messages[0] == "stall");
-        if let Event::Heard { from, .. } = event {
+        let stalls = matches!(&event, Event::Received { messages, .. } if messages[0] == "stall");
+        if let Event::Received { from, .. } = event {
             _ = tell.send(from);
         }
         async move {
@@ -712,7 +712,7 @@ async fn credentials_go_first_on_each_connection_and_again_only_when_they_change
             for expected in [&["pass", proof, "ask"][..], &["ask"]] {
                 client.links.send_with_credentials(&peer.key, Lane::Bulk, "ask".into());
                 for message in expected {
-                    assert_eq!(peer.hear(client.key).await, message);
+                    assert_eq!(peer.receive(client.key).await, message);
                 }
             }
         }
@@ -721,7 +721,7 @@ async fn credentials_go_first_on_each_connection_and_again_only_when_they_change
     }
     client = client.knowing(&peer);
     client.links.send_with_credentials(&peer.key, Lane::Urgent, "ask".into());
-    assert_eq!(peer.hear(client.key).await, "pass");
+    assert_eq!(peer.receive(client.key).await, "pass");
 }
 
 /// The proxy passes on the peer's half of the TLS handshake, which is one write, and nothing after that.
@@ -741,7 +741,7 @@ async fn a_clients_first_message_waits_for_nothing_but_tcp_and_tls() {
     let mut flight = [0; 4096];
     let len = from_peer.read(&mut flight).await.unwrap();
     to_client.write_all(&flight[..len]).await.unwrap();
-    assert_eq!([peer.hear(client.key).await, peer.hear(client.key).await], ["pass", "ask"]);
+    assert_eq!([peer.receive(client.key).await, peer.receive(client.key).await], ["pass", "ask"]);
     assert!(!client.links.is_up(&peer.key), "the peer's greeting has not come");
 }
 
@@ -753,7 +753,7 @@ async fn strangers_and_a_key_with_many_links_displace_only_their_own() {
         let ends = Vec::from_iter((2..20).map(|seed| End::start(config(seed)).knowing(&peer)));
         for (nth, end) in ends.iter().enumerate() {
             end.send(&peer, "hello");
-            peer.hear(end.key).await;
+            peer.receive(end.key).await;
             let payer = if nth == 0 { Some((Class::Enrolled, Some(BrokerId(0)), end.key)) } else { flood };
             payer.inspect(|payer| peer.links.vouch(&end.key, *payer));
         }
@@ -772,9 +772,9 @@ async fn a_client_with_too_many_links_closes_the_quietest_and_can_make_it_again(
         let peer = &mut peers[number];
         client.links.learn(peer.contact());
         client.send(peer, "ask");
-        peer.hear(client.key).await;
+        peer.receive(client.key).await;
         peer.send(&client, "answer");
-        client.hear(peer.key).await;
+        client.receive(peer.key).await;
     }
     assert_eq!(peers.each_ref().map(|peer| client.links.is_up(&peer.key)), [true, true, false]);
     assert_eq!(client.links.counters().handshakes, 4);

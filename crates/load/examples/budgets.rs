@@ -13,7 +13,7 @@ use fixtures::claims::{take, taking, wish};
 use fixtures::{Contents, Dice, Log, found, part, secret, voting};
 use harborline_load::trace::{Ask, Op};
 use harborline_load::workload::{self, Args, Name};
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::claims::{self, Kind, Resource, Tag, Take};
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::fold::{Fold, FoldResult};
@@ -21,10 +21,12 @@ use proofs::row::{Kept, Past, Row};
 use proofs::run::{Link, Run};
 use proofs::seats::{SEATS, Seats};
 use proofs::settings::Settings;
-use proofs::transaction::{Basis, Offer, Part, SHEAF_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write};
+use proofs::transaction::{
+    Basis, Offer, Part, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write,
+};
 use proofs::tree::Tree;
 use proofs::{BrokerId, Folder, Height, SecretKey, Shard, Shards, Value};
-use protocol::ledger::{Block, Payload, Step};
+use protocol::ledger::{Block, Payload, StateDelta};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -118,13 +120,16 @@ fn sign(
     let mut together = BTreeMap::<_, Vec<Vec<_>>>::new();
     for (op, offer) in ops.iter().filter_map(|op| Some((op, offer(op, read_height)?))) {
         let offer = if doors > 0 { appointment(op, offer, doors) } else { offer };
-        let sheaves = together.entry((op.at_ms / SIGNING_MS, op.broker as usize)).or_default();
-        let mut sheaf = sheaves.pop_if(|last| last.len() < SHEAF_MAX).unwrap_or_default();
-        sheaf.push(offer.unsigned(log.genesis.id(), signers[op.broker as usize].peer_key()));
-        sheaves.push(sheaf);
+        let signature_batches = together.entry((op.at_ms / SIGNING_MS, op.broker as usize)).or_default();
+        let mut signature_batch =
+            signature_batches.pop_if(|last| last.len() < SIGNATURE_BATCH_MAX).unwrap_or_default();
+        signature_batch.push(offer.unsigned(log.genesis.id(), signers[op.broker as usize].peer_key()));
+        signature_batches.push(signature_batch);
     }
-    let signed = together.into_iter().flat_map(|((_, broker), sheaves)| {
-        sheaves.into_iter().flat_map(move |sheaf| Unsigned::sign_all(sheaf, &signers[broker]))
+    let signed = together.into_iter().flat_map(|((_, broker), signature_batches)| {
+        signature_batches
+            .into_iter()
+            .flat_map(move |signature_batch| Unsigned::sign_all(signature_batch, &signers[broker]))
     });
     signed.map(Result::unwrap).collect()
 }
@@ -169,14 +174,14 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
     samples.add("bookings", transactions.len() as f64);
     let (delta, id) = (encode(&block.step), block.state.id);
     samples.add("delta bytes", delta.len() as f64);
-    samples.time("apply", || parent.apply(&pool, &decode::<Step>(&delta).unwrap()).unwrap());
+    samples.time("apply", || parent.apply(&pool, &decode::<StateDelta>(&delta).unwrap()).unwrap());
 
     let run = block.runs.as_ref().and_then(|runs| runs.get(&Shard(0)).cloned());
     log.push(Block { runs: None, ..block });
     let (sealed, key) = (log.sealed(height), voting("b0.0"));
     samples.time("certificate", || sealed.verify(&pool).unwrap());
     samples.time("lot", || assert!(committee.is_leaders(&opening.lot, |round| round < opening.round)));
-    let statement = Statement { epoch: pool.epoch(), round: opening.round, motion: Motion::Certify(id) };
+    let statement = Statement { epoch: pool.epoch(), round: opening.round, vote_kind: VoteKind::Certify(id) };
     samples.time("vote", || statement.sign(pool.federation().id, &key));
     run
 }

@@ -17,10 +17,10 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 /// Each booking's token, request key and body.
-type Heard = Arc<Mutex<Vec<(String, String, Value)>>>;
+type Received = Arc<Mutex<Vec<(String, String, Value)>>>;
 
 /// Says "unknown", then answers as a broken proxy would, and then books.
-async fn answer(heard: Heard, request: Request<Incoming>) -> Result<Response<String>, Infallible> {
+async fn answer(heard: Received, request: Request<Incoming>) -> Result<Response<String>, Infallible> {
     let (head, body) = request.into_parts();
     let (body, mut heard) = (body.collect().await.unwrap().to_bytes(), heard.lock());
     let header = |name: &str| head.headers[name].to_str().unwrap().to_owned();
@@ -44,7 +44,7 @@ async fn answer(heard: Heard, request: Request<Incoming>) -> Result<Response<Str
 
 #[test]
 fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways() {
-    let (runtime, heard) = (tokio::runtime::Runtime::new().unwrap(), Heard::default());
+    let (runtime, heard) = (tokio::runtime::Runtime::new().unwrap(), Received::default());
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), heard.clone());
     let service = service_fn(move |request| answer(shared.clone(), request));

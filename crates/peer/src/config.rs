@@ -28,7 +28,7 @@ pub struct Config {
     pub threads: usize,
     /// The most that it sends to others.
     pub sent_bytes_per_s: Option<NonZero<u64>>,
-    /// The operator's word that a peer whose journal is in doubt may vote again while the log is stuck.
+    /// The operator's word that a peer whose WAL is in doubt may vote again while the log is stuck.
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
     pub lies: Option<protocol::liar::Habits>,

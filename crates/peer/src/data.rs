@@ -9,7 +9,7 @@ use links::CannotListen;
 use proofs::{CertifiedHeader, FederationId, Genesis, PeerKey, SecretKey};
 use protocol::recovery::{LastBlocks, Salvage};
 use protocol::runtime::Disk;
-use protocol::storage::{Doubt, Record, Shelved};
+use protocol::storage::{AbstainReason, BlockStoreItem, Record};
 use protocol::{Stored, keeper};
 use store::{CannotOpen, Directory, Files, Store};
 
@@ -59,13 +59,13 @@ pub fn check(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     Data::lock(data)?.store(federation).map(drop)
 }
 
-/// If a stopped peer's folder is a copy that has yet to regain its standing, what doubt its journal is in.
-pub fn doubt_if_copied(data: &Path, federation: FederationId) -> Result<Option<Doubt>, CannotStart> {
+/// If a stopped peer's folder is a copy that has yet to regain its standing, what doubt its WAL is in.
+pub fn doubt_if_copied(data: &Path, federation: FederationId) -> Result<Option<AbstainReason>, CannotStart> {
     let data = Data::lock(data)?;
     let has_copied_note =
         Store::has_copied_note(&*data.files(), federation).map_err(|error| unusable(&data.path, error))?;
-    let doubt = Doubt::of(&data.store(federation)?.1);
-    Ok(doubt.filter(|doubt| has_copied_note || *doubt == Doubt::Copied))
+    let doubt = AbstainReason::of(&data.store(federation)?.1);
+    Ok(doubt.filter(|doubt| has_copied_note || *doubt == AbstainReason::Copied))
 }
 
 /// Where a peer keeps its rows. A founder's may be put there before it first starts.
@@ -81,13 +81,13 @@ pub fn salvage(
     secret: &SecretKey,
 ) -> Result<Salvage, CannotStart> {
     let data = Data::lock(data)?;
-    let (store, journal) = data.store_of(genesis.id(), secret.peer_key())?;
+    let (store, wal) = data.store_of(genesis.id(), secret.peer_key())?;
     store.set_retired(open_retired(retired));
-    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
+    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.block_store()), wal, &*data.rows()?))
 }
 
 /// Like [`found`], for a federation that is recovered from another. Unless the peer surely `has_never_voted` in it, the
-/// journal is left incomplete.
+/// WAL is left incomplete.
 pub fn inherit(
     data: &Path,
     genesis: &Genesis,
@@ -96,9 +96,10 @@ pub fn inherit(
     has_never_voted: bool,
 ) -> Result<(), CannotStart> {
     let data = Data::lock(data)?;
-    // The shelf finds its tip by counting up from a header that it knows to be there.
-    let first = Shelved::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
-    let shares = blocks.into_shares().into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
+    // The block store finds its tip by counting up from a header that it knows to be there.
+    let first = BlockStoreItem::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
+    let shares =
+        blocks.into_shares().into_iter().map(|(leaf, share)| BlockStoreItem::Share(Box::new(leaf), share));
     Store::found_with(data.files(), genesis.id(), shares.chain([first]))
         .map_err(|error| unusable(&data.path, error))?;
     let (mut store, _) = data.store_of(genesis.id(), key)?;
@@ -136,15 +137,15 @@ impl Data {
         Store::open(self.files(), federation).map_err(|error| unusable(&self.path, error))
     }
 
-    /// The same, for the peer that has `key`. A journal speaks only for the key that it was kept for.
+    /// The same, for the peer that has `key`. A WAL speaks only for the key that it was kept for.
     pub fn store_of(
         &self,
         federation: FederationId,
         key: PeerKey,
     ) -> Result<(Store, Vec<Record>), CannotStart> {
-        let (mut store, mut journal) = self.store(federation)?;
-        journal.extend(store.claim(key).map_err(|error| unusable(&self.path, error))?);
-        Ok((store, journal))
+        let (mut store, mut wal) = self.store(federation)?;
+        wal.extend(store.claim(key).map_err(|error| unusable(&self.path, error))?);
+        Ok((store, wal))
     }
 
     pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {
@@ -160,7 +161,7 @@ impl Data {
     }
 }
 
-/// A journal is only as durable as the name of its folder.
+/// A WAL is only as durable as the name of its folder.
 fn create(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
     Directory(path.join("..")).sync_names()

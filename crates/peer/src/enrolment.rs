@@ -12,7 +12,7 @@ use links::{Lane, Links};
 use parking_lot::Mutex;
 use proofs::registry::{EnrolmentClaim, EnrolmentProof, Topic};
 use proofs::{Height, PeerKey, codec};
-use protocol::wire::{Answer, AskId, Message, Question};
+use protocol::wire::{Answer, AskId, Message, Query};
 use rand::seq::IteratorRandom;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -95,13 +95,13 @@ impl Enrolment {
     ) -> Option<EnrolmentProof> {
         let (member, (waiter, answer)) = (self.pick_member(is_first_try)?, oneshot::channel());
         *self.awaited.lock() = Some((member, waiter));
-        let (known, question) = (self.readers.tip(), Question::Registry(Topic::Peer(self.links.key())));
-        send(member, Message::Ask { id: ENROLMENT_ASK, known, question });
+        let (known, query) = (self.readers.tip(), Query::Registry(Topic::Peer(self.links.key())));
+        send(member, Message::Ask { id: ENROLMENT_ASK, known, query });
         let time_max = if self.links.is_up(&member) { ANSWER_TIME_MAX } else { 2 * ANSWER_TIME_MAX };
-        let Answer::Registry(height, excerpt) = timeout(time_max, answer).await.ok()?.ok()? else {
+        let Answer::Registry(height, registry_proof) = timeout(time_max, answer).await.ok()?.ok()? else {
             return None;
         };
-        let proof = excerpt.into_enrolment_proof(height);
+        let proof = registry_proof.into_enrolment_proof(height);
         let claim = proof.claim().filter(|_| known.since(height) < EnrolmentClaim::LAG_BLOCKS_MAX)?;
         // A peer that is catching up cannot check a proof yet, and loses nothing by showing a false one.
         let tip = if may_be_behind { known.max(height) } else { known };

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use protocol::wire::{Answer, Message, Question, SeatMessage};
+use protocol::wire::{Answer, Message, Query, SeatMessage};
 
 use crate::Status;
 
@@ -89,19 +89,23 @@ impl Kind {
             Message::Feed { .. }
             | Message::WantFeed(_)
             | Message::Backlog { .. }
-            | Message::Ask { question: Question::Feed { .. } | Question::Segments { .. }, .. }
+            | Message::Ask { query: Query::Feed { .. } | Query::Segments { .. }, .. }
             | Message::Answer { answer: Answer::Feed { .. }, .. } => Self::Feeds,
-            Message::Ask { question: Question::Share(_) | Question::Inherited(_), .. }
+            Message::Ask { query: Query::Share(_) | Query::Inherited(_), .. }
             | Message::Answer { answer: Answer::Share(_) | Answer::Inherited(..), .. } => Self::Pieces,
-            Message::Ask { question: Question::Registry(_) | Question::Roster(_), .. }
+            Message::Ask { query: Query::Registry(_) | Query::Roster(_), .. }
             | Message::Answer { answer: Answer::Registry(..) | Answer::Roster(_), .. } => Self::Registry,
-            Message::Ask { question: Question::Keeper(_) | Question::Forward(_), .. }
+            Message::Ask { query: Query::Keeper(_) | Query::Forward(_), .. }
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)
-            | Message::Ask { question: Question::Archive(_) | Question::Handover(_), .. }
+            | Message::Ask { query: Query::Archive(_) | Query::Handover(_), .. }
             | Message::Answer {
                 answer:
-                    Answer::Pieces(_) | Answer::Contents(_) | Answer::Former(_) | Answer::Wants(_) | Answer::Kept,
+                    Answer::Pieces(_)
+                    | Answer::Manifest(_)
+                    | Answer::PreRecovery(_)
+                    | Answer::Wants(_)
+                    | Answer::Kept,
                 ..
             } => Self::Archive,
             Message::Submit { .. }
@@ -109,7 +113,7 @@ impl Kind {
             | Message::Allowance(..)
             | Message::WantAllowance(_)
             | Message::Receipts { .. }
-            | Message::TurnedBack(_) => Self::Transactions,
+            | Message::Rejection(_) => Self::Transactions,
             _ => Self::Log,
         }
     }
@@ -124,7 +128,7 @@ pub struct Metrics {
     pub refused_messages: Counter,
     pub refused_reads: Counter,
     pub syncs: Counter,
-    pub journal_time: Counter,
+    pub wal_time: Counter,
     pub node_time: Counter,
     pub node_job_time: Counter,
     pub archive_job_time: Counter,
@@ -182,7 +186,7 @@ impl Metrics {
             ("refused_reads_total", self.refused_reads.get(), "Questions from keys not known to be enrolled."),
             ("malformed_messages_total", self.malformed_messages.get(), "Messages that did not decode."),
             ("syncs_total", self.syncs.get(), "Times that votes have waited for the disk."),
-            ("journal_seconds_total", self.journal_time.seconds(), "Time spent writing the journal and shelf."),
+            ("journal_seconds_total", self.wal_time.seconds(), "Time spent writing the journal and shelf."),
             ("node_seconds_total", self.node_time.seconds(), "Time that the one thread of agreement was busy."),
             ("node_job_seconds_total", self.node_job_time.seconds(), "Time that its workers were busy."),
             ("archive_job_seconds_total", self.archive_job_time.seconds(), "Time that the archivist was busy."),

@@ -14,7 +14,7 @@ use proofs::pool::Pool;
 use proofs::registry::Presence;
 use proofs::{CertifiedHeader, Height, Protocol, Shard};
 use protocol::keeper::Progress;
-use protocol::storage::Shelf;
+use protocol::storage::BlockStore;
 use protocol::{node, runtime};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -90,7 +90,7 @@ impl Peer {
     /// A certified block's header, and the pool that its committee was drawn from. This reads the disk.
     pub fn block(&self, height: Height) -> Option<(CertifiedHeader, Arc<Pool>)> {
         let roles = self.shared.roles();
-        // The tip may not have reached the shelf yet.
+        // The tip may not have reached the block store yet.
         let protocol::node::Status { tip, pool, .. } = roles.status.lock().clone();
         let header = if height == tip.height {
             tip
@@ -101,8 +101,8 @@ impl Peer {
     }
 
     /// Its headers and pieces. Looking one up reads the disk.
-    pub fn shelf(&self) -> Arc<dyn Shelf> {
-        self.shared.roles().stored.shelf.clone()
+    pub fn block_store(&self) -> Arc<dyn BlockStore> {
+        self.shared.roles().stored.block_store.clone()
     }
 
     /// Prometheus text.

@@ -13,7 +13,7 @@ use proofs::caller::{Caller, Class};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
 use protocol::runtime::{Origin, Tick};
-use protocol::wire::{Answer, Cannot, Message, Question, TurnedBack};
+use protocol::wire::{Answer, Cannot, Message, Query, Rejection};
 use protocol::{keeper, node, wire};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -59,7 +59,7 @@ pub struct Post {
     renewal: OnceLock<JoinSet<()>>,
 }
 
-/// A question that needs enrolment, what it takes in memory, and the bytes that it came in.
+/// A query that needs enrolment, what it takes in memory, and the bytes that it came in.
 type Read = (Message, usize, Bytes);
 
 impl Post {
@@ -120,7 +120,7 @@ impl Post {
     async fn handle(post: Option<Arc<Self>>, event: Event) {
         let Some(post) = post else { return };
         match event {
-            Event::Heard { from, mut messages, arrived } => {
+            Event::Received { from, mut messages, arrived } => {
                 messages.retain(|bytes| {
                     Message::answered_by(bytes).is_none_or(|id| post.asked.lock().settle(from, id))
                 });
@@ -130,12 +130,12 @@ impl Post {
                 }
                 let is_quick = messages.iter().all(|message| message.len() <= QUICK_DECODE_BYTES_MAX);
                 let reads = if is_quick {
-                    post.hear(from, arrived, &messages)
+                    post.receive(from, arrived, &messages)
                 } else {
                     let turns = post.slow_decodes[usize::from(post.links.knows(&from))].clone();
                     let (post, turn) = (post.clone(), turns.acquire_owned().await);
-                    let hear = move || (post.hear(from, arrived, &messages), turn).0;
-                    tokio::task::spawn_blocking(hear).await.unwrap_or_default()
+                    let receive = move || (post.receive(from, arrived, &messages), turn).0;
+                    tokio::task::spawn_blocking(receive).await.unwrap_or_default()
                 };
                 post.admit(from, arrived, reads).await;
                 // Said anew each time, so that a key that is revoked loses its broker's turns.
@@ -166,8 +166,8 @@ impl Post {
         }
     }
 
-    /// Delivers all but the questions that need enrolment, which it returns.
-    fn hear(&self, from: PeerKey, arrived: Instant, messages: &[Bytes]) -> Vec<Read> {
+    /// Delivers all but the queries that need enrolment, which it returns.
+    fn receive(&self, from: PeerKey, arrived: Instant, messages: &[Bytes]) -> Vec<Read> {
         let (is_known, mut reads) = (self.links.knows(&from), Vec::new());
         for bytes in messages {
             let Ok((message, cost)) = Message::decode(bytes) else {
@@ -178,7 +178,7 @@ impl Post {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
             match self.take_credentials(from, message) {
-                Some(read) if matches!(&read, Message::Ask { question, .. } if question.needs_enrolment()) => {
+                Some(read) if matches!(&read, Message::Ask { query, .. } if query.needs_enrolment()) => {
                     reads.push((read, cost, bytes.clone()))
                 }
                 Some(message) => {
@@ -223,7 +223,7 @@ impl Post {
             // An idle peer has probably been fed that header, and not yet checked it.
             _ = self.node.offer_for(Some(caller), Rank::Strangers, from, node::Input::Open, 0);
             _ = tokio::time::timeout(HEADER_WAIT_MAX, readers.reach(height)).await;
-            reads = self.hear(from, arrived, &encoded);
+            reads = self.receive(from, arrived, &encoded);
             tip = Some(readers.tip());
             (caller, access) = readers.access(from);
         }
@@ -236,7 +236,7 @@ impl Post {
             Origin { admitted_at: tip.filter(|_| caller.may_read()), ..self.origin(caller, arrived) };
         for (read, cost, _) in reads {
             // A peer that answers strangers opens only its own shards to them.
-            let is_forward = matches!(read, Message::Ask { question: Question::Forward(_), .. });
+            let is_forward = matches!(read, Message::Ask { query: Query::Forward(_), .. });
             let refusal = refusal.or((is_forward && !caller.may_read()).then_some(Cannot::NotEnrolled));
             if let (Some(why), Message::Ask { id, .. }) = (refusal, &read) {
                 self.metrics.refused_reads.add(1);
@@ -268,9 +268,7 @@ impl Post {
         let caller = (rank == Rank::Strangers || rank == Rank::Clients && is_enrolled).then_some(caller);
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
-                if let Message::Ask {
-                    question: Question::Keeper(wire::keeper::Question::Chunk { .. }), ..
-                } = message
+                if let Message::Ask { query: Query::Keeper(wire::keeper::Query::Chunk { .. }), .. } = message
                 {
                     self.keepers[lane].hold_back(from, HOLD_BACK);
                 }
@@ -278,18 +276,19 @@ impl Post {
                     caller,
                     rank,
                     from,
-                    keeper::Input::Heard(origin, message),
+                    keeper::Input::Received(origin, message),
                     bytes,
                 ) {
-                    Err(keeper::Input::Heard(_, message)) => message,
+                    Err(keeper::Input::Received(_, message)) => message,
                     _ => return,
                 }
             }
-            None => match self.node.offer_for(caller, rank, from, node::Input::Heard(origin, message), bytes)
-            {
-                Err(node::Input::Heard(_, message)) => message,
-                _ => return,
-            },
+            None => {
+                match self.node.offer_for(caller, rank, from, node::Input::Received(origin, message), bytes) {
+                    Err(node::Input::Received(_, message)) => message,
+                    _ => return,
+                }
+            }
         };
         self.metrics.refused_messages.add(1);
         if let Some(refusal) = too_busy_for(refused, self.federation.id) {
@@ -319,7 +318,7 @@ impl Post {
             }
             let send = match &message {
                 Message::Answer { .. } | Message::Feed { .. } | Message::Backlog { .. } => Links::reply,
-                Message::Ask { question, .. } if question.needs_enrolment() => Links::send_with_credentials,
+                Message::Ask { query, .. } if query.needs_enrolment() => Links::send_with_credentials,
                 _ => Links::send,
             };
             let count = others.map(|peer| send(&self.links, peer, lane, bytes.clone())).count();
@@ -348,7 +347,7 @@ fn is_proof_of_the_log(message: &Message) -> bool {
             | Answer::Headers(_)
             | Answer::Roster(_)
             | Answer::Consistency(_)
-            | Answer::Landmark { .. }
+            | Answer::Checkpoint { .. }
             | Answer::Registry(..)
     )
 }
@@ -360,8 +359,8 @@ fn too_busy_for(message: Message, federation: FederationId) -> Option<Message> {
             Some(Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::Busy) })
         }
         Message::Submit { transactions, .. } => {
-            let busy = TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS };
-            Some(Message::TurnedBack(List::first_of(
+            let busy = Rejection::Busy { retry_after_ms: RETRY_AFTER_MS };
+            Some(Message::Rejection(List::first_of(
                 transactions.iter().map(|sent| (sent.transaction.id(federation), busy)),
             )))
         }
@@ -400,11 +399,11 @@ mod tests {
         let client = Post::new(config(2), federation, 1, None, Arc::default(), Instant::now());
         client.links.learn(Contact { key: peer.links.key(), address });
         for id in (0..20_000).map(AskId) {
-            client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), question: Question::Tip });
+            client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), query: Query::Tip });
         }
         let deadline = Instant::now() + Duration::from_secs(60);
         let heard = tokio::task::spawn_blocking(move || client.node.take(Rank::Clients, Some(deadline)));
-        let crate::inbox::Taken::Item(node::Input::Heard(_, answer)) = heard.await.unwrap() else {
+        let crate::inbox::Taken::Item(node::Input::Received(_, answer)) = heard.await.unwrap() else {
             panic!("no answer came")
         };
         let Message::Answer { id, answer: Answer::Cannot(Cannot::Busy), .. } = answer else {
@@ -422,12 +421,12 @@ mod tests {
         };
         let config = Config::new(SecretKey::from_seed([1; 32]), federation.id);
         let peer = Post::new(config, federation, 1, None, Arc::default(), Instant::now());
-        let question = Question::Feed { height: Height(0), shards: List::first_of([]) };
-        assert!(question.needs_enrolment());
-        let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
+        let query = Query::Feed { height: Height(0), shards: List::first_of([]) };
+        assert!(query.needs_enrolment());
+        let read = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), query });
         Post::handle(
             Some(peer.clone()),
-            Event::Heard { from: PeerKey([2; 32]), messages: vec![read.into()], arrived: Instant::now() },
+            Event::Received { from: PeerKey([2; 32]), messages: vec![read.into()], arrived: Instant::now() },
         )
         .await;
         let waiting = |rank| peer.node.len(rank) + peer.keepers[0].len(rank);

@@ -238,7 +238,7 @@ impl Readers {
 #[cfg(test)]
 mod tests {
     use fixtures::{Log, secret};
-    use proofs::registry::Decree;
+    use proofs::registry::GovernanceOp;
 
     use super::*;
 
@@ -250,7 +250,7 @@ mod tests {
             ["b2", "b3"].map(|name| roots.contains_key(&secret(name).peer_key()))
         };
         assert_eq!(has_turns(&log), [true, true]);
-        log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(3))]));
+        log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::Remove(BrokerId(3))]));
         assert_eq!(has_turns(&log), [true, false]);
     }
 }

@@ -82,7 +82,7 @@ impl Roles {
     ) -> Result<(Self, Machines), CannotStart> {
         let genesis: &Genesis = &config.genesis;
         let listener = Some(links::Listener::bind(&config.listen)?);
-        let (store, journal) = data.store_of(genesis.id(), config.secret.peer_key())?;
+        let (store, wal) = data.store_of(genesis.id(), config.secret.peer_key())?;
         store.set_retired(open_retired(&config.retired));
         let rows = data.rows()?;
 
@@ -96,7 +96,7 @@ impl Roles {
             options: config.options.clone(),
         };
         let liar = config.lies.clone().map(|habits| Liar::new(&node, habits)).transpose()?.map(Mutex::new);
-        let node = Node::start(now(started), node, journal, store.shelf(), &mut effects);
+        let node = Node::start(now(started), node, wal, store.block_store(), &mut effects);
 
         let shards = genesis.federation().settings.shards;
         let count = (config.threads / 2).clamp(1, shards.count());
@@ -109,10 +109,10 @@ impl Roles {
             relay: config.relay,
             sent_bytes_per_s: config.sent_bytes_per_s,
             // A peer that walks the archive knows its archivists only by hearsay.
-            introduced_bytes_max: proofs::bundle::Contents::epoch_bytes_max(genesis.federation().settings),
+            introduced_bytes_max: proofs::bundle::Manifest::epoch_bytes_max(genesis.federation().settings),
             ..links::Config::new(config.secret.clone(), genesis.id())
         };
-        let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());
+        let (stored, status) = (Stored::new(genesis, store.block_store()), node.status());
         let readers =
             Readers::new(stored.clone(), status.tip.clone(), status.pool.clone(), config.answers_strangers);
         let post = Post::new(links, genesis.federation(), count, Some(readers.into()), metrics, started);
@@ -305,7 +305,7 @@ impl Roles {
     fn write(&self, mut store: Store) -> io::Result<()> {
         while let Taken::Item(first) = self.writes.take(Rank::Own, None) {
             let mut group = std::iter::once(first).chain(self.writes.waiting(Rank::Own)).take(GROUP_MAX);
-            let synced = self.post.metrics.journal_time.time(|| {
+            let synced = self.post.metrics.wal_time.time(|| {
                 group.try_for_each(|write| store.apply(write))?;
                 store.commit()
             });
@@ -330,7 +330,7 @@ impl Roles {
         while let Some(input) = self.next(inbox, Rank::Strangers, keeper.wake_at(), keeper::Input::Woke) {
             self.post.metrics.keeper_time.time(|| {
                 let now = now(self.started);
-                let mut has_news = !matches!(input, keeper::Input::Heard(_, Message::Ask { .. }));
+                let mut has_news = !matches!(input, keeper::Input::Received(_, Message::Ask { .. }));
                 let is_assigned = matches!(input, keeper::Input::Assigned { .. });
                 self.tell_keeper(&mut keeper, now, input, &mut effects);
                 if keeper.wake_at().is_some_and(|tick| tick <= now.tick) {

@@ -10,11 +10,11 @@ use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::Founding;
 use proofs::pass::Pass;
-use proofs::registry::{self, Action, Broker, Card, NewRoot, Order, Registry, Voter};
+use proofs::registry::{self, Action, Broker, BrokerOp, Card, NewRoot, Registry, Voter};
 use proofs::settings::Settings;
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Contact, FederationId, Genesis, Height, PeerId, SecretKey, Shards, Time, codec};
-use protocol::wire::{AskId, Message, Question, Submission};
+use protocol::wire::{AskId, Message, Query, Submission};
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
@@ -107,7 +107,7 @@ impl Federation {
     }
 
     /// Gives an order of broker 1's, until the first of `peers` has seen it obeyed.
-    async fn order(&self, peers: &[Peer], sequence: u64, order: Order) {
+    async fn order(&self, peers: &[Peer], sequence: u64, order: BrokerOp) {
         let (id, broker) = (self.genesis.id(), BrokerId(1));
         let contact = self.genesis.registry().peers().next().unwrap().1.contact().unwrap();
         let owner = Links::start(links::Config::new(secrets(9).0, id), |_| async {});
@@ -116,8 +116,11 @@ impl Federation {
         let give = async {
             while !peers[0].status().node.registry.is_some_and(is_obeyed) {
                 let known = peers[0].status().node.tip.height;
-                let offer =
-                    Offer::to_act([0; 16], known, Action::Order { broker, sequence, order: order.clone() });
+                let offer = Offer::to_act(
+                    [0; 16],
+                    known,
+                    Action::BrokerOp { broker, sequence, order: order.clone() },
+                );
                 let transaction = offer.sign(id, &root(1)).unwrap().transaction().clone();
                 let transactions = List::first_of([Submission { transaction, insist: true }]);
                 owner.send(
@@ -279,7 +282,7 @@ async fn a_new_root_keys_link_does_not_wait_for_every_link_of_the_key_that_it_re
     let (peers, new) = (federation.start(), root(9));
     let mut crowd = Crowd::gather(&federation, &root(1)).await;
     let root = Some(NewRoot::sign((federation.genesis.id(), BrokerId(1)), &new));
-    federation.order(&peers, 0, Order::Rekey { root, witness: None }).await;
+    federation.order(&peers, 0, BrokerOp::Rekey { root, witness: None }).await;
     stop(&peers[1..]).await;
     crowd.is_overtaken_by(&new).await;
     stop(&peers[..1]).await;
@@ -293,10 +296,10 @@ async fn an_enrolled_clients_link_does_not_wait_for_every_link_of_a_key_that_was
     for (sequence, key) in [(0, &stolen), (1, &honest)] {
         let name = format!("clerk{sequence}").parse().unwrap();
         let card = Card::sign((federation.genesis.id(), BrokerId(1)), key, name, None, None);
-        federation.order(&peers, sequence, Order::Enrol { card, may_write: true }).await;
+        federation.order(&peers, sequence, BrokerOp::Enrol { card, may_write: true }).await;
     }
     let mut crowd = Crowd::gather(&federation, &stolen).await;
-    federation.order(&peers, 2, Order::Revoke(PeerId(4))).await;
+    federation.order(&peers, 2, BrokerOp::Revoke(PeerId(4))).await;
     advance(&peers, 5).await;
     stop(&peers[1..]).await;
     crowd.is_overtaken_by(&honest).await;
@@ -336,14 +339,14 @@ impl Crowd {
     }
 
     fn ask(&self, links: &Links) {
-        self.send(links, Message::Ask { id: AskId(0), known: Height(0), question: Question::Tip });
+        self.send(links, Message::Ask { id: AskId(0), known: Height(0), query: Query::Tip });
     }
 
     /// Adds a link that has shown the pass of `key`, and returns its number.
     async fn call(&mut self, key: &SecretKey) -> usize {
         let (number, tell) = (10 + self.callers.len(), self.tell.clone());
         let links = Links::start(links::Config::new(secrets(number).0, self.id), move |event| {
-            if let Event::Heard { .. } = event {
+            if let Event::Received { .. } = event {
                 _ = tell.send(number);
             }
             async {}

@@ -1,4 +1,4 @@
-//! BLS signatures, for votes and for the leader's lot.
+//! BLS signatures, for votes and for the leader's VRF output.
 //!
 //! Many signatures of one digest add up to one, and a key has only one signature of any digest.
 

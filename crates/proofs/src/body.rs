@@ -11,10 +11,10 @@ use crate::codec::{self, List, invalid};
 use crate::fold::FoldResult;
 use crate::outcome::{Outcome, Outcomes, Verdict};
 use crate::pieces::Coded;
-use crate::registry::Deed;
-use crate::row::{LentRow, Row};
+use crate::registry::CommittedAction;
+use crate::row::{BorrowedRow, Row};
 use crate::run::Run;
-use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, LentWrite, Transaction};
+use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, BorrowedWrite, Transaction};
 use crate::{FederationId, Height, Position, Shard, Shards, Writer};
 
 /// A transaction in a block, with what the seats made of it.
@@ -61,14 +61,14 @@ impl Decided {
     fn pack_claims(&self, position: Position, stamp: Stamp, packed: &mut Vec<u8>) {
         if let Some(commit) = self.commit(position, stamp) {
             commit.rows(|key, value| {
-                LentRow { key, value: Some(value), writer: self.writer, position }.pack(packed)
+                BorrowedRow { key, value: Some(value), writer: self.writer, position }.pack(packed)
             });
         }
     }
 }
 
-fn unpacked(mut packed: &[u8]) -> impl Iterator<Item = LentRow<'_>> {
-    std::iter::from_fn(move || (!packed.is_empty()).then(|| LentRow::unpack(&mut packed)))
+fn unpacked(mut packed: &[u8]) -> impl Iterator<Item = BorrowedRow<'_>> {
+    std::iter::from_fn(move || (!packed.is_empty()).then(|| BorrowedRow::unpack(&mut packed)))
 }
 
 type Verdicts = List<(u16, Writer, Verdict), BLOCK_TRANSACTIONS_MAX>;
@@ -107,15 +107,15 @@ impl Body {
         Coded::new(bytes)
     }
 
-    fn lent_rows<'a>(
+    fn borrowed_rows<'a>(
         indexed: impl Iterator<Item = (u32, &'a Decided)>,
         height: Height,
-    ) -> impl Iterator<Item = LentRow<'a>> {
+    ) -> impl Iterator<Item = BorrowedRow<'a>> {
         let committed =
             indexed.filter_map(|(index, decided)| Some((index, decided, decided.verdict.choice()?)));
         committed.flat_map(move |(index, Decided { transaction, writer, .. }, choice)| {
             let (writer, position) = (*writer, Position { height, index });
-            let row = move |LentWrite { key, value, .. }| LentRow { key, value, writer, position };
+            let row = move |BorrowedWrite { key, value, .. }| BorrowedRow { key, value, writer, position };
             transaction.writes(choice).map(row)
         })
     }
@@ -125,13 +125,15 @@ impl Body {
         (0..).zip(&self.transactions).flat_map(move |(index, decided)| {
             let mut claimed = Vec::new();
             decided.pack_claims(Position { height, index }, self.stamp, &mut claimed);
-            let claimed = Vec::from_iter(unpacked(&claimed).filter_map(LentRow::to_row));
-            Self::lent_rows([(index, decided)].into_iter(), height).filter_map(LentRow::to_row).chain(claimed)
+            let claimed = Vec::from_iter(unpacked(&claimed).filter_map(BorrowedRow::to_row));
+            Self::borrowed_rows([(index, decided)].into_iter(), height)
+                .filter_map(BorrowedRow::to_row)
+                .chain(claimed)
         })
     }
 
     /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
-    pub fn deeds(&self) -> impl Iterator<Item = Deed> {
+    pub fn deeds(&self) -> impl Iterator<Item = CommittedAction> {
         let committed =
             self.transactions.iter().filter(|each| matches!(each.verdict, Verdict::Committed { .. }));
         committed.filter_map(|each| each.transaction.deed())
@@ -145,7 +147,7 @@ impl Body {
         for (index, decided) in &indexed {
             decided.pack_claims(Position { height, index: *index }, self.stamp, &mut claimed);
         }
-        Run::all(shards, height, Self::lent_rows(indexed.into_iter(), height).chain(unpacked(&claimed)))
+        Run::all(shards, height, Self::borrowed_rows(indexed.into_iter(), height).chain(unpacked(&claimed)))
             .into_iter()
             .map(|run| (run.shard(), run))
             .collect()

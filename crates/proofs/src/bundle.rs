@@ -1,6 +1,6 @@
 //! What the archive holds: an epoch's blocks or a shard's snapshot, as items that are each cut into 200 pieces.
 //!
-//! A bundle's contents commit to every piece of every item, and the log commits to the contents. So a piece can be
+//! A bundle's manifest commits to every piece of every item, and the log commits to the manifest. So a piece can be
 //! checked by itself, whoever sends it. Every archivist keeps the contents whole.
 
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::codec::List;
 use crate::log::ConsistencyProof;
 use crate::pieces::{Coded, Coding};
 use crate::pool::{Pool, Roster};
-use crate::registry::{Bundle, LAST_BLOCKS_MAX, former_digest};
+use crate::registry::{Bundle, LAST_BLOCKS_MAX, pre_recovery_digest};
 use crate::settings::Settings;
 use crate::table::EntryProof;
 use crate::{BadProof, BareHeader, CertifiedHeader, Federation, Hash, Header, Height, Leaf, SealedHeader};
@@ -28,12 +28,12 @@ const BATCH_HEADERS: usize = 64;
 pub const CHUNKS_MAX: usize = 1 << 16;
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
-/// Stands in a former epoch for each block that is empty or lost, since no survivor need have pieces of those.
+/// Stands in a pre-recovery epoch for each block that is empty or lost, since no survivor need have pieces of those.
 pub static BLANK: LazyLock<Coded> = LazyLock::new(|| Coded::new(vec![0]));
 
 /// A claim about what a bundle holds.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Contents {
+pub enum Manifest {
     Epoch {
         /// The block before the first, which names the roster.
         opening: Box<Leaf>,
@@ -44,7 +44,7 @@ pub enum Contents {
         entry: Box<EntryProof>,
         chunks: List<Coding, CHUNKS_MAX>,
     },
-    Former {
+    PreRecovery {
         first: Box<Leaf>,
         later: List<Header, { 1 << 20 }>,
         lost: List<Height, LAST_BLOCKS_MAX>,
@@ -55,7 +55,7 @@ pub enum Contents {
 #[derive(Debug)]
 pub struct Catalog {
     bundle: Bundle,
-    contents: Contents,
+    contents: Manifest,
     pool: Option<Arc<Pool>>,
     codings: Vec<Coding>,
     stripes: Vec<Range<u32>>,
@@ -69,7 +69,7 @@ pub struct Walked {
     pub tie: ConsistencyProof,
 }
 
-impl Contents {
+impl Manifest {
     /// Room for the largest roster, and for each block's header with its own votes and a descendant's.
     pub fn epoch_bytes_max(settings: Settings) -> usize {
         (1 << 20) + 2048 * settings.epoch_blocks as usize
@@ -87,9 +87,9 @@ impl Contents {
                 blocks.iter().fold(opening.after(), |log, (header, ..)| log.with(header.leaf_hash())).root()
             }
             Self::Snapshot { .. } => Hash::of("snapshot", self),
-            Self::Former { first, later, lost } => {
+            Self::PreRecovery { first, later, lost } => {
                 let log = later.iter().fold(first.after(), |log, header| log.with(header.leaf_hash()));
-                former_digest(first.header.height, log.root(), lost)
+                pre_recovery_digest(first.header.height, log.root(), lost)
             }
         }
     }
@@ -118,7 +118,7 @@ impl Contents {
                 )?;
                 (None, chunks.to_vec())
             }
-            (Self::Former { first, later, lost }, Bundle::Former(_)) => {
+            (Self::PreRecovery { first, later, lost }, Bundle::PreRecovery(_)) => {
                 BadProof::unless(first.is_well_formed(), "these are not that epoch's blocks")?;
                 let coding = |header: &Header| match header.transactions == 0 || lost.contains(&header.height)
                 {
@@ -155,7 +155,7 @@ impl Catalog {
         self.bundle
     }
 
-    pub fn contents(&self) -> &Contents {
+    pub fn contents(&self) -> &Manifest {
         &self.contents
     }
 
@@ -166,7 +166,7 @@ impl Catalog {
 
     /// What a snapshot's keeper claims that it is of.
     pub fn entry(&self) -> Option<&EntryProof> {
-        if let Contents::Snapshot { entry, .. } = &self.contents { Some(entry) } else { None }
+        if let Manifest::Snapshot { entry, .. } = &self.contents { Some(entry) } else { None }
     }
 
     /// Each stripe's items. There is at least one.
@@ -190,15 +190,15 @@ impl Catalog {
     /// An epoch's blocks, with votes that are yet to be checked.
     pub fn headers(&self) -> impl Iterator<Item = SealedHeader> {
         let (log, blocks) = match &self.contents {
-            Contents::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
-            Contents::Snapshot { .. } | Contents::Former { .. } => Default::default(),
+            Manifest::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
+            Manifest::Snapshot { .. } | Manifest::PreRecovery { .. } => Default::default(),
         };
         SealedHeader::following(log, blocks.iter().cloned())
     }
 
     /// The blocks of an epoch, be it this federation's or a former one's.
     pub fn leaves(&self) -> Vec<Leaf> {
-        let Contents::Former { first, later, .. } = &self.contents else {
+        let Manifest::PreRecovery { first, later, .. } = &self.contents else {
             return self.headers().map(|sealed| sealed.leaf).collect();
         };
         let mut later = later.iter().cloned();
@@ -209,7 +209,7 @@ impl Catalog {
     /// Walks from `tip`, which opens this epoch or is in it, to the epoch's end. Nothing else need vouch for the
     /// contents: `tip` commits to the roster, and the roster's votes to the closing header.
     pub fn walk_from(&self, tip: &CertifiedHeader) -> Result<Walked, BadProof> {
-        let (Contents::Epoch { opening, .. }, Some(pool)) = (&self.contents, &self.pool) else {
+        let (Manifest::Epoch { opening, .. }, Some(pool)) = (&self.contents, &self.pool) else {
             return Err(BadProof("the contents are not an epoch's"));
         };
         let leaves =

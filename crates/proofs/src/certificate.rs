@@ -12,7 +12,7 @@ use crate::seats::Seats;
 use crate::{BadProof, BlockId, Epoch, FederationId, Hash, PeerKey, Round};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Motion {
+pub enum VoteKind {
     /// The block is valid, and this seat's piece of it is on disk. It is not saved yet.
     Notarize(BlockId),
     /// The block is notarized, and this seat will never skip its round.
@@ -26,7 +26,7 @@ pub enum Motion {
 pub struct Statement {
     pub epoch: Epoch,
     pub round: Round,
-    pub motion: Motion,
+    pub vote_kind: VoteKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,7 +54,7 @@ pub struct Evidence {
     pub votes: [Vote; 2],
 }
 
-impl Motion {
+impl VoteKind {
     pub fn block(&self) -> Option<BlockId> {
         match self {
             Self::Notarize(block) | Self::Certify(block) => Some(*block),
@@ -137,7 +137,7 @@ impl Evidence {
     pub fn check(&self, pool: &Pool) -> Result<(), BadProof> {
         let [a, b] = self.votes.map(|vote| vote.statement);
         let same_round = (a.epoch, a.round) == (b.epoch, b.round) && a.epoch == pool.epoch();
-        BadProof::unless(same_round && a.motion.contradicts(&b.motion), "the votes do not conflict")?;
+        BadProof::unless(same_round && a.vote_kind.contradicts(&b.vote_kind), "the votes do not conflict")?;
         let voter = pool.find(&self.voter).ok_or(BadProof("the voter is not in the pool"))?;
         BadProof::unless(self.votes.iter().all(|vote| vote.is_by(pool, voter)), "the voter did not sign both")
     }

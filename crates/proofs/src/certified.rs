@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::BlsSignature;
-use crate::certificate::{Aggregate, Certificate, Motion, Statement};
+use crate::certificate::{Aggregate, Certificate, Statement, VoteKind};
 use crate::header::{BlockId, Header, Leaf};
 use crate::log::{ConsistencyProof, Frontier};
 use crate::pool::{Pool, Roster};
@@ -95,7 +95,7 @@ impl CertifiedHeader {
         Self::without_votes(genesis.leaf())
     }
 
-    /// Takes `leaf` as `block`, which something other than its own votes has shown to be saved: a landmark, an
+    /// Takes `leaf` as `block`, which something other than its own votes has shown to be saved: a checkpoint, an
     /// invitation, or a later block that extends it.
     pub fn vouched(leaf: Leaf, block: BlockId) -> Result<Self, BadProof> {
         BadProof::unless(leaf.is_well_formed() && leaf.id() == block, "that is another block's header")?;
@@ -104,7 +104,7 @@ impl CertifiedHeader {
 
     fn without_votes(leaf: Leaf) -> Self {
         let Header { epoch, round, .. } = leaf.header;
-        let statement = Statement { epoch, round, motion: Motion::Certify(leaf.id()) };
+        let statement = Statement { epoch, round, vote_kind: VoteKind::Certify(leaf.id()) };
         let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
         Self::trust(SealedHeader { leaf, votes, descendant: None })
     }
@@ -124,12 +124,16 @@ impl CertifiedHeader {
         BadProof::unless(leaf.header.epoch == own.statement.epoch, "the header is of another epoch")?;
         let id = leaf.id();
         match &descendant {
-            None => {
-                BadProof::unless(own.statement.motion == Motion::Certify(id), "the block is not certified")?
-            }
+            None => BadProof::unless(
+                own.statement.vote_kind == VoteKind::Certify(id),
+                "the block is not certified",
+            )?,
             Some((later, extends)) => {
-                BadProof::unless(own.statement.motion == Motion::Notarize(id), "the block is not notarized")?;
-                let Motion::Certify(later) = later.statement.motion else {
+                BadProof::unless(
+                    own.statement.vote_kind == VoteKind::Notarize(id),
+                    "the block is not notarized",
+                )?;
+                let VoteKind::Certify(later) = later.statement.vote_kind else {
                     return Err(BadProof("the descendant is not certified"));
                 };
                 extends.check(id.log(), later.log())?;

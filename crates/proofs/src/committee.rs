@@ -105,7 +105,7 @@ impl Committee {
 
     /// Whether `lot` is by one of the two whom seats allow: the round's drawn leader, and the one who has the term.
     pub fn is_leaders(&self, lot: &BlsSignature, have_blocks: impl Fn(Round) -> bool) -> bool {
-        let is_by = |id| lot.is_by([&self.pool.member(id).voting], &self.lot_digest());
+        let is_by = |id| lot.is_by([&self.pool.member(id).voting], &self.vrf_digest());
         is_by(self.leader(have_blocks)) || is_by(self.drawn_leader())
     }
 
@@ -133,8 +133,8 @@ impl Committee {
         if able.is_empty() { self.holders.to_vec() } else { able }.into_iter().cycle()
     }
 
-    /// What the leader signs to make its lot. Only one signature is valid, so it cannot choose its luck.
-    pub fn lot_digest(&self) -> Hash {
+    /// What the leader signs to make its VRF output. Only one signature is valid, so it cannot choose its luck.
+    pub fn vrf_digest(&self) -> Hash {
         let roster = self.pool.roster();
         Hash::of("lot", &(self.pool.federation().id, roster.epoch, self.round, roster.seed))
     }

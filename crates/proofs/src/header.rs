@@ -26,7 +26,7 @@ pub struct Header {
     /// The digest of the block's delta, so that a peer can refuse a false one before applying any of it.
     pub delta: Hash,
     pub registry: Hash,
-    /// The root of the registry's broker table, so that whoever has this header can check a later landmark.
+    /// The root of the registry's broker table, so that whoever has this header can check a later checkpoint.
     pub brokers: Hash,
     /// What has been gathered towards the next draw.
     pub draw: Hash,

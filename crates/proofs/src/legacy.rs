@@ -9,12 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::BlockId;
 use crate::bls::VotingKey;
+use crate::checkpoint::Route;
 use crate::codec::{self, List};
-use crate::landmark::Route;
 use crate::pool::{self, MemberId, Pool};
 use crate::provenance::{Earlier, Vouched};
 use crate::registry::{
-    self, Attendance, Column, Cosigner, LAST_BLOCKS_MAX, Landmarks, Name, Namespace, Voter,
+    self, Attendance, Checkpoints, Column, Cosigner, LAST_BLOCKS_MAX, Name, Namespace, Voter,
 };
 use crate::seats::SEATS;
 use crate::settings::Settings;
@@ -42,7 +42,7 @@ struct Registry {
     accounts: Column<()>,
     peers: Column<()>,
     keepers: Column<()>,
-    landmarks: Landmarks,
+    checkpoints: Checkpoints,
     vaults: Column<()>,
 }
 
@@ -81,7 +81,7 @@ pub struct Genesis {
 /// The start of an export. The shards follow, as in any other.
 #[derive(BorshDeserialize)]
 pub struct Export {
-    landmark: Option<Box<(Route<Broker>, Leaf)>>,
+    checkpoint: Option<Box<(Route<Broker>, Leaf)>>,
     epochs: List<(Roster, SealedHeader), 4096>,
     block: Earlier,
     registry: Registry,
@@ -108,7 +108,7 @@ impl Registry {
             self.accounts.root(),
             self.peers.root(),
             self.keepers.root(),
-            self.landmarks.root(),
+            self.checkpoints.root(),
             self.vaults.root(),
         ];
         Hash::of("registry", &(&self.head, self.brokers.root(), hidden))
@@ -179,13 +179,13 @@ impl Export {
         })
     }
 
-    /// Any landmark is believed, and the answer says whether there was one.
+    /// Any checkpoint is believed, and the answer says whether there was one.
     pub fn verify(self, genesis: &Genesis) -> Result<Vouched, BadProof> {
         let (federation, founders) = (genesis.federation(), &genesis.registry.brokers);
         let from = (federation.settings.origin, founders.root());
         let mut trusted =
-            self.landmark.map(|it| it.0.follow(federation.id, founders, from, it.1)).transpose()?;
-        let landmark = trusted.as_ref().map(|header| header.height);
+            self.checkpoint.map(|it| it.0.follow(federation.id, founders, from, it.1)).transpose()?;
+        let checkpoint = trusted.as_ref().map(|header| header.height);
         let epochs =
             self.epochs.first().zip(self.epochs.last()).map(|(first, last)| (first.0.epoch, last.0.epoch));
         for (roster, sealed) in self.epochs {
@@ -199,6 +199,6 @@ impl Export {
             trusted = Some(sealed.verify(&Pool::of_any(federation, roster.converted())?)?);
         }
         let last = trusted.ok_or(BadProof("no one has signed its block"))?;
-        Ok(Vouched { header: self.block.verify(&last)?, landmark, epochs })
+        Ok(Vouched { header: self.block.verify(&last)?, checkpoint, epochs })
     }
 }

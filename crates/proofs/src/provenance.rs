@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::body::Body;
+use crate::checkpoint::Route;
 use crate::codec::{self, List};
-use crate::landmark::Route;
 use crate::log::ConsistencyProof;
 use crate::pool::{Pool, Roster};
 use crate::read::{HistoryProof, ProvenRow, ReadProof};
@@ -13,16 +13,17 @@ use crate::transaction::TransactionId;
 use crate::version::Outdated;
 use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Key, Leaf, SealedHeader};
 
-/// A claim that a block is saved: each epoch from genesis or from a landmark, and the block's place under the last of them.
+/// A claim that a block is saved: each epoch from genesis or from a checkpoint, and the block's place under the last of
+/// them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Provenance {
-    pub landmark: Option<Box<(Route, Leaf)>>,
+    pub checkpoint: Option<Box<(Route, Leaf)>>,
     pub epochs: List<(Roster, SealedHeader), 4096>,
     pub leaf: Leaf,
     pub tie: ConsistencyProof,
 }
 
-/// What a verifier makes of a landmark. A few machines can sign one, and a file cannot show that it was seconded.
+/// What a verifier makes of a checkpoint. A few machines can sign one, and a file cannot show that it was seconded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Witnesses {
     Doubted,
@@ -34,8 +35,8 @@ pub enum Witnesses {
 #[derive(Clone, Debug)]
 pub struct Vouched {
     pub header: CertifiedHeader,
-    /// The height of the landmark that most of the stake signed.
-    pub landmark: Option<Height>,
+    /// The height of the checkpoint that most of the stake signed.
+    pub checkpoint: Option<Height>,
     /// The first and last epochs whose seats' votes it takes as well. Their keys may have been retired since.
     pub epochs: Option<(Epoch, Epoch)>,
 }
@@ -146,12 +147,13 @@ impl Premise {
 impl Provenance {
     pub fn verify(self, genesis: &Genesis, witnesses: Witnesses) -> Result<Vouched, BadProof> {
         BadProof::unless(
-            self.landmark.is_none() || witnesses == Witnesses::Believed,
+            self.checkpoint.is_none() || witnesses == Witnesses::Believed,
             "it rests on a landmark, which a few machines can sign",
         )?;
         let (federation, mut trusted) = (genesis.federation(), CertifiedHeader::genesis(genesis));
-        let landmark = self.landmark.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
-        trusted = landmark.clone().unwrap_or(trusted);
+        let checkpoint =
+            self.checkpoint.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
+        trusted = checkpoint.clone().unwrap_or(trusted);
         Outdated::unless_known(trusted.protocol, trusted.protocol_since).map_err(Outdated::refusal)?;
         let first = trusted.epoch.next();
         for (roster, sealed) in self.epochs {
@@ -161,7 +163,7 @@ impl Provenance {
         }
         Ok(Vouched {
             header: Earlier { leaf: self.leaf, tie: self.tie }.verify(&trusted)?,
-            landmark: landmark.map(|landmark| landmark.height),
+            checkpoint: checkpoint.map(|checkpoint| checkpoint.height),
             epochs: (first <= trusted.epoch).then_some((first, trusted.epoch)),
         })
     }

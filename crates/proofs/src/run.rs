@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
-use crate::row::{LentRow, Row, take_short};
+use crate::row::{BorrowedRow, Row, take_short};
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Shard, Shards, sort};
 
@@ -107,7 +107,7 @@ impl Encoded {
         Self { bytes: Vec::with_capacity(bytes), offsets: Vec::with_capacity(rows) }
     }
 
-    fn of<'a>(rows: impl Iterator<Item = LentRow<'a>>) -> Self {
+    fn of<'a>(rows: impl Iterator<Item = BorrowedRow<'a>>) -> Self {
         let mut encoded = Self::with_capacity(rows.size_hint().0, 0);
         rows.for_each(|row| {
             encoded.offsets.push(encoded.bytes.len());
@@ -121,8 +121,8 @@ impl Encoded {
     }
 
     #[inline]
-    fn get(&self, index: usize) -> LentRow<'_> {
-        LentRow::unpack(&mut &self.bytes[self.offsets[index]..])
+    fn get(&self, index: usize) -> BorrowedRow<'_> {
+        BorrowedRow::unpack(&mut &self.bytes[self.offsets[index]..])
     }
 
     #[inline]
@@ -206,7 +206,7 @@ impl Run {
     /// than their roots.
     ///
     /// In a large store most runs have only a few rows, so they share one sort and one hasher.
-    pub fn all<'a>(shards: Shards, height: Height, rows: impl Iterator<Item = LentRow<'a>>) -> Vec<Self> {
+    pub fn all<'a>(shards: Shards, height: Height, rows: impl Iterator<Item = BorrowedRow<'a>>) -> Vec<Self> {
         let rows = Encoded::of(rows);
         let paths = rows.paths();
         let order = rows.order(&paths);
@@ -310,7 +310,7 @@ impl Run {
     }
 
     /// Every row, in order, with its path.
-    pub(crate) fn writes(&self) -> impl Iterator<Item = (&[u8], LentRow<'_>)> {
+    pub(crate) fn writes(&self) -> impl Iterator<Item = (&[u8], BorrowedRow<'_>)> {
         let Inner { rows, index, paths, .. } = &*self.inner;
         let path = move |row| match index.get() {
             Some((_, trie)) => trie.leaf(row).0,
@@ -320,7 +320,7 @@ impl Run {
     }
 
     /// The rows in `span`, in order, with their paths.
-    pub(crate) fn within(&self, span: Span) -> impl Iterator<Item = (&[u8], LentRow<'_>)> + use<'_> {
+    pub(crate) fn within(&self, span: Span) -> impl Iterator<Item = (&[u8], BorrowedRow<'_>)> + use<'_> {
         self.trie().find(span).map(|index| (self.trie().leaf(index).0, self.inner.rows.get(index)))
     }
 }

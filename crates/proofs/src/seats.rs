@@ -10,7 +10,7 @@ pub const QUORUM: usize = 134;
 /// Any set of this many seats has an honest one.
 pub const ONE_HONEST: usize = SEATS - QUORUM + 1;
 
-/// The `turn`th seat in an order that visits all 200, and leaps far along the line of stake at each step.
+/// The `turn`th seat in an order that visits all 200, and skips far along the line of stake at each step.
 pub(crate) fn spread(turn: usize) -> usize {
     turn % SEATS * 77 % SEATS
 }

@@ -21,7 +21,7 @@ pub struct Settings {
     /// A heartbeat lasts this many epochs beyond the one that it names.
     pub presence_epochs: u8,
     /// Brokers cosign the closing root of one epoch in this many.
-    pub landmark_epochs: u8,
+    pub checkpoint_epochs: u8,
     /// A leader sends its payload whole to every seat, which saves a hop, if that takes no more than this.
     pub whole_payloads_kib: u16,
     /// Only in such a federation can a peer be told to lie.
@@ -50,7 +50,7 @@ impl Default for Settings {
             keepers_per_shard: 20,
             keeper_term_blocks: 16_384,
             presence_epochs: 6,
-            landmark_epochs: 2,
+            checkpoint_epochs: 2,
             whole_payloads_kib: 4096,
             for_tests: false,
             origin: Height(0),
@@ -90,18 +90,18 @@ impl Settings {
         u64::from(self.keeper_term_blocks).div_ceil(self.shards.count() as u64)
     }
 
-    /// How far apart landmarks are. However short the epochs are, brokers have the time to sign.
-    pub fn landmark_blocks(&self) -> u64 {
-        (u64::from(self.landmark_epochs) * self.epoch_blocks).max(24).next_multiple_of(self.epoch_blocks)
+    /// How far apart checkpoints are. However short the epochs are, brokers have the time to sign.
+    pub fn checkpoint_blocks(&self) -> u64 {
+        (u64::from(self.checkpoint_epochs) * self.epoch_blocks).max(24).next_multiple_of(self.epoch_blocks)
     }
 
-    pub fn is_landmark(&self, height: Height) -> bool {
-        height > self.origin && self.landmark_by(height) == height
+    pub fn is_checkpoint(&self, height: Height) -> bool {
+        height > self.origin && self.checkpoint_by(height) == height
     }
 
-    /// The height of the last landmark up to `height`, or of genesis if there has been none.
-    pub fn landmark_by(&self, height: Height) -> Height {
-        height.minus(height.since(self.origin) % self.landmark_blocks()).max(self.origin)
+    /// The height of the last checkpoint up to `height`, or of genesis if there has been none.
+    pub fn checkpoint_by(&self, height: Height) -> Height {
+        height.minus(height.since(self.origin) % self.checkpoint_blocks()).max(self.origin)
     }
 
     /// How many blocks an archivist may go without progress, and a snapshot may take at its first try.

@@ -4,7 +4,7 @@
 //! and every row keeps its proof. Only the identity is new, so nothing signed for the one counts in the other.
 
 use crate::genesis::Founding;
-use crate::registry::{Beginning, FormerEpochs, Predecessor};
+use crate::registry::{Beginning, PreRecoveryEpochs, Predecessor};
 use crate::{FederationId, Generation, Genesis, Height, Leaf, Protocol, Shard, trie};
 
 /// A test federation of this name says that any rows that it began with were made up, and came from no other log.
@@ -29,8 +29,8 @@ impl Genesis {
         self.predecessor().into_iter().flat_map(Predecessor::lineage)
     }
 
-    pub fn former_epochs(&self) -> FormerEpochs {
-        FormerEpochs::new(self.predecessor(), self.federation().settings.epoch_blocks)
+    pub fn pre_recovery_epochs(&self) -> PreRecoveryEpochs {
+        PreRecoveryEpochs::new(self.predecessor(), self.federation().settings.epoch_blocks)
     }
 
     /// The federation that the ids of the transactions at `height` name.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use crate::row::{Kept, Leaf, Lent, LentRow, Packed, Past, Path};
+use crate::row::{Borrowed, BorrowedRow, Kept, Leaf, Packed, Past, Path};
 use crate::run::Run;
 use crate::trie::{
     Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Sorted, Span, Trail, start_of,
@@ -27,7 +27,7 @@ pub struct Damaged;
 /// Wherever a tree's rows are.
 pub trait Rows {
     /// Shows `visit` the rows in `span`, in order, for as long as it returns true.
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged>;
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged>;
 
     /// The same, for a visitor that keeps them.
     fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
@@ -43,7 +43,7 @@ pub trait Rows {
 }
 
 impl Rows for BTreeMap<Path, Kept> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
         let from_first = self.range::<[u8], _>((Bound::Included(span.first), Bound::Unbounded));
         from_first.take_while(|(path, _)| &path[..] <= span.last).all(|(_, kept)| visit(kept.lend()));
         Ok(())
@@ -51,7 +51,7 @@ impl Rows for BTreeMap<Path, Kept> {
 }
 
 impl<T: Rows> Rows for Arc<T> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
         T::lend(self, span, visit)
     }
 }
@@ -149,7 +149,7 @@ impl Planter {
     /// After this many hashes, those that the tree does not keep are let go.
     const HASHES_MAX: u32 = 4096;
 
-    pub fn push(&mut self, lent: Lent) {
+    pub fn push(&mut self, lent: Borrowed) {
         let hash = lent.leaf_hash(&mut self.hasher);
         self.add(
             Prefix::whole(lent.path),
@@ -194,7 +194,7 @@ impl Planter {
 fn page(trail: &Trail, rows: &dyn Rows, hasher: &mut Hasher) -> Result<(Packed, Sorted<Leaf>), Damaged> {
     let mut page = Packed::with_capacity(PAGE_ROWS_MAX + 1, 4096);
     hasher.clear();
-    let mut gather = |lent: Lent| {
+    let mut gather = |lent: Borrowed| {
         lent.row.digest(hasher);
         page.push(lent);
         page.len() <= PAGE_ROWS_MAX
@@ -258,7 +258,7 @@ impl<'a> Step<'a> {
 }
 
 /// A row in a run, and its path.
-pub type Write<'a> = (&'a [u8], LentRow<'a>);
+pub type Write<'a> = (&'a [u8], BorrowedRow<'a>);
 
 /// Every write in `runs`, by key and then oldest first.
 pub fn writes(runs: &[Run]) -> Vec<Write<'_>> {
@@ -272,8 +272,8 @@ pub fn writes(runs: &[Run]) -> Vec<Write<'_>> {
 
 /// Shows `with` what a key holds after `writes`, which are all to it. Any that it already has change nothing, so
 /// runs can be replayed.
-pub fn written<T>(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent) -> T) -> T {
-    let old = old.unwrap_or(Lent { path: writes[0].0, row: writes[0].1, past: &[] });
+pub fn written<T>(old: Option<Borrowed>, writes: &[Write], with: impl FnOnce(Borrowed) -> T) -> T {
+    let old = old.unwrap_or(Borrowed { path: writes[0].0, row: writes[0].1, past: &[] });
     let (mut newest, mut earlier) = (old.row, Vec::new());
     for (_, row) in writes {
         if row.position.height > newest.position.height {
@@ -283,7 +283,7 @@ pub fn written<T>(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent) -
     if earlier.is_empty() {
         with(old)
     } else {
-        with(Lent { row: newest, past: &Past::extended(old, &earlier), ..old })
+        with(Borrowed { row: newest, past: &Past::extended(old, &earlier), ..old })
     }
 }
 
@@ -303,7 +303,7 @@ struct Merger<'a> {
 
 impl Merger<'_> {
     /// Takes the next key's writes.
-    fn write(&mut self, old: Option<Lent>) {
+    fn write(&mut self, old: Option<Borrowed>) {
         let count = self.writes.iter().take_while(|(path, _)| *path == self.writes[0].0).count();
         let (key, rest) = self.writes.split_at(count);
         self.writes = rest;
@@ -322,7 +322,7 @@ impl Merger<'_> {
 
     /// Takes the pages from one place to another, which lie side by side and so can be read together.
     fn pages(&mut self, first: Option<Trail>, last: &Trail, rows: &dyn Rows) -> Result<(), Damaged> {
-        let mut merge = |old: Lent| {
+        let mut merge = |old: Borrowed| {
             let old_start = start_of(old.path);
             loop {
                 match self.writes.first().map(|(path, _)| (start_of(path), *path).cmp(&(old_start, old.path)))

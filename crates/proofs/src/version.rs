@@ -69,8 +69,8 @@ pub const GENESIS: [(Protocol, u8); 2] = [(Protocol::V1, 9), (Protocol::V2, 10)]
 pub const LEGACY_GENESIS: &[u8; 12] = b"harborline\0\x05";
 /// The versions of fragments and messages that this program speaks. A link uses the highest that both ends speak.
 pub const LINKS: RangeInclusive<u16> = 10..=10;
-/// A peer's write-ahead journal.
-pub const JOURNAL: u16 = 3;
+/// A peer's write-ahead log.
+pub const WAL: u16 = 3;
 /// A keeper's stored rows.
 pub const ROWS: &[u8] = b"harborline rows 2";
 /// A sealed load.

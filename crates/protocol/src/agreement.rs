@@ -12,7 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::certificate::Motion;
+use proofs::certificate::VoteKind;
 use proofs::{BlockId, Height, Round};
 
 /// How many rounds after the last certified one may have transactions.
@@ -28,7 +28,7 @@ pub struct Agreement {
     certified: Notarized,
     notarized: BTreeMap<Round, BlockId>,
     skipped: BTreeSet<Round>,
-    cast: BTreeSet<(Round, Motion)>,
+    cast: BTreeSet<(Round, VoteKind)>,
     /// A restarted peer votes only once it knows that `cast` lacks nothing from this round on.
     voting_from: Option<Round>,
 }
@@ -70,25 +70,25 @@ impl Agreement {
         block.height == self.closing
     }
 
-    /// Whether a certificate for `motion` would tell us anything.
-    pub fn lacks(&self, round: Round, motion: Motion) -> bool {
+    /// Whether a certificate for `vote_kind` would tell us anything.
+    pub fn lacks(&self, round: Round, vote_kind: VoteKind) -> bool {
         round > self.certified.0
-            && match motion {
-                Motion::Notarize(_) => !self.notarized.contains_key(&round),
-                Motion::Skip => !self.skipped.contains(&round),
-                Motion::Certify(_) => true,
+            && match vote_kind {
+                VoteKind::Notarize(_) => !self.notarized.contains_key(&round),
+                VoteKind::Skip => !self.skipped.contains(&round),
+                VoteKind::Certify(_) => true,
             }
     }
 
-    /// Takes in that a quorum voted for `motion`.
-    pub fn learn(&mut self, round: Round, motion: Motion) {
-        if !self.lacks(round, motion) {
+    /// Takes in that a quorum voted for `vote_kind`.
+    pub fn learn(&mut self, round: Round, vote_kind: VoteKind) {
+        if !self.lacks(round, vote_kind) {
             return;
         }
-        match motion {
-            Motion::Notarize(block) => _ = self.notarized.insert(round, block),
-            Motion::Skip => _ = self.skipped.insert(round),
-            Motion::Certify(block) => {
+        match vote_kind {
+            VoteKind::Notarize(block) => _ = self.notarized.insert(round, block),
+            VoteKind::Skip => _ = self.skipped.insert(round),
+            VoteKind::Certify(block) => {
                 self.certified = (round, block);
                 self.notarized.retain(|other, _| *other > round);
                 self.skipped.retain(|other| *other > round);
@@ -117,7 +117,7 @@ impl Agreement {
 
     /// The first round whose certificate we lack to extend `parent`. That is the present round, if we lack no other.
     pub fn first_lacking(&self, (round, block): Notarized) -> Round {
-        if self.lacks(round, Motion::Notarize(block)) {
+        if self.lacks(round, VoteKind::Notarize(block)) {
             return round.min(self.round());
         }
         let mut since = round.max(self.certified.0).next().through(self.round());
@@ -133,43 +133,43 @@ impl Agreement {
     }
 
     /// Takes in a vote that we cast before a restart.
-    pub fn recall(&mut self, round: Round, motion: Motion) {
+    pub fn recall(&mut self, round: Round, vote_kind: VoteKind) {
         if round > self.certified.0 {
-            self.cast.insert((round, motion));
+            self.cast.insert((round, vote_kind));
         }
     }
 
     /// The votes that we have cast in rounds that still matter.
-    pub fn cast(&self) -> impl Iterator<Item = (Round, Motion)> {
+    pub fn cast(&self) -> impl Iterator<Item = (Round, VoteKind)> {
         self.cast.iter().copied()
     }
 
     /// Votes for `block`, which the caller has found to be a valid child of `parent`. A closing block has no
     /// child in its epoch: it stands as its own, and so is notarized again until it is certified.
-    pub fn notarize(&mut self, round: Round, parent: Notarized, block: BlockId) -> Option<Motion> {
+    pub fn notarize(&mut self, round: Round, parent: Notarized, block: BlockId) -> Option<VoteKind> {
         let follows = if self.is_closing(parent.1) {
             block == parent.1
         } else {
             block.height == parent.1.height.next()
         };
         (round == self.round() && follows && self.may_extend(round, parent))
-            .then(|| self.vote(round, Motion::Notarize(block)))?
+            .then(|| self.vote(round, VoteKind::Notarize(block)))?
     }
 
-    pub fn certify(&mut self, round: Round) -> Option<Motion> {
-        self.vote(round, Motion::Certify(*self.notarized.get(&round)?))
+    pub fn certify(&mut self, round: Round) -> Option<VoteKind> {
+        self.vote(round, VoteKind::Certify(*self.notarized.get(&round)?))
     }
 
     /// Gives up on the present round.
-    pub fn skip(&mut self) -> Option<Motion> {
-        self.vote(self.round(), Motion::Skip)
+    pub fn skip(&mut self) -> Option<VoteKind> {
+        self.vote(self.round(), VoteKind::Skip)
     }
 
-    /// Returns the motion if it is new and allowed. It must be on disk before anyone hears of it.
-    fn vote(&mut self, round: Round, motion: Motion) -> Option<Motion> {
-        let has_standing = self.voting_from.is_some_and(|from| from <= round);
-        let contradicts = self.cast().any(|(other, cast)| other == round && cast.contradicts(&motion));
-        (has_standing && !contradicts && self.cast.insert((round, motion))).then_some(motion)
+    /// Returns the vote kind if it is new and allowed. It must be on disk before anyone hears of it.
+    fn vote(&mut self, round: Round, vote_kind: VoteKind) -> Option<VoteKind> {
+        let is_eligible = self.voting_from.is_some_and(|from| from <= round);
+        let contradicts = self.cast().any(|(other, cast)| other == round && cast.contradicts(&vote_kind));
+        (is_eligible && !contradicts && self.cast.insert((round, vote_kind))).then_some(vote_kind)
     }
 }
 
@@ -184,7 +184,7 @@ mod tests {
         let cost_after = |rounds| {
             let opening = fixtures::Log::default().genesis.leaf().id();
             let mut agreement = Agreement::new(opening, Height(1000));
-            (1..=rounds).for_each(|round| agreement.learn(Round(round), Motion::Skip));
+            (1..=rounds).for_each(|round| agreement.learn(Round(round), VoteKind::Skip));
             let cost = |_| {
                 let began = Instant::now();
                 assert_eq!(agreement.parent(), Some((Round(0), opening)));

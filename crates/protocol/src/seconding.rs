@@ -1,10 +1,10 @@
-//! Whether a verifier may leap to a landmark. Clients and peers share this rule.
+//! Whether a verifier may skip to a checkpoint. Clients and peers share this rule.
 //!
-//! A few machines can sign a landmark, since each signs with all of its broker's stake. So it must also be
+//! A few machines can sign a checkpoint, since each signs with all of its broker's stake. So it must also be
 //! *seconded*: holders of a quorum of the seats in the verifier's own pool each show a tip that extends it. Those could
-//! as well have certified any header, so a leap is no easier to forge than a walk. Only a yes counts, and liars gain
-//! nothing by making others slow or busy.
-//! A verifier that gets too few walks, through the archive if it must, so to refuse a leap costs only time.
+//! as well have certified any header, so a checkpoint sync is no easier to forge than a walk. Only a yes counts, and
+//! liars gain nothing by making others slow or busy.
+//! A verifier that gets too few walks, through the archive if it must, so to refuse a checkpoint sync costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::wire::Advance;
 pub const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub struct Seconding {
-    landmark: BlockId,
+    checkpoint: BlockId,
     /// Each with the seats that its word counts for.
     awaited: BTreeMap<PeerKey, (Contact, usize)>,
     ayes: usize,
@@ -30,7 +30,7 @@ impl Seconding {
     /// For a verifier that is at `tip`. `pool` gives the pools that it has, of which only the tip's own or the next
     /// will do: the members of an older one may have been retired. Without either it must first walk an epoch.
     pub fn by_pool(
-        landmark: BlockId,
+        checkpoint: BlockId,
         tip: &CertifiedHeader,
         pool: impl Fn(Epoch) -> Option<Arc<Pool>>,
     ) -> Self {
@@ -40,23 +40,23 @@ impl Seconding {
                 awaited.insert(pool.key(member), (pool.member(member).contact.clone(), seats.count()));
             }
         }
-        Self { landmark, awaited, ayes: 0 }
+        Self { checkpoint, awaited, ayes: 0 }
     }
 
     /// The word of the operator's own peer is enough, if there is one.
-    pub fn by_own_peer(landmark: BlockId, own: Option<&Contact>) -> Self {
+    pub fn by_own_peer(checkpoint: BlockId, own: Option<&Contact>) -> Self {
         let awaited = own.map(|own| (own.key, (own.clone(), QUORUM))).into_iter().collect();
-        Self { landmark, awaited, ayes: 0 }
+        Self { checkpoint, awaited, ayes: 0 }
     }
 
-    /// Each is to be asked for its tip, as if by one who is at the landmark.
+    /// Each is to be asked for its tip, as if by one who is at the checkpoint.
     pub fn awaited(&self) -> impl Iterator<Item = &Contact> {
         self.awaited.values().map(|(contact, _)| contact)
     }
 
     /// `from` has shown `tip`, or will show none. The votes on it are not looked at. What counts is who says that it
     /// is the tip.
-    pub fn hear(&mut self, from: PeerKey, tip: Option<&Advance>) {
+    pub fn receive(&mut self, from: PeerKey, tip: Option<&Advance>) {
         if let Some((_, seats)) = self.awaited.remove(&from)
             && tip.is_some_and(|tip| self.is_extended_by(tip))
         {
@@ -65,13 +65,13 @@ impl Seconding {
     }
 
     fn is_extended_by(&self, Advance { header, consistency }: &Advance) -> bool {
-        let (leaf, landmark) = (&header.leaf, self.landmark);
+        let (leaf, checkpoint) = (&header.leaf, self.checkpoint);
         let is_proved = || {
             consistency
                 .as_ref()
-                .is_some_and(|(_, proof)| proof.check(landmark.log(), leaf.id().log()).is_ok())
+                .is_some_and(|(_, proof)| proof.check(checkpoint.log(), leaf.id().log()).is_ok())
         };
-        leaf.is_well_formed() && (leaf.id() == landmark || leaf.parent() == landmark || is_proved())
+        leaf.is_well_formed() && (leaf.id() == checkpoint || leaf.parent() == checkpoint || is_proved())
     }
 
     /// Whether there is no need to wait for the rest.

@@ -4,7 +4,7 @@ use fixtures::Log;
 use harborline_protocol::wire::keeper::Feed;
 use proofs::codec::{List, encoded_len};
 use proofs::read::{HolderProof, ReadProof, View};
-use proofs::registry::Decree;
+use proofs::registry::GovernanceOp;
 use proofs::transaction::{BadTransaction, Batch};
 use proofs::{BadProof, BrokerId, Key};
 
@@ -72,11 +72,11 @@ fn a_small_batch_of_proofs_of_nothing_does_not_take_hundreds_of_megabytes() {
     assert!(taken < 200, "{} bytes took {taken} MB", bytes.len());
 }
 
-/// A decree can be five bytes of a batch, and some 200 once it is decoded.
+/// A governance operation can be five bytes of a batch, and some 200 once it is decoded.
 #[test]
 fn a_batch_is_given_up_once_its_actions_outweigh_a_block() {
     let log = Log::default();
-    let resolution = log.resolve(&[], &vec![Decree::Remove(BrokerId(0)); 255]);
+    let resolution = log.resolve(&[], &vec![GovernanceOp::Remove(BrokerId(0)); 255]);
     let decodes = |count| {
         let again = |_| log.act("b0", resolution.action().unwrap().as_ref().clone());
         let all = Vec::from_iter((0..count).map(again));

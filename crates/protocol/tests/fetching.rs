@@ -40,27 +40,29 @@ fn me() -> PeerKey {
 fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option<u64> {
     let mut sources = Sources::default();
     sources.push(&log.tip);
-    let answer = |question: &SeatMessage| match *question {
-        SeatMessage::WantSteps { .. } => {
+    let answer = |query: &SeatMessage| match *query {
+        SeatMessage::WantDeltas { .. } => {
             Some(SeatMessage::Snapshot(Box::new(sources.first_part(&log.tip, log.tip.id.height.previous()))))
         }
         SeatMessage::WantRows(height, gap) => Some(SeatMessage::Rows(match sources.part(height, gap)?() {
-            Patch::Marks(marks) => Patch::Marks(List::first_of(marks.into_iter().take(1))),
+            Patch::Fingerprints(fingerprints) => {
+                Patch::Fingerprints(List::first_of(fingerprints.into_iter().take(1)))
+            }
             rows => rows,
         })),
         _ => None,
     };
     let old = &log.block(BLOCKS - 1).state;
     let lie = || SeatMessage::Snapshot(Box::new(sources.first_part(old, old.id.height.previous())));
-    let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+    let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
     let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
     let config =
         Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options: Default::default() };
     let at = |seconds| Now { tick: Tick(ms(1000 * seconds)), wall: log.tip.header().time };
-    let mut node = Node::start(at(0), config, journal, store.shelf(), &mut Effects::default());
+    let mut node = Node::start(at(0), config, wal, store.block_store(), &mut Effects::default());
     let mut inputs = VecDeque::from_iter((1..=BLOCKS).map(|height| {
         let (header, feed) = (Box::new(log.sealed(height)), Feed::new(&log.tip.table, &Runs::new(), &[]));
-        Input::Heard(Origin::of(holders[0]), Message::Feed { header, feed, changed: Height(0) })
+        Input::Received(Origin::of(holders[0]), Message::Feed { header, feed, changed: Height(0) })
     }));
     let mut late = BTreeMap::<u64, Vec<Input>>::new();
     (0..3600).find(|second| {
@@ -72,21 +74,21 @@ fn seconds_to_fetch(log: &Log, holders: &[PeerKey], liars: &[PeerKey]) -> Option
             for effect in effects.drain() {
                 match effect {
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
-                    Effect::Send(to, Message::Seat(question)) => {
+                    Effect::Send(to, Message::Seat(query)) => {
                         let lying = to.iter().filter(|member| liars.contains(member));
-                        inputs.extend(lying.map(|from| Input::Heard(Origin::of(*from), lie().into())));
+                        inputs.extend(lying.map(|from| Input::Received(Origin::of(*from), lie().into())));
                         let asked = to.iter().filter(|member| holders.contains(member));
                         inputs.extend(asked.filter_map(|from| {
-                            Some(Input::Heard(Origin::of(*from), answer(&question)?.into()))
+                            Some(Input::Received(Origin::of(*from), answer(&query)?.into()))
                         }));
-                        if let SeatMessage::WantRows(height, Gap::Window(first)) = question
+                        if let SeatMessage::WantRows(height, Gap::Window(first)) = query
                             && to.iter().any(|member| holders.contains(member))
                         {
                             let next = || answer(&SeatMessage::WantRows(height, Gap::Window(first.next())));
                             late.entry(second + 25).or_default().extend(
-                                liars
-                                    .iter()
-                                    .filter_map(|from| Some(Input::Heard(Origin::of(*from), next()?.into()))),
+                                liars.iter().filter_map(|from| {
+                                    Some(Input::Received(Origin::of(*from), next()?.into()))
+                                }),
                             );
                         }
                     }

@@ -6,7 +6,7 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire::keeper::Feed;
-use harborline_protocol::wire::{Answer, AskId, Message, Question};
+use harborline_protocol::wire::{Answer, AskId, Message, Query};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
@@ -17,11 +17,11 @@ use store::{Simulated, Store};
 const BLOCKS: u64 = 6;
 
 fn start(log: &Log, name: &str, now: Now) -> Node {
-    let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+    let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
     let (genesis, secret, voting) = (log.genesis.clone(), secret(name), Some(voting(name)));
     let config =
         Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options: Default::default() };
-    Node::start(now, config, journal, store.shelf(), &mut Effects::default())
+    Node::start(now, config, wal, store.block_store(), &mut Effects::default())
 }
 
 fn answer(id: AskId, headers: &[SealedHeader]) -> Message {
@@ -46,8 +46,10 @@ fn step(
     for effect in effects.drain() {
         match effect {
             Effect::Work(job) => next.push(Input::Done(job.run())),
-            Effect::Send(to, Message::Ask { id, question: Question::Next, .. }) => next.extend(
-                to.into_iter().filter(&answers).map(|from| Input::Heard(Origin::of(from), answer(id, all))),
+            Effect::Send(to, Message::Ask { id, query: Query::Next, .. }) => next.extend(
+                to.into_iter()
+                    .filter(&answers)
+                    .map(|from| Input::Received(Origin::of(from), answer(id, all))),
             ),
             _ => {}
         }
@@ -68,7 +70,7 @@ fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
     for (turn, liar) in (1..=500).zip(liars.into_iter().cycle()) {
         let mut inputs = std::mem::take(&mut done);
         inputs.extend(
-            [ahead(&log, &all[4]), answer(AskId(2), &junk)].map(|lie| Input::Heard(Origin::of(liar), lie)),
+            [ahead(&log, &all[4]), answer(AskId(2), &junk)].map(|lie| Input::Received(Origin::of(liar), lie)),
         );
         inputs.append(&mut answers);
         let mut effects = Effects::default();
@@ -76,9 +78,9 @@ fn height_beside_liars(junk: fn(&Log) -> Vec<SealedHeader>) -> Height {
         for effect in effects.drain() {
             match effect {
                 Effect::Work(job) => done.push(Input::Done(job.run())),
-                Effect::Send(to, Message::Ask { id, question: Question::Next, .. }) => {
+                Effect::Send(to, Message::Ask { id, query: Query::Next, .. }) => {
                     let honest = to.into_iter().filter(|member| !liars.contains(member));
-                    answers.extend(honest.map(|from| Input::Heard(Origin::of(from), answer(id, &all))));
+                    answers.extend(honest.map(|from| Input::Received(Origin::of(from), answer(id, &all))));
                 }
                 _ => {}
             }
@@ -108,11 +110,12 @@ fn liars_that_crowd_out_other_members_and_hand_over_old_headers_slowly_do_not_ke
         |turn: u64| Now { tick: Tick(ms(150 * turn)), wall: Time(log.tip.header().time.0 + 3_600_000_000) };
     let (mut node, mut inputs) = (start(&log, "b0.0", at(0)), Vec::new());
     for turn in 4..100 {
-        inputs.splice(..0, liars.iter().map(|liar| Input::Heard(Origin::of(*liar), ahead(&log, &all[19]))));
+        inputs
+            .splice(..0, liars.iter().map(|liar| Input::Received(Origin::of(*liar), ahead(&log, &all[19]))));
         // The next header comes just before the log would seem quiet.
         if turn % 9 == 2 {
             let next = &all[turn as usize / 9 - 1..][..1];
-            inputs.push(Input::Heard(Origin::of(liars[0]), answer(AskId(2), next)));
+            inputs.push(Input::Received(Origin::of(liars[0]), answer(AskId(2), next)));
         }
         inputs = step(&mut node, at(turn), inputs, &all, |member| !liars.contains(member));
     }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings, voting};
-use harborline_protocol::ledger::Step;
+use harborline_protocol::ledger::StateDelta;
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire::keeper::Feed;
-use harborline_protocol::wire::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
+use harborline_protocol::wire::{Answer, AskId, Message, Query, Rejection, SeatMessage, Submission};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
@@ -35,12 +35,12 @@ impl Batcher {
         let [first, last] = ["dock/1=a", "dock/2=b"].map(|steps| log.sign(0, steps));
         log.submit(first);
         log.submit(last.clone());
-        let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+        let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
         let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
         let options = Default::default();
         let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
-        let node = Node::start(now, config, journal, store.shelf(), &mut Effects::default());
+        let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
         Self { log, node, at_ms: 0, asked: None, answer: None, last, told: None }
     }
 
@@ -51,11 +51,11 @@ impl Batcher {
         for effect in effects.drain() {
             match effect {
                 Effect::Work(job) => self.take(Input::Done(job.run())),
-                Effect::Send(to, Message::Seat(SeatMessage::WantSteps { .. })) => {
+                Effect::Send(to, Message::Seat(SeatMessage::WantDeltas { .. })) => {
                     self.asked = to.first().copied()
                 }
                 Effect::Send(_, Message::Answer { answer, .. }) => self.answer = Some(answer),
-                Effect::Send(_, told @ (Message::TurnedBack(_) | Message::Receipts { .. })) => {
+                Effect::Send(_, told @ (Message::Rejection(_) | Message::Receipts { .. })) => {
                     self.told = Some(told)
                 }
                 _ => {}
@@ -68,7 +68,7 @@ impl Batcher {
         let (header, feed) =
             (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
         let feed = Message::Feed { header, feed, changed: Height(0) };
-        self.take(Input::Heard(Origin::of(secret("b0.0").peer_key()), feed));
+        self.take(Input::Received(Origin::of(secret("b0.0").peer_key()), feed));
         self.wait().expect("it lacks a delta")
     }
 
@@ -78,24 +78,24 @@ impl Batcher {
         self.asked.take()
     }
 
-    fn delta(&self, height: u64) -> Step {
-        Step::clone(&self.log.block(height).step)
+    fn delta(&self, height: u64) -> StateDelta {
+        StateDelta::clone(&self.log.block(height).step)
     }
 
-    fn offer(&mut self, from: PeerKey, delta: Step) {
-        self.take(Input::Heard(Origin::of(from), SeatMessage::Step(Arc::new(delta)).into()));
+    fn offer(&mut self, from: PeerKey, delta: StateDelta) {
+        self.take(Input::Received(Origin::of(from), SeatMessage::StateDelta(Arc::new(delta)).into()));
     }
 
     fn submit_last(&mut self) {
         let submission = Submission { transaction: self.last.transaction().clone(), insist: false };
         let submit = Message::Submit { known: Height(0), transactions: List::first_of([submission]) };
-        self.take(Input::Heard(Origin::of(secret("a client").peer_key()), submit));
+        self.take(Input::Received(Origin::of(secret("a client").peer_key()), submit));
     }
 
     fn has_outcomes_of(&mut self, height: u64) -> bool {
         let (id, after) = (self.delta(height).changes.outcomes.all()[0].id, Height(height - 1));
-        let ask = Message::Ask { id: AskId(9), known: Height(0), question: Question::Outcome { id, after } };
-        self.take(Input::Heard(Origin::of(secret("a client").peer_key()), ask));
+        let ask = Message::Ask { id: AskId(9), known: Height(0), query: Query::Outcome { id, after } };
+        self.take(Input::Received(Origin::of(secret("a client").peer_key()), ask));
         matches!(self.answer.take(), Some(Answer::Outcome(_)))
     }
 }
@@ -134,8 +134,8 @@ fn a_client_whose_outcome_was_withheld_is_sent_elsewhere_and_has_its_receipt_whe
     assert!(batcher.told.is_none());
     batcher.offer(liar, batcher.delta(2).without_outcomes());
     // That word ends nothing: the client hands the same transaction to another batcher.
-    let Some(Message::TurnedBack(words)) = batcher.told.take() else { panic!("it was left to wait") };
-    assert!(matches!(words[..], [(id, TurnedBack::NotGathering)] if id == batcher.last.id()));
+    let Some(Message::Rejection(words)) = batcher.told.take() else { panic!("it was left to wait") };
+    assert!(matches!(words[..], [(id, Rejection::NotGathering)] if id == batcher.last.id()));
 
     let asked = batcher.wait().expect("it lacks the outcomes");
     batcher.offer(asked, batcher.delta(2));

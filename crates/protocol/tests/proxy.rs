@@ -6,7 +6,7 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::node::{Config, Effect, Input};
 use harborline_protocol::runtime::{Now, Origin, Tick};
 use harborline_protocol::wire::keeper::Feed;
-use harborline_protocol::wire::{Advance, Message, Submission, TurnedBack};
+use harborline_protocol::wire::{Advance, Message, Rejection, Submission};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
 use proofs::codec::List;
@@ -34,10 +34,10 @@ impl Proxy {
         let log = Log::new(found(&[(1, 1); 100], Settings { epoch_blocks: 100, ..settings() }));
         let (name, genesis) = (&log.genesis.pool().member(member).name, log.genesis.clone());
         let (secret, voting, options) = (secret(name), Some(voting(name)), Default::default());
-        let (store, journal) = Store::open(Arc::new(Simulated::default()), genesis.id()).unwrap();
+        let (store, wal) = Store::open(Arc::new(Simulated::default()), genesis.id()).unwrap();
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
         let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
-        Self { node: Node::start(now, config, journal, store.shelf(), &mut Effects::default()), log, now }
+        Self { node: Node::start(now, config, wal, store.block_store(), &mut Effects::default()), log, now }
     }
 
     /// Returns what it then says of transactions, and to whom.
@@ -53,7 +53,7 @@ impl Proxy {
                     if transactions[0].transaction.name_count() == 0 => {}
                 Effect::Send(
                     to,
-                    it @ (Message::Submit { .. } | Message::Receipts { .. } | Message::TurnedBack(_)),
+                    it @ (Message::Submit { .. } | Message::Receipts { .. } | Message::Rejection(_)),
                 ) => said.push((to[0], it)),
                 _ => {}
             }
@@ -61,15 +61,15 @@ impl Proxy {
         said
     }
 
-    fn hear(&mut self, from: PeerKey, message: Message) -> Vec<(PeerKey, Message)> {
-        self.take(Input::Heard(Origin::of(from), message))
+    fn receive(&mut self, from: PeerKey, message: Message) -> Vec<(PeerKey, Message)> {
+        self.take(Input::Received(Origin::of(from), message))
     }
 
     /// Returns the batcher that it is passed to, if any.
     fn submit(&mut self, from: PeerKey, signed: &SignedTransaction) -> Option<PeerKey> {
         let transactions =
             List::first_of([Submission { transaction: signed.transaction().clone(), insist: false }]);
-        let said = self.hear(from, Message::Submit { known: Height(0), transactions });
+        let said = self.receive(from, Message::Submit { known: Height(0), transactions });
         said.iter().find(|(_, message)| matches!(message, Message::Submit { .. })).map(|(to, _)| *to)
     }
 
@@ -80,7 +80,7 @@ impl Proxy {
     fn certify(&mut self, height: u64) -> Vec<(PeerKey, Message)> {
         let (header, feed) =
             (self.log.sealed(height).into(), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
-        self.hear(
+        self.receive(
             self.log.genesis.pool().key(MemberId(98)),
             Message::Feed { header, feed, changed: Height(0) },
         )
@@ -102,7 +102,7 @@ fn each_client_gets_only_its_own_receipt_tied_to_its_own_height_though_the_proxy
     assert_eq!(batcher, same);
     proxy.log.idle(2);
     proxy.log.push(proxy.log.decide(&[proxy.log.batch(&both)]).block);
-    assert!(proxy.hear(batcher, proxy.receipts([3, 3], &both)).is_empty());
+    assert!(proxy.receive(batcher, proxy.receipts([3, 3], &both)).is_empty());
     let said = Vec::from_iter((1..=3).flat_map(|height| proxy.certify(height)));
     assert_eq!(Vec::from_iter(said.iter().map(|(to, _)| *to)), CLIENTS);
     for ((_, message), own) in said.into_iter().zip(both) {
@@ -121,10 +121,9 @@ fn a_batchers_lie_is_not_passed_on_and_that_batcher_is_left() {
         let liar = proxy.submit(CLIENTS[0], &signed).unwrap();
         proxy.log.idle(1);
         proxy.log.submit(signed.clone());
-        let doomed =
-            Message::TurnedBack(List::first_of([(signed.id(), TurnedBack::Doomed { by: Height(1) })]));
-        let said = proxy.hear(liar, if is_receipt { proxy.receipts([1, 2], &[signed]) } else { doomed });
-        assert!(matches!(&said[..], [(_, Message::TurnedBack(all))] if all[0].1 == TurnedBack::NotGathering));
+        let doomed = Message::Rejection(List::first_of([(signed.id(), Rejection::Doomed { by: Height(1) })]));
+        let said = proxy.receive(liar, if is_receipt { proxy.receipts([1, 2], &[signed]) } else { doomed });
+        assert!(matches!(&said[..], [(_, Message::Rejection(all))] if all[0].1 == Rejection::NotGathering));
         assert_ne!(proxy.batcher(), liar);
     }
 }
@@ -135,11 +134,11 @@ fn a_batcher_that_swallows_is_left_but_no_client_can_drive_a_proxy_from_one_that
         let mut proxy = Proxy::start();
         let signed = proxy.log.sign(0, "dock/a=1");
         let first = proxy.submit(CLIENTS[0], &signed).unwrap();
-        let busy = refuses.then_some((signed.id(), TurnedBack::Busy { retry_after_ms: 200 }));
-        let mut said = proxy.hear(first, Message::TurnedBack(List::first_of(busy)));
+        let busy = refuses.then_some((signed.id(), Rejection::Busy { retry_after_ms: 200 }));
+        let mut said = proxy.receive(first, Message::Rejection(List::first_of(busy)));
         proxy.log.idle(4);
         (1..=4).for_each(|height| said.extend(proxy.certify(height)));
-        assert!(matches!(said[..], [(to, Message::TurnedBack(_))] if to == CLIENTS[0]));
+        assert!(matches!(said[..], [(to, Message::Rejection(_))] if to == CLIENTS[0]));
         assert_eq!(proxy.batcher() == first, refuses);
     }
 }
@@ -172,10 +171,10 @@ fn a_batcher_tells_a_proxy_whose_place_a_client_has_taken_with_copies() {
         let transactions =
             List::first_of([Submission { transaction: signed.transaction().clone(), insist: true }]);
         batcher.now.tick.0 += std::time::Duration::from_millis(50);
-        said.extend(batcher.hear(link, Message::Submit { known: Height(0), transactions }));
+        said.extend(batcher.receive(link, Message::Submit { known: Height(0), transactions }));
     }
     assert!(
-        matches!(&said[..], [(to, Message::TurnedBack(all))] if *to == proxy && all[0].1 == TurnedBack::Crowded),
+        matches!(&said[..], [(to, Message::Rejection(all))] if *to == proxy && all[0].1 == Rejection::Crowded),
         "{said:?}"
     );
 }
@@ -192,8 +191,8 @@ fn a_lying_batchers_early_receipts_do_not_displace_an_honest_batchers() {
     // A repeat goes to a fresh draw.
     let liar = proxy.submit(CLIENTS[1], &both[1]).unwrap();
     assert_ne!(liar, honest);
-    proxy.hear(honest, proxy.receipts([3, 3], &both[..1]));
-    (0..100).for_each(|_| _ = proxy.hear(liar, proxy.receipts([5, 3], &both[1..])));
+    proxy.receive(honest, proxy.receipts([3, 3], &both[..1]));
+    (0..100).for_each(|_| _ = proxy.receive(liar, proxy.receipts([5, 3], &both[1..])));
     let said = Vec::from_iter((2..=3).flat_map(|height| proxy.certify(height)));
     assert!(matches!(said[..], [(to, Message::Receipts { .. })] if to == CLIENTS[0]), "{said:?}");
 }

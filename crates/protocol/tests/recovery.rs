@@ -10,10 +10,10 @@ use harborline_protocol::archive::{Leaves, Part, Trail};
 use harborline_protocol::keeper::{Change, Disk as _, MemoryDisk, Save};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
 use harborline_protocol::storage::archive::{Page, Volume};
-use harborline_protocol::storage::{Record, Shelf, archive};
-use harborline_protocol::wire::archive::FormerBlock;
-use proofs::bundle::{BLANK, Contents};
-use proofs::certificate::{Aggregate, Motion};
+use harborline_protocol::storage::{BlockStore, Record, archive};
+use harborline_protocol::wire::archive::PreRecoveryBlock;
+use proofs::bundle::{BLANK, Manifest};
+use proofs::certificate::{Aggregate, VoteKind};
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
@@ -68,7 +68,7 @@ impl archive::Disk for NoVolumes {
     }
 }
 
-impl Shelf for Disk {
+impl BlockStore for Disk {
     fn tip(&self) -> Height {
         Height(self.headers.len() as u64)
     }
@@ -110,7 +110,7 @@ impl Stopped {
     }
 
     fn notarization(&self, height: u64) -> Aggregate {
-        self.log.quorum(height, Motion::Notarize(self.log.block(height).state.id))
+        self.log.quorum(height, VoteKind::Notarize(self.log.block(height).state.id))
     }
 
     /// It has seen blocks up to `certified` saved, and holds `seats`' pieces of those up to `voted`.
@@ -141,15 +141,15 @@ impl Stopped {
                 .map(|height| (self.log.block(height).state.leaf.clone(), share(height)))
                 .collect(),
         };
-        let steps = (1..=voted).map(|height| Record::Step(self.log.block(height).step.clone()));
-        let journal =
+        let steps = (1..=voted).map(|height| Record::StateDelta(self.log.block(height).step.clone()));
+        let wal =
             steps.chain(seen.iter().copied().map(Record::Certificate)).chain([Record::Complete]).collect();
         let genesis = &self.log.genesis;
         Salvage::gather(
             genesis,
             &secret(&format!("b{broker}.0")),
             &Stored::new(genesis, Arc::new(disk)),
-            journal,
+            wal,
             rows,
         )
     }
@@ -286,7 +286,7 @@ fn the_last_blocks_are_taken_only_if_every_one_that_was_handed_on_can_be_rebuilt
     let mut short = whole.clone();
     short[4].1 = old.coded[4].share((0..49).collect());
     assert_eq!(check(&short).unwrap_err(), LacksBlock(Height(5)));
-    // A short share must not take a whole one's place on the shelf.
+    // A short share must not take a whole one's place in the block store.
     assert!(check(&[&short[..], &whole, &short].concat()).unwrap() == whole);
 }
 
@@ -341,7 +341,7 @@ fn genesis_alone_leads_to_every_old_block_and_no_liar_leads_elsewhere() {
     let answer = |height: u64, pieces_of: u64| {
         let share = old.coded[pieces_of as usize - 1].share((0..50).collect());
         let shares = List::<_, SEATS>::first_of([share]);
-        decode::<FormerBlock>(&encode(&(&old.log.block(height).state.leaf, shares, false))).unwrap()
+        decode::<PreRecoveryBlock>(&encode(&(&old.log.block(height).state.leaf, shares, false))).unwrap()
     };
     for wanted in 1..=12 {
         let known = &mut Leaves::default();
@@ -349,11 +349,11 @@ fn genesis_alone_leads_to_every_old_block_and_no_liar_leads_elsewhere() {
         for _ in 0..4 {
             let sought = trail.sought().height.0;
             let other = sought % 12 + 1;
-            assert!(trail.hear(known, answer(other, other)).is_err());
-            assert_eq!(trail.hear(known, answer(sought, other)).is_err(), sought == wanted);
+            assert!(trail.receive(known, answer(other, other)).is_err());
+            assert_eq!(trail.receive(known, answer(sought, other)).is_err(), sought == wanted);
             assert!(trail.end().is_none());
         }
-        trail.hear(known, answer(wanted, wanted)).unwrap();
+        trail.receive(known, answer(wanted, wanted)).unwrap();
         assert_eq!(trail.end().unwrap().0.id(), old.log.block(wanted).state.id);
     }
     assert!(Trail::new(&genesis, &Leaves::default(), Height(13), Part::Header).is_none());
@@ -449,12 +449,12 @@ fn blocks_may_be_hidden_just_when_other_peers_with_66_seats_could_leave_under_67
 fn a_recovery_files_every_old_epoch_and_a_lost_block_spoils_none() {
     let old = Stopped::new();
     let genesis = old.successor(&[old.salvage(0, 9, 9, 0..25, &[]), old.salvage(1, 7, 7, 25..50, &[])]);
-    let (epochs, shards) = (genesis.former_epochs(), settings().shards);
+    let (epochs, shards) = (genesis.pre_recovery_epochs(), settings().shards);
     let leaf = |height| if height == 0 { old.log.genesis.leaf() } else { old.log.sealed(height).leaf };
     let blanks = |number, first: u64, last, lost| {
         let later = List::first_of((first + 1..=last).map(|height| leaf(height).header));
         let (contents, bundle) =
-            (Contents::Former { first: leaf(first).into(), later, lost }, Bundle::Former(number));
+            (Manifest::PreRecovery { first: leaf(first).into(), later, lost }, Bundle::PreRecovery(number));
         let digest = genesis.registry().vault(bundle.vault(shards))?.digest(bundle, shards)?;
         let catalog = contents.check(genesis.federation(), bundle, digest).ok()?;
         let codings = catalog.stripes().iter().flat_map(|items| catalog.codings(items));
@@ -470,36 +470,36 @@ fn a_recovery_files_every_old_epoch_and_a_lost_block_spoils_none() {
     assert_eq!(genesis.registry().vault(Shard(1)).unwrap().elders[..], [PeerId(0), PeerId(1)]);
 }
 
-/// The peer voted for nine blocks, and its journal is sound, but its shelf now ends at the sixth.
+/// The peer voted for nine blocks, and its WAL is sound, but its block store now ends at the sixth.
 #[test]
 fn a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_log() {
     let old = Stopped::new();
     let (genesis, headers) = (&old.log.genesis, (1..=6).map(|height| old.log.sealed(height)).collect());
     let stored = Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
-    let steps = (1..=6).map(|height| Record::Step(old.log.block(height).step.clone()));
+    let steps = (1..=6).map(|height| Record::StateDelta(old.log.block(height).step.clone()));
     let has_every_vote = |replaced: Record| {
-        let journal = [Record::Complete, replaced].into_iter().chain(steps.clone()).collect();
-        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+        let wal = [Record::Complete, replaced].into_iter().chain(steps.clone()).collect();
+        Salvage::gather(genesis, &secret("b1.0"), &stored, wal, &MemoryDisk::default()).has_every_vote
     };
     let floor = |height| Record::Floor(Height(height));
     assert_eq!([6, 7, 9].map(floor).map(has_every_vote), [true, false, false]);
 }
 
-/// Its journal is whole, but a draft that ends in the first epoch can check none of the second's certificates.
+/// Its WAL is whole, but a draft that ends in the first epoch can check none of the second's certificates.
 #[test]
 fn a_survivor_that_voted_in_an_epoch_past_its_damaged_headers_does_not_vouch_for_the_end_of_the_log() {
     let old = Stopped::new();
-    let has_every_vote = |(shelved, voted): (u64, u64)| {
-        let (genesis, headers) = (&old.log.genesis, (1..=shelved).map(|at| old.log.sealed(at)).collect());
+    let has_every_vote = |(persisted, voted): (u64, u64)| {
+        let (genesis, headers) = (&old.log.genesis, (1..=persisted).map(|at| old.log.sealed(at)).collect());
         let stored =
             Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
-        let journal = vec![Record::Complete, Record::Vote(old.notarization(voted).statement)];
-        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+        let wal = vec![Record::Complete, Record::Vote(old.notarization(voted).statement)];
+        Salvage::gather(genesis, &secret("b1.0"), &stored, wal, &MemoryDisk::default()).has_every_vote
     };
     assert_eq!([(6, 8), (8, 9), (7, 9), (6, 12)].map(has_every_vote), [true, true, false, false]);
 }
 
-/// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.
+/// Both are at the tip, in the third epoch. One has skipped over the second, which the archive does not have yet.
 #[test]
 fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
     let mut log = Log::new(found(&[(1, 40); 8], proofs::settings::Settings { crew: 1, ..settings() }));
@@ -508,8 +508,8 @@ fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
         let headers = (1..=18).map(|height: u64| log.sealed(height.max(first))).collect();
         let rosters = [9, 17].map(|height| log.pool(height).roster().clone()).into();
         let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
-        let journal = vec![Record::Complete, Record::Snapshot(Box::new(log.tip.snapshot()))];
-        Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+        let wal = vec![Record::Complete, Record::Snapshot(Box::new(log.tip.snapshot()))];
+        Salvage::gather(&log.genesis, &secret(peer), &stored, wal, &MemoryDisk::default())
     };
     let salvages = [salvage("b0.0", 1), salvage("b1.0", 16)];
     let [ann, bob] = salvages.each_ref().map(|own| {
@@ -551,8 +551,8 @@ impl Unarchived {
         let headers = heights.map(|at| sealed[at as usize - 1].clone()).collect();
         let rosters = [81, 161, 241].map(|height| log.pool(height).roster().clone()).into();
         let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
-        let journal = vec![Record::Complete, states[last as usize - 1].clone()];
-        Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+        let wal = vec![Record::Complete, states[last as usize - 1].clone()];
+        Salvage::gather(&log.genesis, &secret(peer), &stored, wal, &MemoryDisk::default())
     }
 
     fn draft(&self, own: &Salvage, salvages: &[Salvage]) -> Genesis {
@@ -594,8 +594,9 @@ fn a_salvage_that_extends_the_log_and_proves_nothing_older_hides_no_holders() {
     }
 }
 
-/// Both leapt into the third epoch, so no salvage proves the second's pool from the tip. Only the first saw that pool.
-fn drafts_of_two_that_leapt(old: &Unarchived) -> [Genesis; 2] {
+/// Both skipped into the third epoch, so no salvage proves the second's pool from the tip. Only the first saw that
+/// pool.
+fn drafts_of_two_that_skipped(old: &Unarchived) -> [Genesis; 2] {
     let salvages = [old.salvage("b0.0", 101..160, 239), old.salvage("b1.0", 1..160, 239)];
     salvages.each_ref().map(|own| old.draft(own, &salvages))
 }
@@ -603,12 +604,12 @@ fn drafts_of_two_that_leapt(old: &Unarchived) -> [Genesis; 2] {
 #[test]
 fn a_drafter_lists_the_holders_that_it_knows_though_no_salvage_proves_them() {
     let old = &*UNARCHIVED;
-    old.assert_lists_holders(&drafts_of_two_that_leapt(old)[0], &[1, 81, 161]);
+    old.assert_lists_holders(&drafts_of_two_that_skipped(old)[0], &[1, 81, 161]);
 }
 
 #[test]
 #[should_panic(expected = "the same salvages make two drafts")]
 fn survivors_that_all_leapt_in_an_unarchived_epoch_draft_the_same_genesis() {
-    let [ann, bob] = drafts_of_two_that_leapt(&UNARCHIVED);
+    let [ann, bob] = drafts_of_two_that_skipped(&UNARCHIVED);
     assert_eq!(ann.id(), bob.id(), "the same salvages make two drafts");
 }

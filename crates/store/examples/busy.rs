@@ -21,7 +21,7 @@ use proofs::{
 use protocol::keeper::{Effect, Input, Keeper, Lane, import, in_order};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, AskId, Message, Question, SeatMessage, keeper};
+use protocol::wire::{Answer, AskId, Message, Query, SeatMessage, keeper};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value as Json;
 
@@ -177,10 +177,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
         let ask = |keys: &Vec<Key>| {
             let (keys, known) = (List::first_of(keys.clone()), known[place(keys)].stretch());
-            let read = keeper::Question::Read { keys, at: At::AtLeast(height), known };
-            Input::Heard(
+            let read = keeper::Query::Read { keys, at: At::AtLeast(height), known };
+            Input::Received(
                 Origin::of(me),
-                Message::Ask { id: AskId(0), known: height, question: Question::Keeper(read) },
+                Message::Ask { id: AskId(0), known: height, query: Query::Keeper(read) },
             )
         };
         let answers = bench.give("read: keeper", reads.iter().map(ask).collect());

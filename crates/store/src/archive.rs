@@ -26,11 +26,11 @@ pub struct Volumes {
     failed_reads: AtomicU64,
 }
 
-/// A former epoch has two lines for each item, and any other bundle one.
+/// A pre-recovery epoch has two lines for each item, and any other bundle one.
 fn line(volume: Volume, page: Page) -> u64 {
-    let each = if let Bundle::Former(_) = volume.bundle { 2 } else { 1 };
+    let each = if let Bundle::PreRecovery(_) = volume.bundle { 2 } else { 1 };
     let number = match page {
-        Page::Contents => 0,
+        Page::Manifest => 0,
         Page::Stripe(first) => each * u64::from(first) + 1,
         Page::Block(item) => each * u64::from(item) + 2,
     };
@@ -55,28 +55,32 @@ impl Volumes {
     }
 
     /// Names start with the federation's, so that one which is recovered leaves its predecessor's history alone.
-    fn names(&self, Volume { vault, bundle, post }: Volume) -> [String; 2] {
+    fn names(&self, Volume { vault, bundle, assignment }: Volume) -> [String; 2] {
         let name = match bundle {
-            Bundle::Epoch(epoch) => format!("archive-{:?}-{vault}-epoch-{epoch}-{post}", self.federation.0),
-            Bundle::Snapshot(_, since) => {
-                format!("archive-{:?}-{vault}-snapshot-{since}-{post}", self.federation.0)
+            Bundle::Epoch(epoch) => {
+                format!("archive-{:?}-{vault}-epoch-{epoch}-{assignment}", self.federation.0)
             }
-            Bundle::Former(number) => {
-                format!("archive-{:?}-{vault}-former-{number}-{post}", self.federation.0)
+            Bundle::Snapshot(_, since) => {
+                format!("archive-{:?}-{vault}-snapshot-{since}-{assignment}", self.federation.0)
+            }
+            Bundle::PreRecovery(number) => {
+                format!("archive-{:?}-{vault}-former-{number}-{assignment}", self.federation.0)
             }
         };
         [name.clone(), name + ".index"]
     }
 
     fn parse(&self, name: &str) -> Option<Volume> {
-        let [_, _, vault, kind, number, post] = Vec::from_iter(name.split('-'))[..] else { return None };
+        let [_, _, vault, kind, number, assignment] = Vec::from_iter(name.split('-'))[..] else {
+            return None;
+        };
         let vault = Shard(vault.parse().ok()?);
         let bundle = match kind {
             "epoch" => Bundle::Epoch(Epoch(number.parse().ok()?)),
-            "former" => Bundle::Former(number.parse().ok()?),
+            "former" => Bundle::PreRecovery(number.parse().ok()?),
             _ => Bundle::Snapshot(vault, Height(number.parse().ok()?)),
         };
-        Some(Volume { vault, bundle, post: Height(post.parse().ok()?) })
+        Some(Volume { vault, bundle, assignment: Height(assignment.parse().ok()?) })
             .filter(|volume| self.names(*volume)[0] == name)
     }
 }
@@ -93,7 +97,7 @@ impl Disk for Volumes {
     }
 
     fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume> {
-        let first = Volume { vault, bundle: only.unwrap_or(Bundle::Epoch(Epoch(0))), post: Height(0) };
+        let first = Volume { vault, bundle: only.unwrap_or(Bundle::Epoch(Epoch(0))), assignment: Height(0) };
         let is_wanted =
             |volume: &Volume| volume.vault == vault && only.is_none_or(|only| only == volume.bundle);
         self.ends.lock().range(first..).map(|(volume, _)| *volume).take_while(is_wanted).collect()
@@ -148,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_read_that_fails_is_told_from_a_page_that_is_not_there() {
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(9) };
+        let volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment: Height(9) };
         for nth in 0..2 {
             let (dir, federation) = (tempfile::tempdir().unwrap(), FederationId(proofs::Hash::ZERO));
             let volumes = Volumes::open(Arc::new(Directory(dir.path().into())), federation).unwrap();
@@ -168,10 +172,10 @@ mod tests {
     fn a_length_that_has_grown_spoils_the_last_page_at_once() {
         let (disk, federation) = (Simulated::default(), FederationId(proofs::Hash::ZERO));
         let volumes = Volumes::open(Arc::new(disk.clone()), federation).unwrap();
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), post: Height(9) };
-        volumes.write(volume, Page::Contents, vec![7]).unwrap();
-        assert_eq!(volumes.read(volume, Page::Contents), Some(vec![7]));
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), assignment: Height(9) };
+        volumes.write(volume, Page::Manifest, vec![7]).unwrap();
+        assert_eq!(volumes.read(volume, Page::Manifest), Some(vec![7]));
         disk.write(&volumes.names(volume)[1], 9, &[1]).unwrap();
-        assert_eq!(volumes.read(volume, Page::Contents), None);
+        assert_eq!(volumes.read(volume, Page::Manifest), None);
     }
 }

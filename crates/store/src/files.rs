@@ -1,4 +1,4 @@
-//! The little that the journal and the shelf need of a file system, so that a simulated one can stand in.
+//! The little that the WAL and the block store need of a file system, so that a simulated one can stand in.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};

@@ -3,17 +3,17 @@
 //! What was reported durable survives a power loss. What was damaged is never returned as data.
 
 mod archive;
+mod block_store;
 mod checksum;
 mod files;
-mod journal;
 mod note;
 pub mod rows;
-mod shelf;
 mod simulated;
 mod store;
+mod wal;
 
 pub use archive::Volumes;
 pub use files::{Birth, Directory, Files};
-pub use journal::CannotOpen;
 pub use simulated::Simulated;
 pub use store::Store;
+pub use wal::CannotOpen;

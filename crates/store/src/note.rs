@@ -1,12 +1,12 @@
 //! A note of the peer's last vote, kept outside its data so that restoring the data does not bring it back.
 //!
-//! Votes go into the journal with a *stamp*, which is a hash of them and of the stamp before. The note is one small
+//! Votes go into the WAL with a *stamp*, which is a hash of them and of the stamp before. The note is one small
 //! file that is named after the last stamp, and is renamed before those votes leave. A rename cannot be torn, and a
 //! backup that is copied over the folder leaves the newer name in place.
 //!
-//! The file holds its own [`Birth`], by which a copy is told from the original. It also holds the journal's
-//! *generation*, which rises each time that the journal is replaced, and with each vote while the note has a second
-//! name. A backup of hard links can bring back the note's old name, and an old journal, but it shares the note's contents.
+//! The file holds its own [`Birth`], by which a copy is told from the original. It also holds the WAL's
+//! *generation*, which rises each time that the WAL is replaced, and with each vote while the note has a second
+//! name. A backup of hard links can bring back the note's old name, and an old WAL, but it shares the note's contents.
 //!
 //! Births are only compared for being the same, so nothing here rests on a clock that goes forward.
 
@@ -115,13 +115,13 @@ impl Note {
         self.files.is_linked(&self.stamp.name())
     }
 
-    /// The latest that a journal is known to have had, or 0.
+    /// The latest that a WAL is known to have had, or 0.
     pub fn generation(&self) -> io::Result<u64> {
         let bytes = self.files.read(&self.stamp.name(), GENERATION_AT, (8 + CHECKSUM_BYTES) as u64)?;
         Ok(unseal(b"generation", &bytes).and_then(|number| codec::decode(number).ok()).unwrap_or(0))
     }
 
-    /// The journal must have synced its `generation` first.
+    /// The WAL must have synced its `generation` first.
     pub fn follow(&self, generation: u64) -> io::Result<()> {
         if self.generation()? >= generation {
             return Ok(());
@@ -131,7 +131,7 @@ impl Note {
         self.files.sync(&name)
     }
 
-    /// The journal must have synced `stamp`, or a crash would make a sound journal look old.
+    /// The WAL must have synced `stamp`, or a crash would make a sound WAL look old.
     pub fn advance(&mut self, stamp: Stamp) -> io::Result<()> {
         self.files.rename(&self.stamp.name(), &stamp.name())?;
         self.stamp = stamp;

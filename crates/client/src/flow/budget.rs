@@ -16,7 +16,7 @@ const IDLE_MAX: f64 = 4.0;
 pub enum Retry {
     /// A hedge against a peer that is no slower than usual, in case another is quicker.
     Exploration,
-    Question,
+    Query,
     Transaction,
 }
 
@@ -40,7 +40,7 @@ impl RetryBudget {
         self.saved = self.saved.max((self.saved + earned).min(IDLE_MAX));
         let needed = match retry {
             Retry::Exploration => IDLE_MAX,
-            Retry::Question => 2.0,
+            Retry::Query => 2.0,
             Retry::Transaction => 1.0,
         };
         let is_allowed = self.saved >= needed;
@@ -61,7 +61,7 @@ mod tests {
     fn retries_are_earned_by_successes_and_only_a_few_by_time() {
         let now = Instant::now();
         let mut budget = RetryBudget::new(now);
-        assert_eq!([Retry::Question, Retry::Transaction].map(|it| drain(&mut budget, now, it)), [3, 1]);
+        assert_eq!([Retry::Query, Retry::Transaction].map(|it| drain(&mut budget, now, it)), [3, 1]);
         assert_eq!(drain(&mut budget, now + REFILL, Retry::Transaction), 1);
         let later = now + 1000 * REFILL;
         assert_eq!(drain(&mut budget, later, Retry::Transaction), 4);

@@ -26,7 +26,7 @@ pub struct Grant {
 }
 
 impl Grant {
-    pub fn hear(&mut self, now: Instant, allowance: Allowance) {
+    pub fn receive(&mut self, now: Instant, allowance: Allowance) {
         self.heard = Some((allowance, now));
     }
 

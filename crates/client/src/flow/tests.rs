@@ -51,7 +51,7 @@ impl Servers for (&Model, u8) {
     fn refresh(&self) {
         let (model, client) = *self;
         if model.client(client).grant.lock().take_refresh(Instant::now()) {
-            model.hear(client, 0);
+            model.receive(client, 0);
             model.tell(client, |gate, now, link| Some(gate.when_asked(now, &link)));
         }
     }
@@ -89,20 +89,20 @@ impl Model {
     fn tell(&self, client: u8, allowance: impl FnOnce(&mut Gate, Tick, PeerKey) -> Option<Allowance>) {
         let allowance = allowance(&mut self.gate.lock(), Tick(self.start.elapsed()), PeerKey([client; 32]));
         if let Some(allowance) = allowance {
-            self.client(client).grant.lock().hear(Instant::now(), allowance);
+            self.client(client).grant.lock().receive(Instant::now(), allowance);
             self.client(client).admission.set_limit((self, client).limit());
         }
     }
 
     /// Like a member, the server knows only how old its oldest work is, and leaves out the stall.
-    fn hear(&self, client: u8, operations: usize) {
+    fn receive(&self, client: u8, operations: usize) {
         let (now, mut queue) = (Instant::now(), self.queue.lock());
         while queue.pop_front_if(|(_, turn)| *turn <= now).is_some() {}
         let wait = now - self.working(queue.front().map_or(now, |(came, _)| *came));
         drop(queue);
         self.gate.lock().set_silence(self.silence(), SECOND / 5);
         let payer = |link| (Class::Enrolled, Some(BrokerId(client.into())), link);
-        self.tell(client, |gate, now, link| gate.hear(now, (link, payer(link)), operations, wait));
+        self.tell(client, |gate, now, link| gate.receive(now, (link, payer(link)), operations, wait));
     }
 
     async fn enter(&self, client: u8, lane: u8, number: u32) -> Option<Permit<'_, u8>> {
@@ -118,7 +118,7 @@ impl Model {
 
     /// Has the server do one operation, which takes `unloaded` besides its wait.
     async fn serve(&self, client: u8, unloaded: Duration) {
-        self.hear(client, 1);
+        self.receive(client, 1);
         let turn = self.working(Instant::now().max(*self.free_at.lock()));
         *self.free_at.lock() = turn + SECOND / self.capacity;
         self.queue.lock().push_back((Instant::now(), turn));
@@ -134,7 +134,7 @@ struct Served {
     due: Duration,
     ended: Option<Duration>,
     refused_after: Option<Duration>,
-    turned_back: u32,
+    rejected: u32,
 }
 
 async fn offer(capacity: u32, spells: &[(u32, u32)], stall: Range<u64>) -> Vec<Served> {
@@ -153,7 +153,7 @@ async fn offer_to(
 /// Offers load in spells of so many milliseconds at so many a second. One operation in 20 is broker 1's, and the rest are
 /// broker 0's. Each takes `unloaded` of when it was due, besides its wait for the server.
 ///
-/// Like a batcher, the server turns back what two payloads would not clear. A payload takes as long as the cap
+/// Like a batcher, the server rejects what two payloads would not clear. A payload takes as long as the cap
 /// aims for, if an empty round is a third of `unloaded`.
 async fn offer_from(
     clients: u8,
@@ -170,15 +170,15 @@ async fn offer_from(
             sleep_until(model.start + due).await;
             let client = ((number + number / 100) % u32::from(clients)) as u8;
             let (model, unloaded, broker) = (model.clone(), unloaded(due), u8::from(number % 20 == 0));
-            let mut served = Served { broker, due, ended: None, refused_after: None, turned_back: 0 };
+            let mut served = Served { broker, due, ended: None, refused_after: None, rejected: 0 };
             all.spawn(async move {
                 let Some(_permit) = model.enter(client, broker, number).await else {
                     return Served { refused_after: Some(model.start.elapsed() - due), ..served };
                 };
                 let payload = unloaded * 2 / 3 + Duration::from_millis(300);
                 while *model.free_at.lock() > model.working(Instant::now()) + 2 * payload {
-                    served.turned_back += 1;
-                    model.hear(client, 1);
+                    served.rejected += 1;
+                    model.receive(client, 1);
                     sleep(SECOND / 5).await;
                     while !model.has_room(client) {
                         sleep(SECOND / 5).await;
@@ -210,8 +210,8 @@ async fn overload_from_one_client_or_a_hundred_wastes_little_and_does_not_pile_u
             |seconds: Range<u64>| all.iter().filter(move |each| seconds.contains(&each.due.as_secs()));
         let slowest = |seconds| due_in(seconds).filter_map(|each| Some(each.ended? - each.due)).max();
         let done = all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
-        let turned_back: u32 = all.iter().map(|each| each.turned_back).sum();
-        assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 5, "{done} and {turned_back}");
+        let rejected: u32 = all.iter().map(|each| each.rejected).sum();
+        assert!(done > CAPACITY * 60 * 95 / 100 && rejected < done / 5, "{done} and {rejected}");
         assert!(slowest(15..60) < Some(Duration::from_secs(4)), "{:?}", slowest(15..60));
         assert!(
             due_in(65..70).all(|each| each.ended.is_some()) && slowest(65..70) < Some(UNLOADED * 11 / 10)

@@ -21,7 +21,7 @@ use self::demand::Urgency;
 use self::nonces::Sender;
 use crate::client::{Core, RESPITE, until};
 use crate::light::follow::AWAY;
-use crate::txn::fate::Doubt;
+use crate::txn::fate::PendingTransaction;
 use crate::{Client, Error, Fate, Ticket};
 
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.
@@ -154,7 +154,7 @@ impl Core {
         let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
         let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
         let signed = offer.sign(self.config.genesis.id(), &secret)?;
-        let doubt = Doubt::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
+        let doubt = PendingTransaction::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
         let (fate, _) = self.see_through(&signed, doubt, true, deadline).await;
         self.renew_lease(drawn, &fate);
         match fate {

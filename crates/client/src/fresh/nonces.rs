@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use proofs::fresh::FreshHeader;
 use proofs::{Hash, Height, PeerKey};
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::time::{Instant, timeout};
 
 use crate::client::{Core, RESPITE};
@@ -167,8 +167,7 @@ impl<'a> Sender<'a> {
 impl Core {
     async fn prove_by_nonce(&self, member: &Remote, urgency: Urgency) -> Result<FreshHeader, Trouble> {
         let (drawn, nonce) = (self.clocks(), Hash::of("nonce", &self.nonce()));
-        let reply =
-            self.ask(member, Question::Fresh { nonce, is_urgent: urgency == Urgency::Urgent }).await?;
+        let reply = self.ask(member, Query::Fresh { nonce, is_urgent: urgency == Urgency::Urgent }).await?;
         let (Some(advance), Answer::Fresh(path)) = (reply.advance, reply.answer) else {
             return Err(Trouble::OFF_THE_POINT);
         };

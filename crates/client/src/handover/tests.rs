@@ -16,7 +16,7 @@ use crate::Config;
 use crate::rpc::transport::Transport;
 
 const BLOCK: Height = Height(1);
-const EPOCH: Bundle = Bundle::Former(0);
+const EPOCH: Bundle = Bundle::PreRecovery(0);
 const ROUND_TRIP: Duration = Duration::from_millis(10);
 const HONEST: Archivist = KeepsAfter(ROUND_TRIP);
 
@@ -34,9 +34,9 @@ enum Archivist {
 }
 
 impl Archivist {
-    fn answer(self, question: &Handover) -> Option<(Duration, Answer)> {
+    fn answer(self, query: &Handover) -> Option<(Duration, Answer)> {
         let wants = |has| Answer::Wants(List::first_of([(BLOCK, has), (Height(u64::MAX), None)]));
-        let answer = match (self, question) {
+        let answer = match (self, query) {
             (Silent, _) => return None,
             (KeepsAfter(delay), Handover::Keep(..)) => return Some((delay, Answer::Kept)),
             (KeepsAfter(_) | AlwaysWants, _) => wants(None),
@@ -64,30 +64,30 @@ impl Transport for Wire {
 /// Runs `test` among so many archivists of each kind, in that order. Also returns how many remnants were sent.
 async fn among<T>(
     kinds: &[(usize, Archivist)],
-    test: impl AsyncFnOnce(Holder<'_>, Vec<Heir>) -> T,
+    test: impl AsyncFnOnce(Holder<'_>, Vec<Successor>) -> T,
 ) -> (T, usize) {
     let ((genesis, leaf, coded), (wire, mut sent)) = (recovered(4, BLOCK.0), mpsc::unbounded_channel());
     let (client, inbox) = Client::over(Config::new(genesis.clone()), Wire(wire), [0; 32]).unwrap();
     let store = Store::open(Arc::new(Simulated::default()), genesis.id()).unwrap().0;
-    let (stored, vault) = (Stored::new(&genesis, store.shelf()), Shard(0));
+    let (stored, vault) = (Stored::new(&genesis, store.block_store()), Shard(0));
     let (volume, page) =
-        (Volume { vault, bundle: EPOCH, post: Height(0) }, (leaf, coded.share((0..30).collect())));
-    stored.shelf.archive().write(volume, Page::Block(1), encode(&page)).unwrap();
+        (Volume { vault, bundle: EPOCH, assignment: Height(0) }, (leaf, coded.share((0..30).collect())));
+    stored.block_store.archive().write(volume, Page::Block(1), encode(&page)).unwrap();
 
-    let (mut heirs, mut archivists) = (Vec::new(), BTreeMap::new());
+    let (mut successors, mut archivists) = (Vec::new(), BTreeMap::new());
     for (place, kind) in kinds.iter().flat_map(|(count, kind)| vec![*kind; *count]).enumerate() {
         let key = secret(&format!("archivist {place}")).peer_key();
         let remote = client.core.meet_stranger(Contact { key, address: "archivist:1".parse().unwrap() });
-        heirs.push(Heir::new(remote, Height(3), Seats::from_iter([place])));
+        successors.push(Successor::new(remote, Height(3), Seats::from_iter([place])));
         archivists.insert(key, kind);
     }
     let remnants = Arc::new(Mutex::new(0));
     let counted = remnants.clone();
     tokio::spawn(async move {
         while let Some((to, message)) = sent.recv().await {
-            let Message::Ask { id, question: Question::Handover(question), .. } = message else { continue };
-            *counted.lock() += usize::from(matches!(question, Handover::Keep(..)));
-            let (Some((delay, answer)), inbox) = (archivists[&to].answer(&question), inbox.clone()) else {
+            let Message::Ask { id, query: Query::Handover(query), .. } = message else { continue };
+            *counted.lock() += usize::from(matches!(query, Handover::Keep(..)));
+            let (Some((delay, answer)), inbox) = (archivists[&to].answer(&query), inbox.clone()) else {
                 continue;
             };
             tokio::spawn(async move {
@@ -98,13 +98,15 @@ async fn among<T>(
     });
     let view = View::of(genesis.registry(), Height(3), vault, client.core.settings().shards).unwrap();
     let (key, headers) = (secret("holder").peer_key(), BTreeMap::new());
-    let result = test(Holder { core: &client.core, stored: &stored, key, view, headers }, heirs).await;
+    let result = test(Holder { core: &client.core, stored: &stored, key, view, headers }, successors).await;
     (result, *remnants.lock())
 }
 
 async fn hand_over(kinds: &[(usize, Archivist)]) -> (bool, usize) {
-    among(kinds, async |mut holder, mut heirs| holder.hand_over_epoch(&mut heirs, EPOCH, BLOCK..=BLOCK).await)
-        .await
+    among(kinds, async |mut holder, mut successors| {
+        holder.hand_over_epoch(&mut successors, EPOCH, BLOCK..=BLOCK).await
+    })
+    .await
 }
 
 #[tokio::test(start_paused = true)]
@@ -130,13 +132,13 @@ async fn a_block_is_sent_unless_134_places_say_that_they_have_rebuilt_it() {
 #[tokio::test(start_paused = true)]
 async fn slow_liars_hold_up_the_first_block_of_a_handover_and_not_each() {
     for delay in [KEEP_TIME_MAX - ROUND_TRIP, 2 * KEEP_TIME_MAX] {
-        let give_20 = async |mut holder: Holder<'_>, mut heirs: Vec<Heir>| {
-            heirs.iter_mut().for_each(|heir| heir.wants = [(BLOCK, None)].into());
+        let give_20 = async |mut holder: Holder<'_>, mut successors: Vec<Successor>| {
+            successors.iter_mut().for_each(|successor| successor.wants = [(BLOCK, None)].into());
             let remnants = holder.remnants(BLOCK).await.unwrap();
-            assert!(holder.give(&mut heirs, (EPOCH, BLOCK), &remnants).await);
+            assert!(holder.give(&mut successors, (EPOCH, BLOCK), &remnants).await);
             let began = Instant::now();
             for _ in 0..20 {
-                assert!(holder.give(&mut heirs, (EPOCH, BLOCK), &remnants).await);
+                assert!(holder.give(&mut successors, (EPOCH, BLOCK), &remnants).await);
             }
             began.elapsed()
         };

@@ -12,7 +12,7 @@ use proofs::pieces::Gathered;
 use proofs::registry::{Bundle, Topic};
 use proofs::{BadProof, CertifiedHeader, Epoch, Hash, Height};
 use protocol::archive::{Gathering, View};
-use protocol::wire::{Answer, Question, archive};
+use protocol::wire::{Answer, Query, archive};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -123,8 +123,8 @@ impl Core {
     }
 
     pub async fn catalog_of(&self, from: &Remote, bundle: Bundle, digest: Hash) -> Result<Catalog, Trouble> {
-        match self.ask(from, Question::Archive(archive::Question::Contents(bundle))).await?.answer {
-            Answer::Contents(contents) => {
+        match self.ask(from, Query::Archive(archive::Query::Manifest(bundle))).await?.answer {
+            Answer::Manifest(contents) => {
                 Ok(contents.check(self.config.genesis.federation(), bundle, digest)?)
             }
             _ => Err(Trouble::OFF_THE_POINT),
@@ -157,14 +157,14 @@ impl Core {
             let mut wake = Instant::now() + gathering.patience;
             while gathering.missing() > 0 {
                 for peer in gathering.to_ask() {
-                    let (from, question) = (self.meet_stranger(peer), Question::Archive(gathering.question));
-                    asked.push(async move { (from.key, self.ask(&from, question).await) });
+                    let (from, query) = (self.meet_stranger(peer), Query::Archive(gathering.query));
+                    asked.push(async move { (from.key, self.ask(&from, query).await) });
                 }
                 match next_by(&mut asked, wake.min(deadline)).await {
                     Some((from, Ok(crate::rpc::remote::Reply { answer: Answer::Pieces(pieces), .. }))) => {
-                        gathering.hear(from, Some(pieces))
+                        gathering.receive(from, Some(pieces))
                     }
-                    Some((from, _)) => gathering.hear(from, None),
+                    Some((from, _)) => gathering.receive(from, None),
                     None if Instant::now() >= deadline => {
                         // Its archivists may have changed since.
                         self.archive.epochs.forget(&epoch);

@@ -16,11 +16,11 @@ use proofs::pool::Pool;
 use proofs::settings::Settings;
 use proofs::{BadProof, BlockId, CertifiedHeader, Epoch, Height};
 use protocol::archive::Part;
-use protocol::wire::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Query};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Core;
-use crate::light::leap::NOT_HELD;
+use crate::light::checkpoint_sync::NOT_HELD;
 use crate::light::trust::{Tie, joins};
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::{Remote, Reply};
@@ -32,7 +32,7 @@ const RECENT: Duration = Duration::from_millis(500);
 pub const AWAY: Duration = Duration::from_secs(20);
 /// The pause before the next contact is asked the way.
 const CONTACT_GAP: Duration = Duration::from_secs(1);
-/// Other answers from the same peer wait behind a question about the log.
+/// Other answers from the same peer wait behind a query about the log.
 pub const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Client {
@@ -48,8 +48,8 @@ impl Client {
         self.core.report(self.core.latest(self.core.deadline()).await?).await
     }
 
-    /// Like [`Self::latest`], but each epoch that it passes renews its patience. A client that may not leap can have
-    /// more epochs to walk than fit in one call, and a program that gave up would begin again from the first.
+    /// Like [`Self::latest`], but each epoch that it passes renews its patience. A client that may not skip ahead can
+    /// have more epochs to walk than fit in one call, and a program that gave up would begin again from the first.
     pub async fn catch_up(&self) -> Result<CertifiedHeader, Error> {
         loop {
             let began = self.core.tip().epoch;
@@ -203,7 +203,7 @@ impl Core {
         let pool = &Box::pin(self.pool(header.epoch, deadline)).await?;
         let ask = |from: Arc<Remote>| async move {
             // A peer leaves out the header that it knows this client to have.
-            let reply = self.ask_as_of(height.previous(), &from, Question::Header(height)).await?;
+            let reply = self.ask_as_of(height.previous(), &from, Query::Header(height)).await?;
             let sealed = reply.advance.ok_or(Trouble::OFF_THE_POINT)?.header.verify(pool)?;
             BadProof::unless(sealed.id() == id, "that is another block's header")?;
             Ok(sealed)
@@ -227,7 +227,7 @@ impl Core {
     }
 
     pub async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
-        let advance = self.ask(from, Question::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
+        let advance = self.ask(from, Query::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
         let header = self.certify(from, advance.header.leaf.header.height, Some(advance)).await?;
         // A peer that stands still at an epoch's end may be too old for the next, which only that epoch's roster shows.
         if header.height == self.height() && header.epoch < self.open_epoch() && self.age(&header) > RECENT {
@@ -284,12 +284,12 @@ impl Core {
         claim.is_none_or(|claim| claim.header.leaf == *header.leaf()).then_some(header)
     }
 
-    pub async fn step(&self, from: &Remote, question: Question) -> Result<Reply, Trouble> {
-        timeout(STEP_TIME_MAX, self.ask(from, question)).await.unwrap_or(Err(Trouble::Silent))
+    pub async fn step(&self, from: &Remote, query: Query) -> Result<Reply, Trouble> {
+        timeout(STEP_TIME_MAX, self.ask(from, query)).await.unwrap_or(Err(Trouble::Silent))
     }
 
     pub async fn fetch_header(&self, from: &Remote, height: Height) -> Result<Box<Advance>, Trouble> {
-        let advance = self.step(from, Question::Header(height)).await?.advance;
+        let advance = self.step(from, Query::Header(height)).await?.advance;
         // A peer leaves out the header that it knows this client to have.
         let own = || {
             Some(Box::new(Advance { header: self.known(height, None)?.sealed().clone(), consistency: None }))
@@ -304,8 +304,8 @@ impl Core {
         block: BlockId,
     ) -> Result<Option<(Height, ConsistencyProof)>, Trouble> {
         let tip = self.tip().id();
-        let question = Question::Consistency { old: tip.min(block).height, new: tip.max(block).height };
-        match self.step(from, question).await?.answer {
+        let query = Query::Consistency { old: tip.min(block).height, new: tip.max(block).height };
+        match self.step(from, query).await?.answer {
             Answer::Consistency(proof) => Ok(joins(&proof, tip, block).then_some((tip.height, proof))),
             _ => Err(Trouble::OFF_THE_POINT),
         }
@@ -371,8 +371,8 @@ impl Core {
 
     /// The pool of `epoch`, after every closing header between the tip and there.
     ///
-    /// Only a client that has nothing but genesis, or whose next header the shelves have dropped, looks for a
-    /// landmark. Where the brokers changed too fast for any to bridge, one is found again further on.
+    /// Only a client that has nothing but genesis, or whose next header the block stores have dropped, looks for a
+    /// checkpoint. Where the brokers changed too fast for any to bridge, one is found again further on.
     async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
         let (settings, mut look_from, mut is_pruned) = (self.settings(), Height(0), false);
         if self.trust.read().pool(epoch).is_none() {
@@ -383,9 +383,9 @@ impl Core {
                 return Ok(pool.clone());
             }
             let tip = self.tip();
-            if (is_pruned || tip.epoch == Epoch(0)) && tip.height >= look_from && self.may_leap_to(epoch) {
-                self.leap(from).await?;
-                look_from = self.height().plus(settings.landmark_blocks());
+            if (is_pruned || tip.epoch == Epoch(0)) && tip.height >= look_from && self.may_sync_to(epoch) {
+                self.checkpoint_sync(from).await?;
+                look_from = self.height().plus(settings.checkpoint_blocks());
                 is_pruned &= self.height() == tip.height;
             } else if std::mem::take(&mut is_pruned) {
                 Box::pin(self.walk_the_archive(from, epoch)).await?;
@@ -410,7 +410,7 @@ impl Core {
             Some(pool) => {
                 let closing = self.fetch_header(from, settings.closing(open)).await?;
                 self.adopt(from, *closing, &pool).await?;
-                return Box::pin(self.walk_the_shelves(from, epoch)).await;
+                return Box::pin(self.walk_the_block_stores(from, epoch)).await;
             }
         };
         let naming = if tip_names(wanted) {
@@ -418,7 +418,7 @@ impl Core {
         } else {
             self.ancestor(from, settings.closing(wanted.previous())).await?
         };
-        self.keep_roster(self.step(from, Question::Roster(wanted)).await?.answer, wanted, &naming).map(drop)
+        self.keep_roster(self.step(from, Query::Roster(wanted)).await?.answer, wanted, &naming).map(drop)
     }
 
     pub fn keep_roster(

@@ -1,13 +1,13 @@
 //! The light client: certified headers and the registry, however far behind the client is.
 
 pub mod archive;
+pub mod checkpoint_sync;
 mod enrolment;
 pub mod expelled;
 pub mod follow;
-pub mod former;
 pub mod host;
-pub mod leap;
 pub mod place;
+pub mod pre_recovery;
 pub mod registry;
 pub mod stored;
 pub mod tip;

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use proofs::outcome::Receipt;
-use proofs::registry::{Action, Card, Invitation, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
+use proofs::registry::{
+    Action, BrokerOp, Card, Invitation, Name, Namespace, Refusal, Registry, Sharing, Topic,
+};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Key, PeerId, PeerKey, Writer};
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::{Instant, timeout};
 
 use crate::client::{Core, persist};
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
-use crate::txn::fate::Doubt;
+use crate::txn::fate::PendingTransaction;
 use crate::txn::request::committed;
 use crate::{Broker, Client, Error, Ticket, Trouble};
 
@@ -118,7 +120,7 @@ impl Broker {
         let offer = Offer::to_act(core.nonce(), read_height, action);
         let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
-        let doubt = Doubt { ticket, absent_through: core.height() };
+        let doubt = PendingTransaction { ticket, absent_through: core.height() };
         let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
         core.renew_lease(drawn, &fate);
         committed(fate, &offer, doubt.ticket)
@@ -139,12 +141,12 @@ impl Broker {
     }
 
     /// Gives `broker`'s next order. This must be its root key.
-    pub async fn order(&self, broker: BrokerId, order: Order) -> Result<Receipt, Error> {
+    pub async fn order(&self, broker: BrokerId, order: BrokerOp) -> Result<Receipt, Error> {
         let deadline = self.client.core.deadline();
         loop {
             let registry = self.client.known_registry(Topic::Broker(broker)).await?;
             let sequence = registry.account(broker).ok_or(Error::Refused(Refusal::NoSuch))?.sequence;
-            match self.act(Action::Order { broker, sequence, order: order.clone() }).await {
+            match self.act(Action::BrokerOp { broker, sequence, order: order.clone() }).await {
                 Err(Error::Refused(Refusal::OutOfTurn)) if Instant::now() < deadline => {}
                 done => return done,
             }
@@ -159,7 +161,7 @@ impl Broker {
         &self,
         broker: BrokerId,
         peer: PeerId,
-        order: fn(PeerId) -> Order,
+        order: fn(PeerId) -> BrokerOp,
     ) -> Result<Height, Error> {
         let undecided = match self.order(broker, order(peer)).await {
             Err(undecided @ Error::Undecided { .. }) => undecided,
@@ -215,14 +217,16 @@ impl Core {
     ) -> Result<(Registry, CertifiedHeader), Error> {
         let least = self.height();
         let ask = |from: Arc<Remote>| async move {
-            let reply = self.ask(&from, Question::Registry(topic)).await?;
-            let Answer::Registry(height, excerpt) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
+            let reply = self.ask(&from, Query::Registry(topic)).await?;
+            let Answer::Registry(height, registry_proof) = reply.answer else {
+                return Err(Trouble::OFF_THE_POINT);
+            };
             if height < least {
                 return Err(Trouble::Cannot(Cannot::Behind(height)));
             }
-            let (header, excerpt) =
-                self.certify_holding((excerpt, reply.size), &from, height, reply.advance).await?;
-            let registry = excerpt.check(header.header(), topic)?;
+            let (header, registry_proof) =
+                self.certify_holding((registry_proof, reply.size), &from, height, reply.advance).await?;
+            let registry = registry_proof.check(header.header(), topic)?;
             match topic {
                 // That cannot be proved, so others must be asked too.
                 Topic::Peer(key) | Topic::Place(key) if registry.find(&key).is_none() => {

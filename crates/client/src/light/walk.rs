@@ -1,4 +1,4 @@
-//! Passing many epochs without a landmark. Each is checked against the one before, but several are fetched at once:
+//! Passing many epochs without a checkpoint. Each is checked against the one before, but several are fetched at once:
 //! where epochs are small and quick, a client that waited for each in turn would hardly gain on the log.
 
 use std::collections::BTreeMap;
@@ -11,15 +11,15 @@ use proofs::bundle::Catalog;
 use proofs::registry::Bundle;
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
 use crate::client::Core;
 use crate::light::archive::sealed;
+use crate::light::checkpoint_sync::NOT_HELD;
 use crate::light::follow::{STEP_TIME_MAX, check_height};
-use crate::light::leap::NOT_HELD;
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
 
@@ -27,34 +27,35 @@ use crate::rpc::remote::Remote;
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
 /// How many members and headers may be on their way at once, unless one epoch has more.
 const ROWS_AHEAD_MAX: usize = 512;
-/// Each epoch takes two questions, and a peer works on only so many for strangers.
-const SHELVED_AHEAD_MAX: usize = 10;
-/// Each epoch takes one question, and those are spread over the archivists.
+/// Each epoch takes two queries, and a peer works on only so many for strangers.
+const PERSISTED_AHEAD_MAX: usize = 10;
+/// Each epoch takes one query, and those are spread over the archivists.
 const ARCHIVED_AHEAD_MAX: usize = 32;
 
 impl Core {
     /// Moves the tip from a closing header towards the start of `until`, by the headers and rosters that `from` has.
-    pub async fn walk_the_shelves(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
+    pub async fn walk_the_block_stores(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
         let settings = self.settings();
         let fetch = |epoch: Epoch| async move {
             let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
             let known = self.height().clamp(opening, closing.previous());
             // These wait for every earlier epoch, so nothing is kept of them but what was asked for, which is small.
             let header = async {
-                self.ask_as_of(known, from, Question::Header(closing))
+                self.ask_as_of(known, from, Query::Header(closing))
                     .await?
                     .advance
                     .ok_or(Trouble::OFF_THE_POINT)
             };
             let roster = async {
-                match self.ask(from, Question::Roster(epoch)).await?.answer {
+                match self.ask(from, Query::Roster(epoch)).await?.answer {
                     roster @ Answer::Roster(_) => Ok(roster),
                     _ => Err(Trouble::OFF_THE_POINT),
                 }
             };
             (epoch, join!(header, roster))
         };
-        let ahead = (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, SHELVED_AHEAD_MAX);
+        let ahead =
+            (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, PERSISTED_AHEAD_MAX);
         let mut fetched = stream::iter(self.unpassed(until)).map(fetch).buffered(ahead);
         while let Some((epoch, (header, roster))) =
             timeout(STEP_TIME_MAX, fetched.next()).await.map_err(|_| Trouble::Silent)?
@@ -78,7 +79,7 @@ impl Core {
         _ = self.walk_the_vaults(from, until).await;
         // Only members know who the archivists are.
         if is_stuck() {
-            for member in self.landmark_of(from, &tip).await?.1 {
+            for member in self.checkpoint_of(from, &tip).await?.1 {
                 if is_stuck() && member.key != from.key {
                     _ = self.walk_the_vaults(&self.meet_stranger(member), until).await;
                 }
@@ -87,7 +88,7 @@ impl Core {
         if is_stuck() { Err(NOT_HELD) } else { Ok(()) }
     }
 
-    /// The larger the epochs, the sooner this leaves off, for the caller to try a landmark or the shelves again.
+    /// The larger the epochs, the sooner this leaves off, for the caller to try a checkpoint or the block stores again.
     async fn walk_the_vaults(&self, member: &Remote, until: Epoch) -> Result<(), Trouble> {
         let (settings, vaults) =
             (self.settings(), &Mutex::new(BTreeMap::<Shard, Arc<OnceCell<View>>>::new()));
@@ -125,11 +126,11 @@ impl Core {
     /// What `member` says of the vault that has `epoch`.
     pub async fn vault_by(&self, member: &Remote, epoch: Epoch) -> Result<View, Trouble> {
         let shards = self.settings().shards;
-        let answer = self.step(member, Question::Registry(View::topic(epoch, shards))).await?.answer;
+        let answer = self.step(member, Query::Registry(View::topic(epoch, shards))).await?.answer;
         View::unproved(epoch, shards, answer).ok_or(NOT_HELD)
     }
 
-    /// What `read` makes of an epoch's contents, as far as `view` can be trusted to name its root and its archivists.
+    /// What `read` makes of an epoch's manifest, as far as `view` can be trusted to name its root and its archivists.
     pub async fn archived<T>(
         &self,
         view: &View,

@@ -28,15 +28,15 @@ impl<K, V> Default for Coalesced<K, V> {
 }
 
 impl<K: Ord + Clone, V: Clone> Coalesced<K, V> {
-    /// What `read` gives, which must be the answer to `question` at exactly its height. An answer that `is_kept` serves later
+    /// What `read` gives, which must be the answer to `query` at exactly its height. An answer that `is_kept` serves later
     /// callers too. An error is never shared, since it may be due to one caller's deadline.
     pub async fn get<E, F: Future<Output = Result<V, E>>>(
         &self,
-        question: (Height, K),
+        query: (Height, K),
         read: impl FnOnce() -> F,
         is_kept: impl FnOnce(&V) -> bool,
     ) -> Result<V, E> {
-        let others = match self.join(&question) {
+        let others = match self.join(&query) {
             Ok(mut first) => {
                 let shared = async { first.wait_for(Option::is_some).await.ok()?.clone() };
                 if let Ok(Some(answer)) = timeout(WAIT_MAX, shared).await {
@@ -50,24 +50,24 @@ impl<K: Ord + Clone, V: Clone> Coalesced<K, V> {
         if let Some(others) = others {
             others.send_replace(Some(answer.clone()));
             if !is_kept(&answer) {
-                self.0.lock().remove(&question);
+                self.0.lock().remove(&query);
             }
         }
         Ok(answer)
     }
 
     /// The first caller's answer, unless this is the first caller, which must then tell the others.
-    fn join(&self, question: &(Height, K)) -> Result<Answer<V>, watch::Sender<Option<V>>> {
+    fn join(&self, query: &(Height, K)) -> Result<Answer<V>, watch::Sender<Option<V>>> {
         let reads = &mut *self.0.lock();
         let has_not_failed = |first: &&Answer<V>| first.has_changed().is_ok() || first.borrow().is_some();
-        if let Some(first) = reads.get(question).filter(has_not_failed) {
+        if let Some(first) = reads.get(query).filter(has_not_failed) {
             return Ok(first.clone());
         }
         if reads.len() >= READS_MAX {
             reads.pop_first();
         }
         let (others, answer) = watch::channel(None);
-        reads.insert(question.clone(), answer);
+        reads.insert(query.clone(), answer);
         Err(others)
     }
 }

@@ -8,7 +8,7 @@ use proofs::read::{KeyRange, ListProof, ProvenChanges, Scan, Watched};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Folder, Height, Key};
-use protocol::wire::keeper::{Answer, Question, WATCH_PATIENCE};
+use protocol::wire::keeper::{Answer, Query, WATCH_PATIENCE};
 
 use crate::rpc::ask::Pace;
 use crate::{At, Client, Error, Listing, Place, Trouble};
@@ -93,7 +93,7 @@ impl Client {
     pub async fn changes(&self, folder: &Folder, from: impl Into<Place>) -> Result<ProvenChanges, Error> {
         let (core, watched) = (&self.core, Watched::Folder(folder.clone()));
         let from = core.height_of(from.into()).await?;
-        let question = |_| Question::Changes { watched: watched.clone(), from };
+        let query = |_| Query::Changes { watched: watched.clone(), from };
         let check = |answer, table| match answer {
             Answer::Changes(proof) => Ok(proof.check(table, &watched, from)?),
             _ => Err(Trouble::OFF_THE_POINT),
@@ -101,7 +101,7 @@ impl Client {
         let (shard, pace) = (core.shard(&folder.hash()), Pace::Parked(WATCH_PATIENCE));
         let deadline = core.deadline() + WATCH_PATIENCE;
         let (header, changes) =
-            core.ask_keepers(shard, At::AtLeast(core.height()), pace, deadline, question, check).await?;
+            core.ask_keepers(shard, At::AtLeast(core.height()), pace, deadline, query, check).await?;
         core.report(header).await.map(|_| changes)
     }
 }

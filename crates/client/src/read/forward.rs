@@ -80,7 +80,7 @@ impl Forwarding {
         while Instant::now() < give_up_at {
             let asked = Instant::now();
             let is_hedge = !running.is_empty() && untried.len() > 0;
-            let is_held = is_hedge && !retries.lock().spend(asked, Retry::Question);
+            let is_held = is_hedge && !retries.lock().spend(asked, Retry::Query);
             let wake = match if is_held { None } else { untried.next() } {
                 None if is_held => give_up_at.min(asked + HEDGE_GAP_MAX / 2),
                 Some((member, rank)) => {

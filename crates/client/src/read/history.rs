@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
+use proofs::checkpoint::Route;
 use proofs::codec::{List, encoded_len};
-use proofs::landmark::Route;
 use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
 use proofs::provenance::{Earlier, Premise, Provenance, ReceiptFile};
 use proofs::read::{HistoryProof, ProvenHistory};
@@ -14,7 +14,7 @@ use proofs::row::Row;
 use proofs::transaction::TransactionId;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, Cannot, Question, keeper};
+use protocol::wire::{Answer, Cannot, Query, keeper};
 use tokio::time::Instant;
 
 use crate::client::persist;
@@ -28,8 +28,8 @@ const BLOCKS_AT_ONCE: usize = 4;
 const EPOCHS_MAX: usize = 256;
 const ROSTERS_BYTES_MAX: usize = 4 << 20;
 const EPOCHS_TIME_MAX: Duration = Duration::from_secs(10);
-/// A federation may have no landmark, and no one can prove that.
-const LANDMARK_TIME_MAX: Duration = Duration::from_secs(3);
+/// A federation may have no checkpoint, and no one can prove that.
+const CHECKPOINT_TIME_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct Written {
@@ -148,7 +148,7 @@ impl Client {
     }
 
     /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
-    /// its own. Where those are too many or cannot be had, it begins at a landmark, and so does not prove it alone.
+    /// its own. Where those are too many or cannot be had, it begins at a checkpoint, and so does not prove it alone.
     pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
         let first = CertifiedHeader::genesis(self.genesis());
         let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));
@@ -165,19 +165,19 @@ impl Client {
         }
         let (core, deadline, first) = (&self.core, self.core.deadline(), &first);
         let ask = |from: Arc<Remote>| async move {
-            let answer = core.ask(&from, Question::Landmark { from: first.height }).await?.answer;
-            let Answer::Landmark { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
+            let answer = core.ask(&from, Query::Checkpoint { from: first.height }).await?.answer;
+            let Answer::Checkpoint { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
             let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
             Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
         };
         let found =
-            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
+            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + CHECKPOINT_TIME_MAX), ask).await;
         self.provenance_from(found.unwrap_or((first.clone(), None)), block, usize::MAX, deadline).await
     }
 
     async fn provenance_from(
         &self,
-        (mut last, landmark): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
+        (mut last, checkpoint): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
         block: &CertifiedHeader,
         mut roster_bytes_left: usize,
         deadline: Instant,
@@ -195,7 +195,7 @@ impl Client {
 
         let (_, tie) = self.prove(block, &last).await?;
         let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
-        Ok(Provenance { landmark, epochs, leaf: block.leaf().clone(), tie })
+        Ok(Provenance { checkpoint, epochs, leaf: block.leaf().clone(), tie })
     }
 
     /// Proves that the log which ends with `last` has `block` in it, and extends the log which ends with `block`.
@@ -238,12 +238,12 @@ impl crate::client::Core {
         at: At,
         deadline: Instant,
     ) -> Result<(CertifiedHeader, (ProvenHistory, HistoryProof)), Error> {
-        let question = |at| keeper::Question::History { key: key.clone(), at };
+        let query = |at| keeper::Query::History { key: key.clone(), at };
         let check = |answer, table| match answer {
             keeper::Answer::History(proof) => Ok((proof.check(table, key)?, *proof)),
             _ => Err(Trouble::OFF_THE_POINT),
         };
-        self.ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check).await
+        self.ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, query, check).await
     }
 }
 

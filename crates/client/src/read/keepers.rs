@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::client::{Core, until};
 use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::Order;
+use crate::rpc::score::PeerRanking;
 use crate::{Error, Trouble};
 
 /// A list is fetched at most this often. The gap doubles each time that the list turns out the same: so many times when no
@@ -42,7 +42,7 @@ pub struct Keepers {
 
 #[derive(Default)]
 struct Listed {
-    order: RwLock<Option<Arc<Order>>>,
+    order: RwLock<Option<Arc<PeerRanking>>>,
     replaced: Notify,
     /// Held while the first list is fetched, so that those who wait for it do not each ask.
     fetching: tokio::sync::Mutex<()>,
@@ -89,7 +89,7 @@ impl Core {
     /// A host's registry gives the first list.
     /// Without one the founders are the first guess, if the genesis file was read whole and they still are most of the batchers.
     /// A guess that is all wrong would have every waiting read dial them all.
-    pub fn keepers_of(&self, shard: Shard) -> Arc<Order> {
+    pub fn keepers_of(&self, shard: Shard) -> Arc<PeerRanking> {
         let order = &self.keepers.listed(shard).order;
         let known = order.read().clone();
         known.unwrap_or_else(|| {

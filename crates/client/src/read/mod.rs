@@ -26,7 +26,7 @@ use protocol::wire;
 use protocol::wire::Cannot;
 use protocol::wire::forward::{Forward, is_forwardable};
 pub use protocol::wire::keeper::At;
-use protocol::wire::keeper::{Answer, Question};
+use protocol::wire::keeper::{Answer, Query};
 use tokio::time::Instant;
 
 use crate::client::{Core, persist};
@@ -199,8 +199,8 @@ impl Core {
         deadline: Instant,
         runs: KnownRuns,
     ) -> Result<ShardRead, Error> {
-        let question =
-            |at| Question::Read { keys: List::first_of(keys.iter().cloned()), at, known: runs.stretch() };
+        let query =
+            |at| Query::Read { keys: List::first_of(keys.iter().cloned()), at, known: runs.stretch() };
         let check = |answer, table| match answer {
             Answer::Read(proof) => {
                 let mut runs = runs.clone();
@@ -212,7 +212,7 @@ impl Core {
         };
         // Erasing the type keeps callers' futures shallow enough for the compiler to prove them `Send`.
         let (header, (rows, proof)) =
-            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await?;
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, query, check).boxed().await?;
         Ok(ShardRead { header, proof, rows })
     }
 
@@ -248,7 +248,7 @@ impl Core {
         deadline: Instant,
     ) -> Result<(CertifiedHeader, ProvenPage), Error> {
         let limit = limit.min(ListProof::ROWS_MAX) as u16;
-        let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
+        let query = |at| Query::List { folder: folder.clone(), after: after.cloned(), limit, at };
         let check = |answer, table| match answer {
             Answer::List(proof) => match proof.check(table, folder, after)? {
                 page if !page.is_within(limit.into()) => Err(BadProof("the page is too long").into()),
@@ -258,7 +258,7 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&folder.hash());
-        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, query, check).await
     }
 
     /// Gets an answer that passes `check` against the shard table at a height that suits `at`. Unless that
@@ -269,10 +269,10 @@ impl Core {
         at: At,
         pace: Pace,
         deadline: Instant,
-        question: impl Fn(At) -> Question,
+        query: impl Fn(At) -> Query,
         check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
     ) -> Result<(CertifiedHeader, T), Error> {
-        let (question, check) = (&question, &check);
+        let (query, check) = (&query, &check);
         let grace = match (pace, at) {
             // A watch has another way.
             (Pace::Parked(_), _) => GRACE,
@@ -287,12 +287,12 @@ impl Core {
         let (mut at, mut is_second_try) = (at, false);
         loop {
             let ask = |from: Arc<Remote>, rank: Option<u8>| async move {
-                let (asked, question) = (Instant::now(), question(at));
-                let question = match rank {
-                    Some(rank) => wire::Question::Forward(Forward { rank, question }),
-                    None => wire::Question::Keeper(question),
+                let (asked, query) = (Instant::now(), query(at));
+                let query = match rank {
+                    Some(rank) => wire::Query::Forward(Forward { rank, query }),
+                    None => wire::Query::Keeper(query),
                 };
-                let reply = self.ask(&from, question).await?;
+                let reply = self.ask(&from, query).await?;
                 let wire::Answer::Keeper(answer) = reply.answer else {
                     return Err(Trouble::OFF_THE_POINT);
                 };
@@ -310,7 +310,7 @@ impl Core {
             };
             let directly = self.ask_any_keeper(shard, (pace, grace), deadline, |keeper| ask(keeper, None));
             let members = self.forwarders(shard);
-            let (proven, header, keeper) = if members.is_empty() || !is_forwardable(&question(at)) {
+            let (proven, header, keeper) = if members.is_empty() || !is_forwardable(&query(at)) {
                 directly.await?
             } else {
                 let patience = deadline.saturating_duration_since(Instant::now()) / 2;

@@ -16,14 +16,14 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Epoch, FederationId, Height, codec};
 use protocol::archive::Part;
 use protocol::recovery::open_inherited;
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::client::{Core, persist};
 use crate::rpc::ask::{Pace, next_by};
 use crate::rpc::remote::Remote;
-use crate::txn::fate::Doubt;
+use crate::txn::fate::PendingTransaction;
 use crate::{Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 8;
@@ -108,7 +108,7 @@ impl Core {
             Handed::Lost => return Err(Error::NotHeld),
         };
         let ask = |from: Arc<Remote>| async move {
-            let Answer::Inherited(leaf, share) = self.ask(&from, Question::Inherited(block)).await?.answer
+            let Answer::Inherited(leaf, share) = self.ask(&from, Query::Inherited(block)).await?.answer
             else {
                 return Err(Trouble::OFF_THE_POINT);
             };
@@ -150,7 +150,7 @@ impl Core {
                 let member = holders.next()?;
                 (expected, asks_left) = (expected + seats(member), asks_left - 1);
                 let from = self.remotes.meet(pool.member(member).contact.clone());
-                asked.push(async move { (member, self.ask(&from, Question::Share(header.id())).await) });
+                asked.push(async move { (member, self.ask(&from, Query::Share(header.id())).await) });
             }
             if let Some((member, reply)) = next_by(&mut asked, wake.min(deadline)).await {
                 expected = expected.saturating_sub(seats(member));
@@ -168,7 +168,7 @@ impl Core {
     /// Looks for a transaction in the bodies of the blocks up to `last`.
     pub async fn search_bodies(
         &self,
-        doubt: Doubt,
+        doubt: PendingTransaction,
         last: Height,
         deadline: Instant,
     ) -> Result<Searched, Error> {

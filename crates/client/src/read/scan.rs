@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
 use proofs::row::Row;
 use proofs::{CertifiedHeader, Height};
-use protocol::wire::keeper::{Answer, At, Question};
+use protocol::wire::keeper::{Answer, At, Query};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -124,12 +124,12 @@ impl Core {
         at: At,
         deadline: Instant,
     ) -> Result<(CertifiedHeader, (ProvenScan, Box<ScanProof>)), Error> {
-        let question = |at| Question::Scan { scan: scan.clone(), at };
+        let query = |at| Query::Scan { scan: scan.clone(), at };
         let check = |answer, table| match answer {
             Answer::Scan(proof) => Ok((proof.check(table, scan)?, proof)),
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&scan.ranges()[0].0.folder().hash());
-        self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).boxed().await
+        self.ask_keepers(shard, at, Pace::Prompt, deadline, query, check).boxed().await
     }
 }

@@ -11,7 +11,7 @@ use proofs::{BadProof, CertifiedHeader, Key, Shard};
 use protocol::keeper;
 use protocol::wire;
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::time::Instant;
 
 use crate::client::{Core, persist};
@@ -49,7 +49,7 @@ impl Client {
                     _ => Err(BadProof("it sent no runs")),
                 };
                 let (before, runs) = core
-                    .copy(shard, wire::keeper::Question::Runs { shard, after, last }, deadline, check)
+                    .copy(shard, wire::keeper::Query::Runs { shard, after, last }, deadline, check)
                     .await?;
                 all.splice(..0, runs.into_iter().filter(|run| run.height() > after));
                 last = before;
@@ -73,7 +73,7 @@ impl Client {
             };
             core.copy(
                 shard,
-                wire::keeper::Question::Chunk { shard, tree, after: after.cloned() },
+                wire::keeper::Query::Chunk { shard, tree, after: after.cloned() },
                 deadline,
                 check,
             )
@@ -100,13 +100,13 @@ impl Core {
     async fn copy<T>(
         &self,
         shard: Shard,
-        question: wire::keeper::Question,
+        query: wire::keeper::Query,
         deadline: Instant,
         check: impl Fn(wire::keeper::Answer) -> Result<T, BadProof>,
     ) -> Result<T, Error> {
-        let (question, check) = (&question, &check);
+        let (query, check) = (&query, &check);
         let ask = |from: Arc<Remote>| async move {
-            match self.ask(&from, Question::Keeper(question.clone())).await?.answer {
+            match self.ask(&from, Query::Keeper(query.clone())).await?.answer {
                 Answer::Keeper(answer) => Ok(check(answer)?),
                 _ => Err(Trouble::OFF_THE_POINT),
             }

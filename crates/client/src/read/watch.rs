@@ -13,7 +13,7 @@ use proofs::row::Row;
 use proofs::transaction::Transaction;
 use proofs::{CertifiedHeader, Height, Key};
 use protocol::wire::Cannot;
-use protocol::wire::keeper::{Answer, Question, WATCH_PATIENCE};
+use protocol::wire::keeper::{Answer, Query, WATCH_PATIENCE};
 use tokio::time::Instant;
 
 use crate::client::{Core, persist};
@@ -207,7 +207,7 @@ impl Core {
     }
 
     async fn writes_after(&self, watched: &Watched, from: Height, deadline: Instant) -> Result<Step, Error> {
-        let question = |_| Question::Changes { watched: watched.clone(), from };
+        let query = |_| Query::Changes { watched: watched.clone(), from };
         let check = |answer, table| match answer {
             Answer::Changes(proof) => match proof.check(table, watched, from)? {
                 changes if changes.to() == from => Err(Trouble::Cannot(Cannot::Behind(from))),
@@ -217,7 +217,7 @@ impl Core {
         };
         let (shard, pace) = (self.shard(&watched.folder_hash()), Pace::Parked(WATCH_PATIENCE));
         let (header, (changes, proof)) =
-            self.ask_keepers(shard, At::AtLeast(from), pace, deadline, question, check).await?;
+            self.ask_keepers(shard, At::AtLeast(from), pace, deadline, query, check).await?;
         let proof = Witness::Changes(from, proof);
         let write = |row: &Row| Displaced { row: row.clone(), header: header.clone(), proof: proof.clone() };
         Ok((changes.rows().iter().map(write).collect(), changes.to(), header))

@@ -136,10 +136,10 @@ impl Core {
         self.allowances.writes.set_limit(Group(self, None).limit());
     }
 
-    pub fn hear_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {
+    pub fn handle_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {
         let is_new_limit =
             from.grant(service).window(Instant::now()).is_none() && allowance.window().is_some();
-        from.grant(service).hear(Instant::now(), allowance);
+        from.grant(service).receive(Instant::now(), allowance);
         if allowance != Allowance::Unlimited {
             *self.allowances.limited_at.lock() = Some(Instant::now());
         }

@@ -12,12 +12,12 @@ use tokio::time::{Instant, timeout_at};
 use crate::client::Core;
 use crate::flow::budget::Retry;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame, Order};
+use crate::rpc::score::{Blame, PeerRanking};
 use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
 const GAP_MAX: Duration = Duration::from_secs(1);
-/// After this, a question is taken to be lost.
+/// After this, a query is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
 pub const EXCUSES_MAX: Duration = Duration::from_secs(5);
@@ -33,13 +33,13 @@ pub enum Pace {
     Prompt,
     /// The answer is large, or takes several steps.
     Slow,
-    /// The peer may keep the question this long, waiting for something to say.
+    /// The peer may keep the query this long, waiting for something to say.
     Parked(Duration),
 }
 
 impl Pace {
     /// How long `remote` gets before another peer is asked too.
-    fn hedge_gap(self, remote: &Remote, peers: &Order) -> Duration {
+    fn hedge_gap(self, remote: &Remote, peers: &PeerRanking) -> Duration {
         let timeout = |remote: &Remote| remote.answer_time.lock().timeout();
         // A peer that is always slow must not set its own standard.
         let others = peers.all().iter().take(4).map(|other| timeout(other) * 3 / 2);
@@ -67,7 +67,7 @@ impl Core {
     /// Asks the best of `peers`, and the next as well whenever one fails or is late.
     pub async fn ask_any<T, F: Future<Output = Result<T, Trouble>>>(
         &self,
-        peers: &Order,
+        peers: &PeerRanking,
         pace: Pace,
         deadline: Instant,
         ask: impl Fn(Arc<Remote>) -> F,
@@ -78,7 +78,7 @@ impl Core {
     /// Likewise, but one peer's "not held" ends the search only once the others have had `grace` to answer.
     pub async fn ask_with_grace<T, F>(
         &self,
-        peers: &Order,
+        peers: &PeerRanking,
         (pace, grace): (Pace, Duration),
         deadline: Instant,
         ask: impl Fn(Arc<Remote>) -> F,
@@ -99,7 +99,7 @@ impl Core {
                     (ask(remote.clone()), pace.hedge_gap(&remote, peers).mul_f64(backoff).min(GAP_MAX));
                 backoff *= if gap < GAP_MAX { 1.5 } else { 1.0 };
                 running.push(async move { (remote, now, answer.await) });
-                // Once one peer has kept the question too long, the others do not each get as long to themselves.
+                // Once one peer has kept the query too long, the others do not each get as long to themselves.
                 gap + parked.saturating_sub(now - began)
             } else if survey.is_shut_out(peers) && now - began >= ENROLMENT_LAG {
                 return Err(Error::NotEnrolled);
@@ -108,7 +108,7 @@ impl Core {
             } else {
                 survey.go_round_again(now);
                 pause = (2 * pause).min(GAP_MAX / 2);
-                let is_unearned = survey.are_all_busy() && !self.retries.lock().spend(now, Retry::Question);
+                let is_unearned = survey.are_all_busy() && !self.retries.lock().spend(now, Retry::Query);
                 if is_unearned { GAP_MAX } else { pause }
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
@@ -141,17 +141,17 @@ impl Core {
         }
     }
 
-    /// Whether a question may go to one more peer while others still have it. In an overload all are late, so mere lateness
+    /// Whether a query may go to one more peer while others still have it. In an overload all are late, so mere lateness
     /// must be paid for from the retry budget. Silence, a peer that has been found out, and asking again of a peer that has
     /// answered "not held" need not.
-    fn may_hedge(&self, peers: &Order, survey: &Survey, began: Instant) -> bool {
+    fn may_hedge(&self, peers: &PeerRanking, survey: &Survey, began: Instant) -> bool {
         let (Some((last, asked)), Some(next)) = (survey.waiting.last(), peers.pick(&survey.passed)) else {
             return true;
         };
         let is_overdue = survey.waiting.iter().all(|(remote, asked)| {
             asked.elapsed() >= remote.answer_time.lock().timeout().min(GAP_MAX * 7 / 10)
         });
-        let retry = if is_overdue { Retry::Question } else { Retry::Exploration };
+        let retry = if is_overdue { Retry::Query } else { Retry::Exploration };
         asked.elapsed() >= SILENCE.max((*asked - began).min(2 * SILENCE))
             || !survey.parked.is_zero()
             || survey.has_said_not_held(&next)
@@ -179,10 +179,10 @@ impl Core {
     }
 }
 
-/// Who has been asked one question, and with what result.
+/// Who has been asked one query, and with what result.
 #[derive(Default)]
 struct Survey {
-    /// How long an honest peer may keep the question.
+    /// How long an honest peer may keep the query.
     parked: Duration,
     grace: Duration,
     /// Those who are not to be asked again in this turn.
@@ -226,14 +226,14 @@ impl Survey {
     }
 
     /// Whether most say that the client's key is not enrolled. A few could be lying.
-    fn is_shut_out(&self, peers: &Order) -> bool {
+    fn is_shut_out(&self, peers: &PeerRanking) -> bool {
         let refusals =
             self.troubles.iter().filter(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::NotEnrolled));
         peers.are_most(refusals.map(|(remote, _)| remote.key))
     }
 
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.
-    fn is_hopeless(&self, peers: &Order, waited: Duration) -> bool {
+    fn is_hopeless(&self, peers: &PeerRanking, waited: Duration) -> bool {
         let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
         // Those who have refused are asked again, and on slow links one of them is always still to answer.
         let mut unheard = self.waiting.iter().filter(|(remote, _)| !self.has_said_not_held(remote));

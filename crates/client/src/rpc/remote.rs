@@ -1,4 +1,4 @@
-//! One peer as a client sees it: the questions and transactions that it owes a word about.
+//! One peer as a client sees it: the queries and transactions that it owes a word about.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
 use proofs::{Address, Contact, Height, PeerKey};
-use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, Service, TurnedBack};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, Rejection, Service};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use crate::flow::estimator::Estimator;
 use crate::flow::grant::Grant;
 use crate::rpc::memory::{Kept, Room};
 use crate::rpc::meter::note_fetched;
-use crate::rpc::score::Standing;
+use crate::rpc::score::PeerScore;
 
 /// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
 const UNIT_BYTES: usize = 32 << 10;
@@ -37,7 +37,7 @@ pub struct Rooms {
 
 impl Default for Rooms {
     fn default() -> Self {
-        // Small answers are bounded by their questions. Receipts need no question.
+        // Small answers are bounded by their queries. Receipts need no query.
         let [untaken, answers, receipts] = [UNIT_BYTES, UNIT_BYTES, 1 << 10].map(Room::for_messages_from);
         Self { untaken, answers, receipts }
     }
@@ -46,11 +46,11 @@ impl Default for Rooms {
 pub struct Remote {
     pub key: PeerKey,
     pub address: RwLock<(Address, Source)>,
-    pub standing: Standing,
+    pub standing: PeerScore,
     pub answer_time: Mutex<Estimator>,
     /// By service.
     grants: [Mutex<Grant>; 2],
-    pub questions: Owed<AskId, Kept<Reply>>,
+    pub queries: Owed<AskId, Kept<Reply>>,
     pub transactions: Owed<TransactionId, Word>,
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
     pub catching_up: tokio::sync::Mutex<()>,
@@ -69,7 +69,7 @@ pub struct Reply {
 pub enum Word {
     /// With the time that it arrived.
     Receipt(Receipt, Instant),
-    TurnedBack(TurnedBack),
+    Rejection(Rejection),
 }
 
 /// Where an address is from, with the better last.
@@ -143,10 +143,10 @@ impl Remote {
         Self {
             key: contact.key,
             address: RwLock::new((contact.address, Source::Hearsay)),
-            standing: Standing::new(),
+            standing: PeerScore::new(),
             answer_time: Mutex::new(Estimator::new(Duration::from_millis(50))),
             grants: Default::default(),
-            questions: Owed::new(),
+            queries: Owed::new(),
             transactions: Owed::new(),
             catching_up: Default::default(),
             unchecked_receipts: Arc::new(Semaphore::new(RECEIPTS_UNITS)),
@@ -170,25 +170,25 @@ impl Remote {
     pub fn answered(&self, id: AskId, reply: Reply, rooms: &Rooms) {
         let reply = match reply.answer {
             Answer::Cannot(why) => Err(Trouble::Cannot(why)),
-            // An answer to no question must not make others give way.
-            _ if !self.questions.has(&id) => return,
+            // An answer to no query must not make others give way.
+            _ if !self.queries.has(&id) => return,
             _ => Ok(rooms.untaken.keep(self.key, reply.size, reply)),
         };
-        self.questions.settle(&id, reply);
+        self.queries.settle(&id, reply);
     }
 
-    pub fn turned_back(&self, id: TransactionId, why: TurnedBack) {
-        self.transactions.settle(&id, Ok(Word::TurnedBack(why)));
+    pub fn rejected(&self, id: TransactionId, why: Rejection) {
+        self.transactions.settle(&id, Ok(Word::Rejection(why)));
     }
 
     pub fn lost(&self, trouble: Trouble) {
-        self.questions.fail_all(&trouble);
+        self.queries.fail_all(&trouble);
         self.transactions.fail_all(&trouble);
     }
 }
 
 impl Core {
-    /// `from` has given a good answer to a question that needs no wait, and was `asked` at that time.
+    /// `from` has given a good answer to a query that needs no wait, and was `asked` at that time.
     pub fn note_answer(&self, from: &Remote, asked: Instant) {
         let now = Instant::now();
         from.answer_time.lock().note(now, now - asked);
@@ -197,30 +197,25 @@ impl Core {
     }
 
     /// Waits for as long as the link lasts.
-    pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
-        self.ask_as_of(self.height(), remote, question).await
+    pub async fn ask(&self, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
+        self.ask_as_of(self.height(), remote, query).await
     }
 
     /// Likewise, for an answer whose header is to be tied to the block at `known`.
-    pub async fn ask_as_of(
-        &self,
-        known: Height,
-        remote: &Remote,
-        question: Question,
-    ) -> Result<Reply, Trouble> {
-        if !question.needs_enrolment() {
-            return self.ask_once(known, remote, question).await;
+    pub async fn ask_as_of(&self, known: Height, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
+        if !query.needs_enrolment() {
+            return self.ask_once(known, remote, query).await;
         }
         let tip = self.tip();
         let is_member =
             self.trust.read().pool(tip.epoch).is_some_and(|pool| pool.find(&remote.key).is_some());
-        self.reader.ask(tip.height, is_member, || self.ask_once(known, remote, question.clone())).await
+        self.reader.ask(tip.height, is_member, || self.ask_once(known, remote, query.clone())).await
     }
 
-    async fn ask_once(&self, known: Height, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
+    async fn ask_once(&self, known: Height, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
-        let ask = Message::Ask { id, known, question };
-        let untaken = remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
+        let ask = Message::Ask { id, known, query };
+        let untaken = remote.queries.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
         untaken.take().inspect(|reply| note_fetched(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
     }
 

@@ -16,7 +16,7 @@ use crate::client::Core;
 use crate::rpc::remote::{Remote, Source};
 
 /// A peer with this many of our questions in hand shares the work with the next.
-const QUESTIONS_IN_HAND: usize = 32;
+const QUERIES_IN_HAND: usize = 32;
 
 /// How many peers that are known only on someone's word are remembered, besides those that are being asked.
 const HEARSAY_MAX: usize = 256;
@@ -46,13 +46,13 @@ impl Blame {
 }
 
 /// Times are milliseconds after `born`.
-pub struct Standing {
+pub struct PeerScore {
     born: Instant,
     blamed_until: AtomicU64,
     blamed_at: Mutex<Option<Instant>>,
 }
 
-impl Standing {
+impl PeerScore {
     pub fn new() -> Self {
         let (blamed_until, blamed_at) = Default::default();
         Self { born: Instant::now(), blamed_until, blamed_at }
@@ -84,13 +84,13 @@ impl Standing {
 }
 
 /// Peers that could all do one job, in this client's own order.
-pub struct Order {
+pub struct PeerRanking {
     remotes: Vec<Arc<Remote>>,
     /// If they are a pool's members, that pool.
     pool: Option<Arc<Pool>>,
 }
 
-impl Order {
+impl PeerRanking {
     /// Whether `some` of these peers, each named once, are most of them. Members count by stake, since a broker can
     /// enrol any number of voters.
     pub fn are_most(&self, some: impl Iterator<Item = PeerKey>) -> bool {
@@ -117,9 +117,9 @@ impl Order {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
-            let in_hand = remote.questions.count();
+            let in_hand = remote.queries.count();
             // More connections mean more and smaller messages, so a busy client still keeps to a few.
-            (blame, remote.grant(Service::Reads).excess(now, in_hand), place / 4, in_hand / QUESTIONS_IN_HAND)
+            (blame, remote.grant(Service::Reads).excess(now, in_hand), place / 4, in_hand / QUERIES_IN_HAND)
         };
         let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
@@ -133,7 +133,7 @@ pub struct Remotes {
     by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
     /// Those that were first met on someone's word, oldest first.
     hearsay: Mutex<VecDeque<Arc<Remote>>>,
-    batchers: RwLock<BTreeMap<Epoch, Arc<Order>>>,
+    batchers: RwLock<BTreeMap<Epoch, Arc<PeerRanking>>>,
 }
 
 impl Remotes {
@@ -192,11 +192,11 @@ impl Remotes {
     }
 
     /// The first `shuffled` of `contacts` in this client's own order, and then the rest as they come.
-    pub fn order(&self, contacts: impl Iterator<Item = Contact>, shuffled: usize) -> Order {
+    pub fn order(&self, contacts: impl Iterator<Item = Contact>, shuffled: usize) -> PeerRanking {
         let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
         let shuffled = shuffled.min(remotes.len());
         remotes[..shuffled].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
-        Order { remotes, pool: None }
+        PeerRanking { remotes, pool: None }
     }
 }
 
@@ -209,21 +209,21 @@ impl Core {
         remote
     }
 
-    pub fn strangers(&self, contacts: &[Contact]) -> Order {
-        Order {
+    pub fn strangers(&self, contacts: &[Contact]) -> PeerRanking {
+        PeerRanking {
             remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect(),
             pool: None,
         }
     }
 
     /// The members of the newest known pool to ask about the log. This client's proxies come first.
-    pub fn members(&self) -> Arc<Order> {
+    pub fn members(&self) -> Arc<PeerRanking> {
         let pool = self.newest_pool();
         self.proxies.before(&self.remotes, &pool, self.batchers_of(&pool))
     }
 
     /// The members that are sure to have recent blocks' outcomes. They are few, so for all else ask [`Self::members`].
-    pub fn batchers(&self) -> Arc<Order> {
+    pub fn batchers(&self) -> Arc<PeerRanking> {
         self.batchers_of(&self.newest_pool())
     }
 
@@ -232,13 +232,13 @@ impl Core {
         self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone()
     }
 
-    fn batchers_of(&self, pool: &Arc<Pool>) -> Arc<Order> {
+    fn batchers_of(&self, pool: &Arc<Pool>) -> Arc<PeerRanking> {
         if let Some(order) = self.remotes.batchers.read().get(&pool.epoch()) {
             return order.clone();
         }
         let meet = |id| self.remotes.meet(pool.member(id).contact.clone());
         let remotes = batchers_to_ask(pool, self.remotes.salt).into_iter().map(meet).collect();
-        let order = Arc::new(Order { remotes, pool: Some(pool.clone()) });
+        let order = Arc::new(PeerRanking { remotes, pool: Some(pool.clone()) });
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());
@@ -246,8 +246,8 @@ impl Core {
     }
 }
 
-/// A question goes to every peer of an [`Order`] before it goes to any again, so a broker has only this many slight batchers
-/// there. One is slight if it has under a quarter of the stake of the batcher that holds the median place.
+/// A question goes to every peer of an [`PeerRanking`] before it goes to any again, so a broker has only this many slight
+/// batchers there. One is slight if it has under a quarter of the stake of the batcher that holds the median place.
 const SLIGHT_BATCHERS_MAX: usize = 5;
 
 /// Batchers with over half of the batchers' stake, shuffled by stake. Those known to be present come first.

@@ -42,19 +42,19 @@ pub struct Inbox(pub(crate) Weak<Core>);
 
 impl Inbox {
     /// For a message as a link brings it. What the client keeps of these is bounded by the memory that they take.
-    pub fn heard_encoded(&self, from: PeerKey, bytes: &[u8]) {
+    pub fn received_encoded(&self, from: PeerKey, bytes: &[u8]) {
         match Message::decode(bytes) {
-            Ok((message, size)) => self.hear(from, message, size),
+            Ok((message, size)) => self.receive(from, message, size),
             Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
         }
     }
 
     /// For a message whose size its transport has bounded.
     pub fn heard(&self, from: PeerKey, message: Message) {
-        self.hear(from, message, 0)
+        self.receive(from, message, 0)
     }
 
-    fn hear(&self, from: PeerKey, message: Message, size: usize) {
+    fn receive(&self, from: PeerKey, message: Message, size: usize) {
         let Some(core) = self.0.upgrade() else { return };
         if let Message::Enrolment(proof) = message {
             if core.reader.provider(&core.config.own_peer).is_some_and(|own| own.key == from) {
@@ -68,8 +68,8 @@ impl Inbox {
                 remote.answered(id, Reply { advance, answer, size }, &core.rooms)
             }
             Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
-            Message::Allowance(service, allowance) => core.hear_allowance(&remote, service, allowance),
-            Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
+            Message::Allowance(service, allowance) => core.handle_allowance(&remote, service, allowance),
+            Message::Rejection(all) => all.into_iter().for_each(|(id, why)| remote.rejected(id, why)),
             _ => {}
         }
     }
@@ -83,8 +83,8 @@ impl Inbox {
 
     fn take(&self, event: Event) {
         match event {
-            Event::Heard { from, messages, .. } => {
-                messages.into_iter().for_each(|message| self.heard_encoded(from, &message))
+            Event::Received { from, messages, .. } => {
+                messages.into_iter().for_each(|message| self.received_encoded(from, &message))
             }
             Event::Down(key, fault) => self.link_down(key, fault),
             Event::Up(_) => {}

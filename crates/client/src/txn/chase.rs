@@ -16,17 +16,17 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use links::Fault;
 use proofs::outcome::Receipt;
-use proofs::registry::{Action, Order};
+use proofs::registry::{Action, BrokerOp};
 use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
-use protocol::wire::TurnedBack;
+use protocol::wire::Rejection;
 use tokio::time::Instant;
 
 use crate::client::{Core, RESPITE};
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
-use crate::txn::fate::Doubt;
+use crate::txn::fate::PendingTransaction;
 use crate::txn::proxies::Failure;
 use crate::txn::submit::{RESEND_MAX, RESEND_MIN};
 use crate::{Fate, Trouble};
@@ -38,7 +38,7 @@ const BUSY_REFUSALS: u32 = 3;
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 /// Even an idle log has a newer block than this, unless it has stalled.
 const STALLED: Duration = Duration::from_secs(2);
-/// After about this many blocks, an honest batcher has either got a transaction into the log or turned it back.
+/// After about this many blocks, an honest batcher has either got a transaction into the log or rejected it.
 const SWALLOWED_BLOCKS: u64 = 8;
 /// A thief gains by every moment that its victim's proxies can delay a revocation, so that goes to this many members at once.
 const REVOCATION_COPIES: usize = 12;
@@ -77,7 +77,7 @@ enum News {
 struct Chase<'a> {
     core: &'a Core,
     signed: &'a SignedTransaction,
-    doubt: Doubt,
+    doubt: PendingTransaction,
     deadline: Instant,
     /// Whether batchers are to pass it on even if it looks doomed.
     insist: bool,
@@ -99,7 +99,7 @@ impl Core {
     pub async fn see_through(
         &self,
         signed: &SignedTransaction,
-        doubt: Doubt,
+        doubt: PendingTransaction,
         insist: bool,
         deadline: Instant,
     ) -> (Fate, Instant) {
@@ -132,8 +132,8 @@ impl Core {
 }
 
 fn shuts_out_a_key(signed: &SignedTransaction) -> bool {
-    let Some(Action::Order { order, .. }) = signed.action().map(AsRef::as_ref) else { return false };
-    matches!(order, Order::Revoke(_) | Order::Rotate(..) | Order::Rekey { .. })
+    let Some(Action::BrokerOp { order, .. }) = signed.action().map(AsRef::as_ref) else { return false };
+    matches!(order, BrokerOp::Revoke(_) | BrokerOp::Rotate(..) | BrokerOp::Rekey { .. })
 }
 
 impl Chase<'_> {
@@ -283,7 +283,7 @@ impl Chase<'_> {
             }
             // A later copy to the same proxy has taken this one's place.
             Err(Trouble::Silent) => return None,
-            Ok(Word::TurnedBack(why)) => Ok(why),
+            Ok(Word::Rejection(why)) => Ok(why),
             Err(trouble) => Err(trouble),
         };
         self.blame(&sent, &why);
@@ -294,45 +294,43 @@ impl Chase<'_> {
         None
     }
 
-    fn blame(&self, Sent { to, at, .. }: &Sent, why: &Result<TurnedBack, Trouble>) {
+    fn blame(&self, Sent { to, at, .. }: &Sent, why: &Result<Rejection, Trouble>) {
         let (failure, blame) = match why {
-            Ok(TurnedBack::Doomed { .. }) if !self.insist => return,
+            Ok(Rejection::Doomed { .. }) if !self.insist => return,
             Err(Trouble::Link(Fault::Idle)) => return,
             // It was checked when it was signed.
-            Ok(TurnedBack::Invalid(_)) => (Failure::Broken, Some(Blame::LIED)),
-            Ok(TurnedBack::Doomed { .. }) => (Failure::Broken, Some(Blame::STALE)),
-            Ok(TurnedBack::Busy { .. }) => (Failure::Busy, None),
-            Ok(TurnedBack::Crowded | TurnedBack::NotGathering) => (Failure::Unhelpful, Some(Blame::SLIGHT)),
+            Ok(Rejection::Invalid(_)) => (Failure::Broken, Some(Blame::LIED)),
+            Ok(Rejection::Doomed { .. }) => (Failure::Broken, Some(Blame::STALE)),
+            Ok(Rejection::Busy { .. }) => (Failure::Busy, None),
+            Ok(Rejection::Crowded | Rejection::NotGathering) => (Failure::Unhelpful, Some(Blame::SLIGHT)),
             Err(trouble) => (Failure::Broken, Some(Blame::of(trouble))),
         };
         self.core.proxies.note_failure(&to.key, failure);
         blame.map(|blame| to.standing.blame(blame, *at));
     }
 
-    /// The latest copy was turned back or, with no reason, its link failed.
-    fn follow_refusal(&mut self, why: Option<TurnedBack>) {
+    /// The latest copy was rejected or, with no reason, its link failed.
+    fn follow_refusal(&mut self, why: Option<Rejection>) {
         let Self { core, signed, doubt, .. } = *self;
         match why {
-            Some(TurnedBack::Doomed { by }) if !self.insist => {
+            Some(Rejection::Doomed { by }) if !self.insist => {
                 let deadline = Instant::now() + PROOF_TIME_MAX;
                 let proof = async move { core.prove_doomed(&signed.offer(), by, doubt, deadline).await };
                 self.news.push(proof.map(News::Proved).boxed());
                 (self.stage, self.insist) = (Stage::Proving, true);
             }
-            Some(TurnedBack::Busy { retry_after_ms }) => {
+            Some(Rejection::Busy { retry_after_ms }) => {
                 let pause = self.pause(Duration::from_millis(retry_after_ms.into()));
                 let is_aside = self.refusals >= BUSY_REFUSALS;
                 self.enter(if is_aside { Stage::Aside(core.height()) } else { Stage::Due }, pause);
             }
-            Some(TurnedBack::Crowded) => self.enter(Stage::Due, self.pause(BUSY_PAUSE_MAX / 2)),
+            Some(Rejection::Crowded) => self.enter(Stage::Due, self.pause(BUSY_PAUSE_MAX / 2)),
             // The pool may have changed without us.
-            Some(TurnedBack::NotGathering) | None => {
+            Some(Rejection::NotGathering) | None => {
                 core.doubt_tip();
                 self.enter(Stage::Due, Duration::ZERO);
             }
-            Some(TurnedBack::Invalid(_) | TurnedBack::Doomed { .. }) => {
-                self.enter(Stage::Due, Duration::ZERO)
-            }
+            Some(Rejection::Invalid(_) | Rejection::Doomed { .. }) => self.enter(Stage::Due, Duration::ZERO),
         }
     }
 

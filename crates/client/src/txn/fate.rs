@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
 use proofs::{FederationId, Genesis, Hash, Height, Key};
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -93,13 +93,13 @@ impl FromStr for Ticket {
 
 /// What has been proved about one transaction so far.
 #[derive(Clone, Copy)]
-pub struct Doubt {
+pub struct PendingTransaction {
     pub ticket: Ticket,
     /// It is in no block up to this one.
     pub absent_through: Height,
 }
 
-impl Doubt {
+impl PendingTransaction {
     /// For a transaction that writes nothing, so that any receipt will do and no block need be searched.
     pub fn none(ticket: Ticket) -> Self {
         Self { ticket, absent_through: ticket.last_height() }
@@ -127,7 +127,7 @@ impl Client {
         if ticket.read_height < core.settings().origin {
             return core.search_inherited(ticket, deadline).await.ok_or(Error::Undecided { ticket });
         }
-        let doubt = Doubt { ticket, absent_through: ticket.read_height };
+        let doubt = PendingTransaction { ticket, absent_through: ticket.read_height };
         let fate = match core.latest(deadline).await {
             Ok(tip) => core.search_to(tip.height, doubt, deadline).await,
             Err(error) => Err(error),
@@ -153,9 +153,9 @@ impl Core {
     }
 
     /// Has `from` look through the blocks that are still in doubt, as far as it has them.
-    async fn search(&self, from: &Remote, doubt: Doubt) -> Result<Searched, Trouble> {
+    async fn search(&self, from: &Remote, doubt: PendingTransaction) -> Result<Searched, Trouble> {
         let (id, after) = (doubt.ticket.id, doubt.absent_through);
-        let reply = self.ask(from, Question::Outcome { id, after }).await?;
+        let reply = self.ask(from, Query::Outcome { id, after }).await?;
         let Answer::Outcome(search) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
         let height = search.last().ok_or(Trouble::OFF_THE_POINT)?;
         let (last, search) = self.certify_holding((search, reply.size), from, height, reply.advance).await?;
@@ -166,7 +166,7 @@ impl Core {
     pub async fn search_to(
         &self,
         height: Height,
-        mut doubt: Doubt,
+        mut doubt: PendingTransaction,
         deadline: Instant,
     ) -> Result<Fate, Error> {
         let (last, forgetful) = (height.min(doubt.ticket.last_height()), &Mutex::new(BTreeSet::new()));
@@ -223,7 +223,7 @@ impl Core {
         &self,
         offer: &Offer,
         by: Height,
-        doubt: Doubt,
+        doubt: PendingTransaction,
         deadline: Instant,
     ) -> Option<Fate> {
         let mut keys: Vec<_> = offer.parts().flat_map(|part| self.keys_read(part)).cloned().collect();

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha12Rng;
 use tokio::time::Instant;
 
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Order, Remotes};
+use crate::rpc::score::{PeerRanking, Remotes};
 
 pub const PROXIES: usize = 3;
 /// A client that carries the load of many gets one more proxy for each this many bytes that were lately confirmed.
@@ -84,7 +84,7 @@ impl Slot {
 
 /// What is to be done about links.
 #[derive(Default)]
-pub struct Chores {
+pub struct Tasks {
     pub greet: Option<Arc<Remote>>,
     pub close: Vec<PeerKey>,
 }
@@ -103,7 +103,7 @@ struct State {
     stranded: (Instant, u32),
     confirmed_bytes: (f64, Instant),
     /// The batchers that were last asked for, and the same after the proxies.
-    order: Option<(Arc<Order>, Arc<Order>)>,
+    order: Option<(Arc<PeerRanking>, Arc<PeerRanking>)>,
     random: ChaCha12Rng,
 }
 
@@ -126,7 +126,12 @@ impl Proxies {
     }
 
     /// The proxies and then the `batchers`, so that questions about the log go over warm links.
-    pub fn before(&self, remotes: &Remotes, pool: &Arc<Pool>, batchers: Arc<Order>) -> Arc<Order> {
+    pub fn before(
+        &self,
+        remotes: &Remotes,
+        pool: &Arc<Pool>,
+        batchers: Arc<PeerRanking>,
+    ) -> Arc<PeerRanking> {
         let state = &mut *self.0.lock();
         state.follow(remotes, pool);
         state.order.take_if(|(known, _)| !Arc::ptr_eq(known, &batchers));
@@ -135,7 +140,7 @@ impl Proxies {
     }
 
     /// Call this before each submission. It opens one link at most, and only if that is due.
-    pub fn tend(&self, remotes: &Remotes, pool: &Arc<Pool>, next: Option<&Pool>) -> Chores {
+    pub fn tend(&self, remotes: &Remotes, pool: &Arc<Pool>, next: Option<&Pool>) -> Tasks {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         state.follow(remotes, pool);
         // A new client's first questions may have shown already that none of its proxies answers.
@@ -147,15 +152,15 @@ impl Proxies {
         let is_due = state.dial_at.take_if(|at| *at <= now).is_some();
         state.dial_at.get_or_insert_with(|| now + state.random.random_range(DIAL_GAP));
         if !is_due {
-            return Chores::default();
+            return Tasks::default();
         }
         let greet = state.next_link(remotes, next);
         let State { retired, slots, .. } = state;
         let in_use =
             || slots.iter().flat_map(|slot| slot.successor.iter().map(|it| &it.1).chain([&slot.remote]));
         retired.retain(|old| in_use().all(|remote| remote.key != old.key));
-        let idle = retired.extract_if(.., |old| old.questions.count() + old.transactions.count() == 0);
-        Chores { greet, close: idle.map(|old| old.key).collect() }
+        let idle = retired.extract_if(.., |old| old.queries.count() + old.transactions.count() == 0);
+        Tasks { greet, close: idle.map(|old| old.key).collect() }
     }
 
     /// The best proxy for a transaction of this many bytes, other than those that it has been `tried` at.

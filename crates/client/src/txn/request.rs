@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::client::RESPITE;
 use crate::flow::admission::OVERLOADED;
-use crate::txn::fate::Doubt;
+use crate::txn::fate::PendingTransaction;
 use crate::txn::idempotency::{Namer, Refusal};
 use crate::txn::signer::Pen;
 use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
@@ -298,7 +298,7 @@ impl<'a> Request<'a> {
         let (sent, read_height) = (Instant::now(), offer.read_height);
         // Its nonce is new, so it cannot be in any block that is certified already.
         let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
-        let doubt = Doubt { ticket, absent_through: core.height() };
+        let doubt = PendingTransaction { ticket, absent_through: core.height() };
         // A caller whose abort is final gets it certified, even if a batcher could see it coming.
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofs::transaction::{BadTransaction, Offer, SHEAF_MAX, SignedTransaction, Unsigned};
+use proofs::transaction::{BadTransaction, Offer, SIGNATURE_BATCH_MAX, SignedTransaction, Unsigned};
 use proofs::{FederationId, SecretKey};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -37,13 +37,13 @@ impl Pen {
             return Unsigned::sign_all(vec![unsigned], &self.secret).remove(0);
         }
         let (sender, mut signed) = oneshot::channel();
-        self.sign_sheaf(self.add(unsigned, sender));
+        self.sign_signature_batch(self.add(unsigned, sender));
         // Each keeps its own time, so that a caller who gives up strands no other.
         let signed = match timeout(WAIT_MAX, &mut signed).await {
             Ok(signed) => signed,
             Err(_) => {
-                let sheaf = std::mem::take(&mut self.state.lock().waiting);
-                self.sign_sheaf(sheaf);
+                let signature_batch = std::mem::take(&mut self.state.lock().waiting);
+                self.sign_signature_batch(signature_batch);
                 signed.await
             }
         };
@@ -60,12 +60,12 @@ impl Pen {
         let is_busy = came[0].is_some_and(|at| now - at < WAIT_MAX);
         *came = [came[1], Some(now)];
         waiting.push((unsigned, sender));
-        if is_busy && waiting.len() < SHEAF_MAX { Vec::new() } else { std::mem::take(waiting) }
+        if is_busy && waiting.len() < SIGNATURE_BATCH_MAX { Vec::new() } else { std::mem::take(waiting) }
     }
 
-    fn sign_sheaf(&self, sheaf: Vec<(Unsigned, oneshot::Sender<Signed>)>) {
-        if !sheaf.is_empty() {
-            let (unsigned, senders): (_, Vec<_>) = sheaf.into_iter().unzip();
+    fn sign_signature_batch(&self, signature_batch: Vec<(Unsigned, oneshot::Sender<Signed>)>) {
+        if !signature_batch.is_empty() {
+            let (unsigned, senders): (_, Vec<_>) = signature_batch.into_iter().unzip();
             let signed = Unsigned::sign_all(unsigned, &self.secret);
             senders.into_iter().zip(signed).for_each(|(sender, signed)| _ = sender.send(signed));
         }

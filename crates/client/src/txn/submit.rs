@@ -9,7 +9,7 @@ use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
-use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Question, Service, Submission};
+use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Query, Service, Submission};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +17,7 @@ use crate::client::Core;
 use crate::flow::budget::Retry;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
-use crate::txn::proxies::Chores;
+use crate::txn::proxies::Tasks;
 
 /// A busy client waits this long between messages, so that each carries many transactions.
 const SEND_GAP: Duration = Duration::from_millis(4);
@@ -88,11 +88,11 @@ impl Core {
     pub fn tend_proxies(&self) {
         let pool = self.newest_pool();
         let next = self.trust.read().pool(pool.epoch().next()).cloned();
-        let Chores { greet, close } = self.proxies.tend(&self.remotes, &pool, next.as_deref());
+        let Tasks { greet, close } = self.proxies.tend(&self.remotes, &pool, next.as_deref());
         close.iter().for_each(|key| self.transport.forget(key));
         if let Some(member) = greet {
             // Any message opens a link. No caller waits for an answer with this id.
-            let ask = Message::Ask { id: AskId(u64::MAX), known: self.height(), question: Question::Tip };
+            let ask = Message::Ask { id: AskId(u64::MAX), known: self.height(), query: Query::Tip };
             self.transport.send(&member.contact(), ask);
         }
     }
@@ -143,7 +143,7 @@ impl Core {
         }
         let Some(permit) = from.room_for_receipts(size) else { return };
         let (arrived, outcomes) = (Instant::now(), self.rooms.receipts.keep(from.key, size, outcomes));
-        // The header may need questions answered on the very link that is waiting for this call to return.
+        // The header may need queries answered on the very link that is waiting for this call to return.
         tokio::spawn(async move {
             let header = self.certify(&from, advance.header.leaf.header.height, Some(advance)).await;
             // Receipts that have given way are as if lost, and their transactions are sought once they are overdue.

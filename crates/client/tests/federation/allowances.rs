@@ -8,14 +8,14 @@ use futures::future::join_all;
 use harborline_client::{Broker, Error};
 use proofs::Height;
 use protocol::Message;
-use protocol::wire::{Allowance, Answer, Question, Service, TurnedBack, Window};
+use protocol::wire::{Allowance, Answer, Query, Rejection, Service, Window};
 use tokio::time::{Instant, sleep};
 
 use crate::answers::turn_back;
 use crate::harness::{Federation, booking, broker_of, key};
 
 const SECOND: Duration = Duration::from_secs(1);
-const BUSY: TurnedBack = TurnedBack::Busy { retry_after_ms: 250 };
+const BUSY: Rejection = Rejection::Busy { retry_after_ms: 250 };
 
 pub fn nothing_of(service: Service) -> Message {
     Message::Allowance(service, Allowance::Shedding(Window::of(0.0)))
@@ -38,7 +38,7 @@ async fn count_refusals(broker: &Broker, folder: &str) -> usize {
 async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_strangers_crowd_them() {
     let federation = Federation::start().await;
     let id = federation.genesis.id();
-    for (why, is_any_refused) in [(BUSY, true), (TurnedBack::Crowded, false)] {
+    for (why, is_any_refused) in [(BUSY, true), (Rejection::Crowded, false)] {
         let ((broker, wire), until) = (federation.broker(0), Instant::now() + 6 * SECOND);
         wire.tamper(move |_, message| {
             match turn_back(id, &message, why).filter(|_| Instant::now() < until) {
@@ -92,8 +92,7 @@ async fn answers_that_are_all_late_bring_few_more_questions() {
     let (federation, asked) = (Federation::start().await, Arc::new(AtomicUsize::new(0)));
     let counted = asked.clone();
     let client = federation.slow_client(move |_, message| {
-        counted
-            .fetch_add(matches!(message, Message::Ask { question: Question::Keeper(_), .. }).into(), Relaxed);
+        counted.fetch_add(matches!(message, Message::Ask { query: Query::Keeper(_), .. }).into(), Relaxed);
         SECOND * 3 / 2 * matches!(message, Message::Answer { answer: Answer::Keeper(_), .. }).into()
     });
     let read = async |nth| {

@@ -11,14 +11,14 @@ use proofs::codec::List;
 use proofs::transaction::{BadTransaction, TransactionId};
 use proofs::{FederationId, Hash, Height};
 use protocol::Message;
-use protocol::wire::{Answer, Cannot, Question, TurnedBack};
+use protocol::wire::{Answer, Cannot, Query, Rejection};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};
 
-pub fn turn_back(federation: FederationId, submit: &Message, why: TurnedBack) -> Option<Message> {
+pub fn turn_back(federation: FederationId, submit: &Message, why: Rejection) -> Option<Message> {
     let Message::Submit { transactions, .. } = submit else { return None };
-    Some(Message::TurnedBack(List::first_of(
+    Some(Message::Rejection(List::first_of(
         transactions.iter().map(|each| (each.transaction.id(federation), why)),
     )))
 }
@@ -39,12 +39,12 @@ async fn a_no_from_batchers_that_pass_it_on_all_the_same_is_not_believed() {
     let id = federation.genesis.id();
     let height = federation.client().0.latest().await.unwrap().height;
     let noes = [
-        TurnedBack::Invalid(BadTransaction::BadSignature),
-        TurnedBack::Busy { retry_after_ms: u32::MAX },
-        TurnedBack::NotGathering,
-        TurnedBack::Crowded,
-        TurnedBack::Doomed { by: height },
-        TurnedBack::Doomed { by: Height(u64::MAX) },
+        Rejection::Invalid(BadTransaction::BadSignature),
+        Rejection::Busy { retry_after_ms: u32::MAX },
+        Rejection::NotGathering,
+        Rejection::Crowded,
+        Rejection::Doomed { by: height },
+        Rejection::Doomed { by: Height(u64::MAX) },
     ];
     for (sum, no) in (1..).zip(noes) {
         let ((broker, wire), mut lies) = (federation.broker(0), 0..3);
@@ -62,8 +62,8 @@ async fn a_transaction_is_not_doomed_by_its_own_write() {
     let (broker, wire) = federation.broker(0);
     wire.tamper(|_, message| match message {
         Message::Receipts { advance, outcomes } => {
-            let doomed = TurnedBack::Doomed { by: advance.header.leaf.header.height };
-            vec![Message::TurnedBack(List::first_of(
+            let doomed = Rejection::Doomed { by: advance.header.leaf.header.height };
+            vec![Message::Rejection(List::first_of(
                 outcomes.found.iter().map(|outcome| (outcome.id, doomed)),
             ))]
         }
@@ -141,7 +141,7 @@ async fn what_no_batcher_takes_is_undecided_until_its_window_closes() {
     let federation = Federation::start().await;
     let config = Config { patience: Duration::from_secs(10), ..patient(&federation) };
     let (id, (client, wire)) = (federation.genesis.id(), federation.client_with(config));
-    let busy = TurnedBack::Busy { retry_after_ms: 100 };
+    let busy = Rejection::Busy { retry_after_ms: 100 };
     wire.tamper(move |_, message| vec![turn_back(id, &message, busy).unwrap_or(message)]);
     let (Err(Error::Undecided { ticket }), outcomes) = add_one(&broker_of(&client, 0)).await else {
         panic!()
@@ -160,7 +160,7 @@ async fn a_liar_that_is_always_busy_cannot_keep_a_lookup_from_the_pieces() {
     broker.request().record(&mut attempts).book(&booking(&["dock/a/0800"], "L1")).await.unwrap();
     let liar = std::sync::OnceLock::new();
     wire.tamper(move |peer, message| match message {
-        Message::Ask { id, question: Question::Outcome { .. }, .. } => {
+        Message::Ask { id, query: Query::Outcome { .. }, .. } => {
             let why = if *liar.get_or_init(|| peer) == peer { Cannot::Busy } else { Cannot::NotHeld };
             vec![Message::Answer { id, advance: None, answer: Answer::Cannot(why) }]
         }
@@ -269,10 +269,10 @@ async fn lookups_share_the_blocks_that_they_rebuild() {
 
     let ((client, wire), (asked, shares)) = (federation.client(), std::sync::mpsc::channel());
     wire.tamper(move |_, message| match message {
-        Message::Ask { id, question: Question::Outcome { .. }, .. } => {
+        Message::Ask { id, query: Query::Outcome { .. }, .. } => {
             vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
         }
-        Message::Ask { question: Question::Share(_), .. } => {
+        Message::Ask { query: Query::Share(_), .. } => {
             asked.send(()).unwrap();
             vec![message]
         }

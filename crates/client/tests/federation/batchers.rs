@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use proofs::codec::List;
-use proofs::registry::Order;
+use proofs::registry::BrokerOp;
 use proofs::{BrokerId, Height, PeerId};
 use protocol::Message;
-use protocol::wire::{Allowance, Answer, Cannot, Service, TurnedBack, Window};
+use protocol::wire::{Allowance, Answer, Cannot, Rejection, Service, Window};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{Federation, PEERS, Wire, key, put, root_of, value};
@@ -59,13 +59,13 @@ async fn a_revocation_that_met_full_queues_waits_for_no_allowance() {
             let id = transactions[0].transaction.id(federation.genesis.id());
             vec![
                 Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.0))),
-                Message::TurnedBack(List::first_of([(id, TurnedBack::Busy { retry_after_ms: 200 })])),
+                Message::Rejection(List::first_of([(id, Rejection::Busy { retry_after_ms: 200 })])),
             ]
         }
         message => vec![message],
     });
     let root = client.broker(root_of(0));
-    let revoked = root.order(BrokerId(0), Order::Revoke(PeerId(PEERS)));
+    let revoked = root.order(BrokerId(0), BrokerOp::Revoke(PeerId(PEERS)));
     timeout(Duration::from_secs(8), revoked).await.unwrap().unwrap();
 }
 
@@ -97,7 +97,7 @@ async fn a_revocation_goes_to_every_member_of_a_small_pool_at_once() {
         }
         vec![message]
     });
-    client.broker(root_of(0)).order(BrokerId(0), Order::Revoke(PeerId(PEERS))).await.unwrap();
+    client.broker(root_of(0)).order(BrokerId(0), BrokerOp::Revoke(PeerId(PEERS))).await.unwrap();
     let copies = Vec::from_iter(copies.try_iter());
     assert_eq!(copies, [copies[0]; PEERS as usize]);
 }

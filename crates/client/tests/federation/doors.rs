@@ -18,7 +18,7 @@ use proofs::claims::{
 use proofs::codec::List;
 use proofs::{BrokerId, Height};
 use protocol::Message;
-use protocol::wire::{Question, keeper};
+use protocol::wire::{Query, keeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Builder;
@@ -545,7 +545,7 @@ async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from
     let (asked, mut delays) = (Arc::new(AtomicUsize::new(0)), BTreeMap::new());
     let counted = asked.clone();
     let client = dock.federation.slow_client(move |peer, message| match message {
-        Message::Ask { id, question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
+        Message::Ask { id, query: Query::Keeper(keeper::Query::Read { keys, .. }), .. } => {
             let rows = keys.iter().filter(|key| key.as_str().starts_with("@b2/")).count();
             counted.fetch_add(rows, Relaxed);
             delays.insert((peer, *id), Duration::from_millis(50) * rows as u32);
@@ -670,7 +670,7 @@ async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_th
 
     let (client, wire) = dock.federation.client();
     wire.tamper(|_, message| match message {
-        Message::Ask { question: Question::Share(_) | Question::Archive(_), .. } => Vec::new(),
+        Message::Ask { query: Query::Share(_) | Query::Archive(_), .. } => Vec::new(),
         message => vec![message],
     });
     let owner = desk_of(&client, 0).await;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, Cannot, Question, keeper};
+use protocol::wire::{Answer, Cannot, Query, keeper};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, Wire, key, put, value};
@@ -31,23 +31,23 @@ async fn read(client: &Client, height: Height) {
 }
 
 /// How many of the reads since the last call were forwarded, and how many were direct.
-fn routes(questions: &Mutex<Vec<Question>>) -> [usize; 2] {
-    let questions = std::mem::take(&mut *questions.lock());
-    let forwarded = questions.iter().filter(|question| matches!(question, Question::Forward(_)));
-    [forwarded.count(), questions.iter().filter(|question| matches!(question, Question::Keeper(_))).count()]
+fn routes(queries: &Mutex<Vec<Query>>) -> [usize; 2] {
+    let queries = std::mem::take(&mut *queries.lock());
+    let forwarded = queries.iter().filter(|query| matches!(query, Query::Forward(_)));
+    [forwarded.count(), queries.iter().filter(|query| matches!(query, Query::Keeper(_))).count()]
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_is_read_directly_only_while_it_is_read_often() {
     let (_federation, client, wire, height) = start().await;
-    let questions = wire.questions();
+    let queries = wire.queries();
     for (gap_ms, reads, expected) in [(3000, 30, [30, 0]), (0, 100, [16, 84]), (70_000, 1, [1, 0])] {
         sleep(Duration::from_secs(3)).await;
         for _ in 0..reads {
             sleep(Duration::from_millis(gap_ms)).await;
             read(&client, height).await;
         }
-        assert_eq!(routes(&questions), expected, "with gaps of {gap_ms} ms");
+        assert_eq!(routes(&queries), expected, "with gaps of {gap_ms} ms");
     }
 }
 
@@ -56,10 +56,10 @@ async fn members_that_all_swallow_refuse_or_falsify_a_read_only_delay_it() {
     for lie in ["swallow", "not held", "not enrolled", "old", "another key"] {
         let (_federation, client, wire, height) = start().await;
         wire.tamper(move |_, mut message| {
-            let Message::Ask { id, question: Question::Forward(forward), .. } = &mut message else {
+            let Message::Ask { id, query: Query::Forward(forward), .. } = &mut message else {
                 return vec![message];
             };
-            let keeper::Question::Read { keys, at, .. } = &mut forward.question else { unreachable!() };
+            let keeper::Query::Read { keys, at, .. } = &mut forward.query else { unreachable!() };
             let refusal = |why| vec![Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) }];
             match lie {
                 "swallow" => return Vec::new(),
@@ -83,11 +83,11 @@ async fn a_member_that_swallows_reads_delays_only_the_first() {
     let (swallowed, mut liar) = (Arc::new(Mutex::new(0)), None);
     let count = swallowed.clone();
     wire.tamper(move |peer, message| match message {
-        Message::Ask { question: Question::Forward(_), .. } if *liar.get_or_insert(peer) == peer => {
+        Message::Ask { query: Query::Forward(_), .. } if *liar.get_or_insert(peer) == peer => {
             *count.lock() += 1;
             Vec::new()
         }
-        Message::Ask { question: Question::Keeper(_), .. } => panic!("a keeper was dialled"),
+        Message::Ask { query: Query::Keeper(_), .. } => panic!("a keeper was dialled"),
         message => vec![message],
     });
     for _ in 0..10 {
@@ -103,7 +103,7 @@ async fn a_listing_that_is_too_large_to_forward_is_read_directly() {
     for nth in 0..10 {
         height = put(&broker, &format!("dock/large/{nth}"), &"x".repeat(8000)).await;
     }
-    let questions = wire.questions();
+    let queries = wire.queries();
     assert_eq!(client.list(&"dock/large/".parse().unwrap(), height).await.unwrap().rows.len(), 10);
-    assert_eq!(routes(&questions), [1, 1]);
+    assert_eq!(routes(&queries), [1, 1]);
 }

@@ -9,7 +9,7 @@ use harborline_client::{Booked, Booking, Broker, Client, Error, Won};
 use parking_lot::Mutex;
 use proofs::{CertifiedHeader, Hash, Height, Key, Nonces, Protocol};
 use protocol::Message;
-use protocol::wire::{Answer, AskId, Question, keeper};
+use protocol::wire::{Answer, AskId, Query, keeper};
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
@@ -98,7 +98,7 @@ async fn a_proof_that_is_replayed_or_forged_is_refused() {
                 *first = Some((advance.clone(), path.clone()));
                 vec![message]
             }
-            (&Message::Ask { id, question: Question::Fresh { nonce, is_urgent }, .. }, Some(first)) => {
+            (&Message::Ask { id, query: Query::Fresh { nonce, is_urgent }, .. }, Some(first)) => {
                 let (mut advance, path) = first.clone();
                 if is_forged {
                     advance.header.leaf.header.nonces =
@@ -145,11 +145,11 @@ async fn lag_until_it_submits(behind: &Broker, wire: &Wire) {
     let mut stuck = Some(behind.client().latest().await.unwrap().height);
     wire.tamper(move |_, mut message| {
         match &mut message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } => {
                 *at = stuck.map_or(*at, keeper::At::Exactly)
             }
-            Message::Ask { question: question @ Question::Tip, .. } => {
-                *question = stuck.map_or(Question::Tip, Question::Header)
+            Message::Ask { query: query @ Query::Tip, .. } => {
+                *query = stuck.map_or(Query::Tip, Query::Header)
             }
             Message::Submit { .. } => stuck = None,
             _ => {}
@@ -209,8 +209,8 @@ async fn a_flood_of_nonces_at_every_member_delays_no_other_clients_proof() {
     let (client, flooder) = (federation.client().0, federation.client().1);
     let flood = async {
         for nth in 0u64.. {
-            let question = Question::Fresh { nonce: Hash::of("flood", &nth), is_urgent: true };
-            let ask = Message::Ask { id: AskId(nth), known: Height(0), question };
+            let query = Query::Fresh { nonce: Hash::of("flood", &nth), is_urgent: true };
+            let ask = Message::Ask { id: AskId(nth), known: Height(0), query };
             for (_, member) in federation.genesis.pool().members() {
                 harborline_client::Transport::send(&flooder, &member.contact, ask.clone());
             }

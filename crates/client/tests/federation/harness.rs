@@ -9,7 +9,7 @@ use harborline_client::{Booking, Broker, Client, Config, Host, HostView, Inbox, 
 use parking_lot::Mutex;
 use proofs::bls::VotingSecret;
 use proofs::genesis::Founding;
-use proofs::registry::{self, Card, Namespace, Order, Peer, Registry, Sharing, Voter};
+use proofs::registry::{self, BrokerOp, Card, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::settings::Settings;
 use proofs::{
     BrokerId, Contact, Genesis, Hash, Height, Key, Leaf, PeerKey, SecretKey, Shards, Time, Value, codec,
@@ -208,7 +208,7 @@ impl Federation {
         let (whose, voter) = ((self.genesis.id(), BrokerId(0)), Some(Voter::of(&voting(PEERS))));
         let card = Card::sign(whose, &secret("peer", PEERS), name, address, voter);
         let root = self.client().0.broker(root_of(0));
-        root.order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+        root.order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
         tokio::spawn(self.clone().run_peer(PEERS, self.mailbox(peer_key(PEERS)).1));
     }
 
@@ -252,7 +252,7 @@ impl Federation {
     async fn run_peer(self, number: u32, mut mail: mpsc::UnboundedReceiver<Post>) {
         let (key, files, id) = (peer_key(number), Arc::new(Simulated::default()), self.genesis.id());
         Store::found(files.clone(), id).unwrap();
-        let (mut store, journal) = Store::open(files, id).unwrap();
+        let (mut store, wal) = Store::open(files, id).unwrap();
         let config = node::Config {
             genesis: self.genesis.clone(),
             secret: secret("peer", number),
@@ -262,7 +262,7 @@ impl Federation {
             options: runtime::Options { witness: Some(witness(number)), ..Default::default() },
         };
         let (mut effects, mut kept) = (Effects::default(), Vec::new());
-        let mut node = Node::start(self.now(), config, journal, store.shelf(), &mut effects);
+        let mut node = Node::start(self.now(), config, wal, store.block_store(), &mut effects);
         let mut keeper = Keeper::new(&self.genesis, key, Lane::ONLY, Arc::new(MemoryDisk::default()));
         loop {
             let mut inputs = Vec::new();
@@ -304,10 +304,10 @@ impl Federation {
                         match Lane::of(&message, self.genesis.federation().settings.shards, 1) {
                             Some(_) => keeper.handle(
                                 self.now(),
-                                keeper::Input::Heard(Origin::of(from), message),
+                                keeper::Input::Received(Origin::of(from), message),
                                 &mut kept,
                             ),
-                            None => inputs.push(node::Input::Heard(Origin::of(from), message)),
+                            None => inputs.push(node::Input::Received(Origin::of(from), message)),
                         }
                     }
                     Err(_) => {
@@ -380,7 +380,7 @@ impl Wire {
         *self.tamper.lock() = Box::new(tamper);
     }
 
-    /// From now on, the voters that do not run refuse every question for this reason.
+    /// From now on, the voters that do not run refuse every query for this reason.
     pub fn have_ghosts_refuse(&self, why: protocol::wire::Cannot) {
         let wire = self.clone();
         tokio::spawn(async move {
@@ -396,17 +396,17 @@ impl Wire {
         });
     }
 
-    /// Collects the questions that the client asks from now on.
-    pub fn questions(&self) -> Arc<Mutex<Vec<protocol::wire::Question>>> {
-        let questions = Arc::<Mutex<Vec<_>>>::default();
-        let noted = questions.clone();
+    /// Collects the queries that the client asks from now on.
+    pub fn queries(&self) -> Arc<Mutex<Vec<protocol::wire::Query>>> {
+        let queries = Arc::<Mutex<Vec<_>>>::default();
+        let noted = queries.clone();
         self.tamper(move |_, message| {
-            if let Message::Ask { question, .. } = &message {
-                noted.lock().push(question.clone());
+            if let Message::Ask { query, .. } = &message {
+                noted.lock().push(query.clone());
             }
             vec![message]
         });
-        questions
+        queries
     }
 
     /// From now on the client's links lead to `other`.

@@ -8,7 +8,7 @@ use futures::future::{join_all, select};
 use harborline_client::{Client, Config, Watched};
 use proofs::Height;
 use protocol::Message;
-use protocol::wire::{Answer, AskId, Cannot, Question, keeper};
+use protocol::wire::{Answer, AskId, Cannot, Query, keeper};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -64,7 +64,7 @@ async fn a_folders_watch_that_resumes_catches_up_when_every_keeper_answers() {
 #[tokio::test(start_paused = true)]
 async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
     let [first, last] = resume_a_watch(|peer, message| match message {
-        Message::Ask { id, question: Question::Keeper(_), .. } if peer == 0 => refusal(id, Cannot::Busy),
+        Message::Ask { id, query: Query::Keeper(_), .. } if peer == 0 => refusal(id, Cannot::Busy),
         message => vec![message],
     })
     .await;
@@ -74,7 +74,7 @@ async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
 #[tokio::test(start_paused = true)]
 async fn a_folders_watch_that_resumes_catches_up_though_two_keepers_are_silent() {
     let [first, last] = resume_a_watch(|peer, message| match message {
-        Message::Ask { question: Question::Keeper(_), .. } if peer < 2 => Vec::new(),
+        Message::Ask { query: Query::Keeper(_), .. } if peer < 2 => Vec::new(),
         message => vec![message],
     })
     .await;
@@ -85,7 +85,7 @@ async fn a_folders_watch_that_resumes_catches_up_though_two_keepers_are_silent()
 fn silence_the_first_keepers(wire: &Wire, count: usize) {
     let mut silent = Vec::new();
     wire.tamper(move |peer, message| {
-        let is_asked = matches!(message, Message::Ask { question: Question::Keeper(_), .. });
+        let is_asked = matches!(message, Message::Ask { query: Query::Keeper(_), .. });
         if is_asked && silent.len() < count && !silent.contains(&peer) {
             silent.push(peer);
         }
@@ -147,7 +147,7 @@ async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_l
     }
     let liar = OnceLock::new();
     let client = federation.slow_client(move |peer, message| {
-        if let Message::Ask { question: Question::Keeper(keeper::Question::List { limit, .. }), .. } = message
+        if let Message::Ask { query: Query::Keeper(keeper::Query::List { limit, .. }), .. } = message
             && *liar.get_or_init(|| peer) == peer
         {
             *limit = 1;
@@ -184,7 +184,7 @@ fn silence_a_shard(federation: &Federation) -> (Client, proofs::Key) {
     let shard = move |key: &proofs::Key| shards.of(&key.folder_hash());
     let well = (0..).map(|nth| key(&format!("dock/{nth}/a"))).find(|each| shard(each) != shard(&key(A)));
     wire.tamper(move |_, message| match &message {
-        Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. }
+        Message::Ask { query: Query::Keeper(keeper::Query::Read { keys, .. }), .. }
             if shard(&keys[0]) == shard(&key(A)) =>
         {
             Vec::new()

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
 use protocol::wire::keeper::At;
-use protocol::wire::{Question, keeper};
+use protocol::wire::{Query, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, broker_of, get, key, put, value};
@@ -41,15 +41,13 @@ async fn count_up(broker: &Broker) -> usize {
 async fn a_hosted_client_that_has_rested_for_many_epochs_asks_for_no_header_or_roster() {
     let federation = Federation::with_epochs_of(40).await;
     let (broker, wire) = hosted(&federation);
-    let questions = wire.questions();
+    let queries = wire.queries();
     for height in [90, 250] {
         federation.reach(Height(height)).await;
-        questions.lock().clear();
+        queries.lock().clear();
         count_up(&broker).await;
-        let mut asked = questions.lock().clone();
-        asked.retain(|question| {
-            !matches!(question, Question::Keeper(_) | Question::Tip | Question::Fresh { .. })
-        });
+        let mut asked = queries.lock().clone();
+        asked.retain(|query| !matches!(query, Query::Keeper(_) | Query::Tip | Query::Fresh { .. }));
         assert!(asked.is_empty(), "{asked:?}");
     }
 }
@@ -80,8 +78,7 @@ async fn no_update_is_lost_to_a_host_that_lags_or_to_keepers_that_lack_its_heigh
         let ((broker, wire), (rival, _)) = (hosted(&federation), federation.broker(2));
         federation.host.is_frozen.store(true, Relaxed);
         wire.tamper(move |_, mut message| {
-            if let Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } =
-                &mut message
+            if let Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } = &mut message
                 && let (At::Preferably(height), true) = (*at, keepers_lack_it)
             {
                 *at = At::AtLeast(height);
@@ -122,12 +119,12 @@ async fn a_client_that_reads_through_a_stall_asks_few_members_and_seldom() {
         };
         read_for(5).await;
         federation.stall();
-        let questions = wire.questions();
+        let queries = wire.queries();
         wire.strays.lock().clear();
         read_for(60).await;
-        let is_tip = |message: &Message| matches!(message, Message::Ask { question: Question::Tip, .. });
+        let is_tip = |message: &Message| matches!(message, Message::Ask { query: Query::Tip, .. });
         let strays = Vec::from_iter(wire.strays.lock().iter().filter(|it| is_tip(&it.1)).map(|it| it.0.key));
-        let tips = strays.len() + questions.lock().iter().filter(|it| matches!(it, Question::Tip)).count();
+        let tips = strays.len() + queries.lock().iter().filter(|it| matches!(it, Query::Tip)).count();
         assert!((1..60).contains(&tips), "60 reads led to {tips} questions about the tip");
         assert!(!is_hosted || BTreeSet::from_iter(strays).len() <= 3);
     }

@@ -1,4 +1,4 @@
-//! A client that is new, or has slept, and peers that lie to it about landmarks.
+//! A client that is new, or has slept, and peers that lie to it about checkpoints.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -10,22 +10,22 @@ use proofs::log::ConsistencyProof;
 use proofs::provenance::Witnesses;
 use proofs::{Contact, Epoch, Header, Height, Leaf, PeerKey, SealedHeader, codec};
 use protocol::Message;
-use protocol::wire::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Query};
 
 use crate::harness::{Federation, PEERS, Wire, get, peer_key, put};
 
-/// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header. No shelf has
+/// Counts the rosters that arrive, while peers 0 and 1 point their checkpoints at another header. No block store has
 /// a header below `kept_from`.
 fn watch_rosters(wire: &Wire, kept_from: Height) -> Arc<AtomicU32> {
     let rosters = Arc::new(AtomicU32::new(0));
     let counted = rosters.clone();
     wire.tamper(move |peer, mut message| {
         match &mut message {
-            Message::Ask { id, question: Question::Header(old), .. } if *old < kept_from => {
+            Message::Ask { id, query: Query::Header(old), .. } if *old < kept_from => {
                 message = Message::Answer { id: *id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }
             }
             Message::Answer { answer: Answer::Roster(_), .. } => _ = counted.fetch_add(1, Relaxed),
-            Message::Answer { answer: Answer::Landmark { route: Some(found), .. }, .. } if peer < 2 => {
+            Message::Answer { answer: Answer::Checkpoint { route: Some(found), .. }, .. } if peer < 2 => {
                 found.1.header.next_pool = Some(proofs::Hash::of("forged", &codec::encode(&found.1)));
             }
             _ => {}
@@ -41,7 +41,8 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
     let ((sleeper, asleep), (napper, napping)) = (federation.broker(0), federation.broker(2));
     put(&sleeper, "dock/a/1", "early").await;
     put(&napper, "dock/a/2", "early").await;
-    // The shelves keep over a thousand blocks, and a sleeper leaps only once they have dropped its next header.
+    // The block stores keep over a thousand blocks, and a sleeper skips ahead only once they have dropped its next
+    // header.
     federation.reach(Height(15 * 12)).await;
     put(&federation.broker(1).0, "dock/a/1", "late").await;
 
@@ -55,8 +56,8 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
     }
 
     napping.tamper(|_, message| {
-        let is_leap = matches!(message, Message::Ask { question: Question::Landmark { .. }, .. });
-        assert!(!is_leap, "a client that can walk looked for a landmark");
+        let is_checkpoint_sync = matches!(message, Message::Ask { query: Query::Checkpoint { .. }, .. });
+        assert!(!is_checkpoint_sync, "a client that can walk looked for a landmark");
         vec![message]
     });
     assert_eq!(get(napper.client(), "dock/a/1").await.as_deref(), Some("late"));
@@ -89,7 +90,7 @@ async fn a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_pati
         let (client, wire) =
             federation.client_with(Config { patience, ..Config::new(federation.genesis.clone()) });
         wire.tamper(|_, mut message| {
-            if let Message::Answer { answer: Answer::Landmark { route, .. }, .. } = &mut message {
+            if let Message::Answer { answer: Answer::Checkpoint { route, .. }, .. } = &mut message {
                 *route = None;
             }
             vec![message]
@@ -119,7 +120,7 @@ async fn walks_that_overlap_stop_at_a_false_roster_or_header_and_go_on_once_peer
         let lie = |is_lying: bool| {
             wire.tamper(move |_, mut message| {
                 match &mut message {
-                    Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
+                    Message::Answer { answer: Answer::Checkpoint { route, .. }, .. } => *route = None,
                     Message::Answer { answer: Answer::Roster(roster), .. } if roster.epoch == spoilt => {
                         roster.seed.0[0] ^= u8::from(is_lying && is_of_rosters)
                     }
@@ -156,9 +157,9 @@ async fn a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahea
             federation.client_with(Config { patience, contacts, ..Config::new(federation.genesis.clone()) });
         wire.tamper(move |peer, mut message| {
             match &mut message {
-                Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
+                Message::Answer { answer: Answer::Checkpoint { route, .. }, .. } => *route = None,
                 _ if peer == honest => {}
-                Message::Ask { id, question: Question::Roster(epoch), .. } if epoch.0 % 7 == 0 => match lie {
+                Message::Ask { id, query: Query::Roster(epoch), .. } if epoch.0 % 7 == 0 => match lie {
                     0 => return Vec::new(),
                     1 => *epoch = epoch.next(),
                     2 => {
@@ -168,7 +169,7 @@ async fn a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahea
                     _ => {}
                 },
                 Message::Answer { advance: Some(advance), .. } if lie == 3 => advance.consistency = None,
-                Message::Ask { question: Question::Consistency { .. }, .. } => return Vec::new(),
+                Message::Ask { query: Query::Consistency { .. }, .. } => return Vec::new(),
                 _ => {}
             }
             vec![message]
@@ -192,8 +193,8 @@ async fn a_call_whose_only_contact_falls_silent_in_a_walk_turns_to_the_pool_that
         let (wakes, mut has_gone) = (tokio::time::Instant::now() + slow_for, false);
         wire.tamper(move |peer, mut message| {
             match &mut message {
-                Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
-                Message::Ask { question: Question::Roster(epoch), .. } => has_gone |= epoch.0 >= 35,
+                Message::Answer { answer: Answer::Checkpoint { route, .. }, .. } => *route = None,
+                Message::Ask { query: Query::Roster(epoch), .. } => has_gone |= epoch.0 >= 35,
                 _ => {}
             }
             let is_there = peer == PEERS || peer == 0 && !has_gone && tokio::time::Instant::now() >= wakes;
@@ -231,7 +232,7 @@ async fn a_receipt_verifies_with_no_network_however_late_its_block() {
     provenance.verify(&federation.genesis, Witnesses::Doubted).unwrap();
 }
 
-/// Otherwise a liar could silence those who would object to its landmark.
+/// Otherwise a liar could silence those who would object to its checkpoint.
 #[tokio::test(start_paused = true)]
 async fn a_guide_cannot_change_the_address_at_which_a_landmark_is_to_be_seconded() {
     let federation = Federation::with_epochs_of(12).await;
@@ -242,17 +243,17 @@ async fn a_guide_cannot_change_the_address_at_which_a_landmark_is_to_be_seconded
     let (newcomer, wire) = federation.client_with(config);
     let mut referral = Some(List::first_of([at(own.key, "nowhere:1"), at(peer_key(0), "host0:1")]));
     wire.tamper(move |_, mut message| {
-        if let Message::Answer { answer: answer @ Answer::Landmark { .. }, .. } = &mut message
+        if let Message::Answer { answer: answer @ Answer::Checkpoint { .. }, .. } = &mut message
             && let Some(members) = referral.take()
         {
-            *answer = Answer::Landmark { route: None, members };
+            *answer = Answer::Checkpoint { route: None, members };
         }
         vec![message]
     });
     newcomer.latest().await.unwrap();
 
     let mut asked = wire.strays.lock().clone();
-    asked.retain(|(_, message)| matches!(message, Message::Ask { question: Question::Tip, .. }));
+    asked.retain(|(_, message)| matches!(message, Message::Ask { query: Query::Tip, .. }));
     assert!(!asked.is_empty() && asked.iter().all(|(to, _)| *to == own), "{asked:?}");
 }
 
@@ -263,7 +264,7 @@ async fn a_newcomer_gets_an_old_header_that_only_the_archive_has() {
     federation.reach(Height(6 * 12)).await;
     let (newcomer, wire) = federation.client();
     wire.tamper(|_, message| match message {
-        Message::Ask { id, question: Question::Header(Height(2)), .. } => {
+        Message::Ask { id, query: Query::Header(Height(2)), .. } => {
             vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
         }
         message => vec![message],
@@ -275,9 +276,9 @@ async fn a_newcomer_gets_an_old_header_that_only_the_archive_has() {
 fn as_if_joined_at(wire: &Wire, joined: Height) {
     wire.tamper(move |_, mut message| {
         match &mut message {
-            Message::Ask {
-                id, question: Question::Header(old) | Question::Consistency { old, .. }, ..
-            } if *old < joined => {
+            Message::Ask { id, query: Query::Header(old) | Query::Consistency { old, .. }, .. }
+                if *old < joined =>
+            {
                 message = Message::Answer { id: *id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }
             }
             Message::Answer { advance: Some(advance), .. } => {
@@ -291,7 +292,7 @@ fn as_if_joined_at(wire: &Wire, joined: Height) {
 
 #[tokio::test(start_paused = true)]
 async fn a_sleeper_that_outlasts_every_peer_moves_only_to_a_log_that_extends_its_own() {
-    // The same keys run twice, so both logs have landmarks that every broker has signed.
+    // The same keys run twice, so both logs have checkpoints that every broker has signed.
     let (ours, theirs) = futures::join!(Federation::with_epochs_of(12), Federation::with_epochs_of(12));
     let (sleeper, wire) = ours.broker(0);
     put(&sleeper, "dock/a/1", "confirmed").await;
@@ -328,9 +329,7 @@ async fn no_peer_can_make_up_the_opening_of_an_epoch_that_the_client_has_not_rea
     });
     let mut liar = None;
     wire.tamper(move |peer, message| match message {
-        Message::Ask { id, question: Question::Header(Height(12)), .. }
-            if *liar.get_or_insert(peer) == peer =>
-        {
+        Message::Ask { id, query: Query::Header(Height(12)), .. } if *liar.get_or_insert(peer) == peer => {
             vec![Message::Answer { id, advance: Some(forged.clone()), answer: Answer::Header }]
         }
         message => vec![message],

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
 use protocol::wire::keeper::At;
-use protocol::wire::{Question, keeper};
+use protocol::wire::{Query, keeper};
 
 use crate::harness::{Federation, booking, get, key, put, value};
 
@@ -20,7 +20,7 @@ async fn lagging(federation: &Federation) -> Broker {
     let stuck = Arc::new(Mutex::new(Some(broker.client().latest().await.unwrap().height)));
     wire.tamper(move |_, mut message| {
         match &mut message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } => {
                 *at = stuck.lock().map_or(*at, At::Exactly);
             }
             sent if fixtures::needs_block(sent) => *stuck.lock() = None,

@@ -8,7 +8,7 @@ use harborline_client::{Client, Error};
 use parking_lot::Mutex;
 use proofs::Height;
 use protocol::Message;
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, broker_of, key, put};
@@ -24,7 +24,7 @@ async fn client_of_slow_keepers(federation: &Federation, at_first: Duration) -> 
     let (delays, mut asked) = (Delays::new(Mutex::new([at_first; 4])), Vec::new());
     let set = delays.clone();
     let client = federation.slow_client(move |peer, message| {
-        if matches!(message, Message::Ask { question: Question::Keeper(_), .. }) && !asked.contains(&peer) {
+        if matches!(message, Message::Ask { query: Query::Keeper(_), .. }) && !asked.contains(&peer) {
             asked.push(peer);
         }
         let is_read = matches!(message, Message::Answer { answer: Answer::Keeper(_), .. });

@@ -7,7 +7,7 @@ use harborline_client::{At, Client, Config, Error};
 use parking_lot::Mutex;
 use proofs::{Height, Position, codec};
 use protocol::Message;
-use protocol::wire::{Answer, Question, keeper};
+use protocol::wire::{Answer, Query, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, PEERS, Wire, broker_of, get, key, put, spoil, value};
@@ -27,7 +27,7 @@ async fn replay_a_read(client: &Client, wire: &Wire, name: &str) -> impl Fn(Opti
     move |honest| {
         let old = old.clone();
         wire.tamper(move |peer, message| match message {
-            Message::Ask { id, question: Question::Keeper(_), .. } if Some(peer) != honest => {
+            Message::Ask { id, query: Query::Keeper(_), .. } if Some(peer) != honest => {
                 vec![Message::Answer { id, advance: None, answer: old.clone() }]
             }
             message => vec![message],
@@ -248,8 +248,7 @@ async fn a_keeper_cannot_make_a_page_longer_than_was_asked_for() {
     let height = federation.broker(0).0.request().put(&rows).await.unwrap().position.unwrap().height;
     let ((client, wire), mut lies) = (federation.client(), 0..3);
     wire.tamper(move |_, mut message| {
-        if let Message::Ask { question: Question::Keeper(keeper::Question::List { limit, .. }), .. } =
-            &mut message
+        if let Message::Ask { query: Query::Keeper(keeper::Query::List { limit, .. }), .. } = &mut message
             && lies.next().is_some()
         {
             *limit = 5;

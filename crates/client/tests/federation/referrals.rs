@@ -10,12 +10,12 @@ use proofs::codec::List;
 use proofs::outcome::Outcomes;
 use proofs::{Contact, Hash, Height, PeerKey, Time, codec};
 use protocol::Message;
-use protocol::wire::{Advance, Answer, Cannot, Question};
+use protocol::wire::{Advance, Answer, Cannot, Query};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, peer_key};
 
-/// Links on which peer 0 names three new members whenever it is asked for a landmark, and no one else can be reached.
+/// Links on which peer 0 names three new members whenever it is asked for a checkpoint, and no one else can be reached.
 #[derive(Clone, Default)]
 struct Referrals {
     inbox: Arc<OnceLock<Inbox>>,
@@ -28,17 +28,17 @@ struct Referrals {
 impl Transport for Referrals {
     fn send(&self, to: &Contact, message: Message) {
         let (inbox, to) = (self.inbox.get().unwrap().clone(), to.key);
-        let Message::Ask { id, question, .. } = message else { return };
+        let Message::Ask { id, query, .. } = message else { return };
         self.dialled.lock().insert(to);
         let named = |nth: u8| Contact {
             key: PeerKey(Hash::of("named", &(id.0, nth)).0),
             address: "127.0.0.1:1".parse().unwrap(),
         };
-        let advance = self.tip.get().filter(|_| matches!(question, Question::Tip)).cloned();
-        let answer = match question {
-            Question::Tip if advance.is_some() => Answer::Header,
-            Question::Landmark { .. } => {
-                Answer::Landmark { route: None, members: List::first_of((0..3).map(named)) }
+        let advance = self.tip.get().filter(|_| matches!(query, Query::Tip)).cloned();
+        let answer = match query {
+            Query::Tip if advance.is_some() => Answer::Header,
+            Query::Checkpoint { .. } => {
+                Answer::Checkpoint { route: None, members: List::first_of((0..3).map(named)) }
             }
             _ => Answer::Cannot(Cannot::NotHeld),
         };

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use harborline_client::{Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, FirstUse, Tx};
 use proofs::codec::List;
-use proofs::registry::{Card, Order};
+use proofs::registry::{BrokerOp, Card};
 use proofs::transaction::Read;
 use proofs::{BrokerId, Height, SecretKey};
 use protocol::Message;
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, AskId, Cannot, Question, TurnedBack, keeper};
+use protocol::wire::{Answer, AskId, Cannot, Query, Rejection, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, root_of, spoil, value, won};
@@ -24,7 +24,7 @@ const HELD: &str = "held/d/0800";
 async fn enrol(client: &Client) -> SecretKey {
     let (secret, whose) = (SecretKey::from_seed([7; 32]), (client.genesis().id(), BrokerId(0)));
     let card = Card::sign(whose, &secret, "laptop".parse().unwrap(), None, None);
-    client.broker(root_of(0)).order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+    client.broker(root_of(0)).order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
     secret
 }
 
@@ -37,7 +37,7 @@ fn lag(wire: &Wire, height: Height) {
     let mut stuck = Some(height);
     wire.tamper(move |_, mut message| {
         match &mut message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } => {
                 *at = stuck.map_or(*at, At::Exactly);
             }
             sent if fixtures::needs_block(sent) => stuck = None,
@@ -103,11 +103,11 @@ async fn a_saved_request_is_not_disowned_in_an_overload() {
     order_7(&broker).await.unwrap();
     wire.tamper(move |_, message| match message {
         Message::Submit { transactions, .. } => {
-            let busy = TurnedBack::Busy { retry_after_ms: 250 };
+            let busy = Rejection::Busy { retry_after_ms: 250 };
             let all = transactions.iter().map(|each| (each.transaction.id(id), busy));
             vec![
                 crate::allowances::nothing_of(protocol::wire::Service::Writes),
-                Message::TurnedBack(List::first_of(all)),
+                Message::Rejection(List::first_of(all)),
             ]
         }
         message => vec![message],
@@ -126,7 +126,7 @@ async fn a_saved_request_is_not_disowned_on_the_word_of_lying_keepers() {
     order_7(&federation.broker(0).0).await.unwrap();
     let (broker, wire) = federation.broker(0);
     wire.tamper(|_, message| match message {
-        Message::Ask { id, question: Question::Keeper(_), .. } => refusal(id, Cannot::NotEnrolled),
+        Message::Ask { id, query: Query::Keeper(_), .. } => refusal(id, Cannot::NotEnrolled),
         message => vec![message],
     });
     is_not_disowned(order_7(&broker).await);
@@ -142,7 +142,7 @@ async fn a_saved_request_is_not_disowned_because_one_member_says_that_it_lacks_t
     let (client, wire) = federation.client();
     wire.tamper(|peer, message| match message {
         _ if peer != 0 => Vec::new(),
-        Message::Ask { id, question: Question::Registry(_), .. } => refusal(id, Cannot::NotHeld),
+        Message::Ask { id, query: Query::Registry(_), .. } => refusal(id, Cannot::NotHeld),
         message => vec![message],
     });
     is_not_disowned(order_7(&client.broker(newcomer)).await);

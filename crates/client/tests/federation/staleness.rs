@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use harborline_client::{Booked, Broker, Client, Config, Error, Won};
-use proofs::registry::{Card, Excerpt, Order, Topic};
+use proofs::registry::{BrokerOp, Card, RegistryProof, Topic};
 use proofs::{BrokerId, Hash, Height, SecretKey, codec};
 use protocol::Message;
 use protocol::wire::keeper::At;
-use protocol::wire::{Advance, Answer, Question, keeper};
+use protocol::wire::{Advance, Answer, Query, keeper};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value};
@@ -31,7 +31,7 @@ fn root_of(broker: u32) -> SecretKey {
 async fn enrol(client: &Client) -> SecretKey {
     let (secret, whose) = (SecretKey::from_seed([7; 32]), (client.genesis().id(), BrokerId(0)));
     let card = Card::sign(whose, &secret, "laptop".parse().unwrap(), None, None);
-    client.broker(root_of(0)).order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+    client.broker(root_of(0)).order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
     secret
 }
 
@@ -40,10 +40,10 @@ fn freeze(wire: &Wire, height: Height, is_stale: impl Fn(u32) -> bool + Send + '
     wire.tamper(move |peer, mut message| {
         match &mut message {
             _ if !is_stale(peer) => {}
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } => {
                 *at = At::Exactly(height)
             }
-            Message::Ask { question: question @ Question::Tip, .. } => *question = Question::Header(height),
+            Message::Ask { query: query @ Query::Tip, .. } => *query = Query::Header(height),
             sent if fixtures::needs_block(sent) => return Vec::new(),
             _ => {}
         }
@@ -131,10 +131,10 @@ async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_an
     let client = federation.slow_client(move |peer, message| {
         match message {
             _ if peer != 0 => return Duration::from_millis(600),
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { at, .. }), .. } => {
                 *at = At::Exactly(before)
             }
-            Message::Ask { question: tip @ Question::Tip, .. } => *tip = Question::Header(before),
+            Message::Ask { query: tip @ Query::Tip, .. } => *tip = Query::Header(before),
             _ => {}
         }
         Duration::ZERO
@@ -153,7 +153,7 @@ async fn readers_share_a_proof_and_one_who_comes_later_has_another_nonce() {
         if let Message::Submit { transactions, .. } = &message {
             transactions.iter().for_each(|each| sent.send(each.transaction.id(id).0).unwrap());
         }
-        if let Message::Ask { question: Question::Fresh { nonce, .. }, .. } = message {
+        if let Message::Ask { query: Query::Fresh { nonce, .. }, .. } = message {
             sent.send(nonce).unwrap();
             *left.lock() -= 1;
             if *left.lock() < 0 {
@@ -212,7 +212,7 @@ async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
         match &message {
             Message::Submit { .. } => sent.send("submit").unwrap(),
             nonce if fixtures::is_nonce(nonce) => sent.send("nonce").unwrap(),
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { .. }), .. } => {
                 sent.send("read").unwrap()
             }
             _ => {}
@@ -310,7 +310,7 @@ async fn a_client_goes_on_beside_a_damaged_header_file_and_does_not_hide_the_dam
 fn first_member_answers(wire: &Wire, advance: Option<Box<Advance>>, answer: Answer) {
     let liar = OnceLock::new();
     wire.tamper(move |peer, message| match message {
-        Message::Ask { id, question: Question::Registry(_), .. } if *liar.get_or_init(|| peer) == peer => {
+        Message::Ask { id, query: Query::Registry(_), .. } if *liar.get_or_init(|| peer) == peer => {
             vec![Message::Answer { id, advance: advance.clone(), answer: answer.clone() }]
         }
         message => vec![message],
@@ -321,8 +321,8 @@ fn first_member_answers(wire: &Wire, advance: Option<Box<Advance>>, answer: Answ
 async fn overhear(federation: &Federation, topic: Topic) -> (Option<Box<Advance>>, Height, Vec<u8>) {
     let ((client, wire), (heard, answers)) = (federation.client(), mpsc::channel());
     wire.tamper(move |_, message| {
-        if let Message::Answer { advance, answer: Answer::Registry(height, excerpt), .. } = &message {
-            heard.send((advance.clone(), *height, codec::encode(excerpt))).unwrap();
+        if let Message::Answer { advance, answer: Answer::Registry(height, registry_proof), .. } = &message {
+            heard.send((advance.clone(), *height, codec::encode(registry_proof))).unwrap();
         }
         vec![message]
     });
@@ -335,7 +335,7 @@ async fn one_member_cannot_hide_a_brokers_peers() {
     let (federation, topic) = (Federation::start().await, Topic::Broker(BrokerId(0)));
     let ((advance, height, shown), (.., hidden)) =
         futures::join!(overhear(&federation, topic), overhear(&federation, Topic::Brokers));
-    // One excerpt up to its column of peers, and from there on another, which shows none of them.
+    // One registry proof up to its column of peers, and from there on another, which shows none of them.
     let count = (federation.genesis.registry().peers().count() as u32).to_le_bytes();
     let places =
         |bytes: &[u8]| Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(&count)));
@@ -343,7 +343,7 @@ async fn one_member_cannot_hide_a_brokers_peers() {
         places(&shown).into_iter().flat_map(|end| places(&hidden).into_iter().map(move |to| (end, to)));
     let header = &advance.as_ref().unwrap().header.leaf.header;
     let forged = joins
-        .filter_map(|(end, to)| codec::decode::<Excerpt>(&[&shown[..end], &hidden[to..]].concat()).ok())
+        .filter_map(|(end, to)| codec::decode::<RegistryProof>(&[&shown[..end], &hidden[to..]].concat()).ok())
         .find(|each| each.clone().check(header, topic).is_ok_and(|it| it.peers_of(BrokerId(0)).count() < 2));
     let Some(forged) = forged else { return };
 

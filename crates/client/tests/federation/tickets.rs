@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use harborline_client::{Config, Error, Outcome, Ticket};
 use proofs::codec::encode;
-use proofs::registry::{Order, Topic};
+use proofs::registry::{BrokerOp, Topic};
 use proofs::transaction::TransactionId;
 use proofs::{BrokerId, Hash, Height, PeerId, Writer};
 use protocol::Message;
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, PEERS, booking, put, root_of, spoil};
@@ -36,7 +36,8 @@ fn a_ticket_that_is_cut_short_or_mistyped_is_refused() {
 async fn an_order_that_was_obeyed_has_changed_something() {
     let federation = Federation::start().await;
     let (client, _) = federation.client();
-    let revoked = client.broker(root_of(0)).order(BrokerId(0), Order::Revoke(PeerId(PEERS))).await.unwrap();
+    let revoked =
+        client.broker(root_of(0)).order(BrokerId(0), BrokerOp::Revoke(PeerId(PEERS))).await.unwrap();
     assert_eq!(client.changed_anything(revoked.position()).await, Ok(true));
 }
 
@@ -52,10 +53,8 @@ async fn a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry() {
             match message {
                 Message::Submit { .. } if !is_saved => Vec::new(),
                 Message::Receipts { .. } => Vec::new(),
-                Message::Ask { id, question: Question::Outcome { .. }, .. } => cannot(id, Cannot::NotHeld),
-                Message::Ask { id, question, .. } if question.needs_enrolment() => {
-                    cannot(id, Cannot::NotEnrolled)
-                }
+                Message::Ask { id, query: Query::Outcome { .. }, .. } => cannot(id, Cannot::NotHeld),
+                Message::Ask { id, query, .. } if query.needs_enrolment() => cannot(id, Cannot::NotEnrolled),
                 message => vec![message],
             }
         });
@@ -65,7 +64,7 @@ async fn a_revocation_whose_outcome_is_forgotten_is_told_from_the_registry() {
             put(&federation.broker(1).0, "dock/tick", "tock").await
         };
         let root = client.broker(root_of(0));
-        let (revoked, _) = tokio::join!(root.revoke(broker, peer, Order::Revoke), traffic);
+        let (revoked, _) = tokio::join!(root.revoke(broker, peer, BrokerOp::Revoke), traffic);
         let is_enrolled =
             client.known_registry(Topic::Writer(Writer { broker, peer })).await.unwrap().peer(peer).is_some();
         let is_told = matches!((&revoked, is_saved), (Ok(_), true) | (Err(Error::Undecided { .. }), false));
@@ -80,18 +79,18 @@ async fn a_peer_is_not_called_revoked_on_a_registry_from_before_it_was_enrolled(
     let ((client, wire), is_cut_off) = (federation.client(), Arc::new(AtomicBool::new(false)));
     let (replays, mut asked, mut said) = (is_cut_off.clone(), BTreeMap::new(), BTreeMap::new());
     wire.tamper(move |from, message| match message {
-        Message::Ask { id, question, .. } if replays.load(Relaxed) => {
-            let old = said.get(&encode(&question)).cloned();
+        Message::Ask { id, query, .. } if replays.load(Relaxed) => {
+            let old = said.get(&encode(&query)).cloned();
             let (advance, answer) = old.unwrap_or((None, Answer::Cannot(Cannot::NotHeld)));
             vec![Message::Answer { id, advance, answer }]
         }
-        Message::Ask { id, ref question, .. } => {
-            asked.insert((from, encode(&id)), encode(question));
+        Message::Ask { id, ref query, .. } => {
+            asked.insert((from, encode(&id)), encode(query));
             vec![message]
         }
         Message::Answer { id, ref advance, ref answer } => {
-            let question = asked.remove(&(from, encode(&id)));
-            said.extend(question.map(|question| (question, (advance.clone(), answer.clone()))));
+            let query = asked.remove(&(from, encode(&id)));
+            said.extend(query.map(|query| (query, (advance.clone(), answer.clone()))));
             vec![message]
         }
         _ => Vec::new(),
@@ -109,7 +108,7 @@ async fn a_peer_is_not_called_revoked_on_a_registry_from_before_it_was_enrolled(
     }
     is_cut_off.store(true, Relaxed);
     federation.add_peer().await;
-    let revoked = client.broker(root_of(0)).revoke(broker, next, Order::Revoke).await;
+    let revoked = client.broker(root_of(0)).revoke(broker, next, BrokerOp::Revoke).await;
     let present = federation.client().0.registry(Topic::Broker(broker)).await.unwrap();
     assert!(present.peer(next).is_some() && matches!(revoked, Err(Error::Undecided { .. })), "{revoked:?}");
 }

@@ -8,7 +8,7 @@ use freight::{ChangeFeed, Freight, MoveRequest, Secret, Stranding};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofs::claims::{Change, Edit, Note};
-use proofs::registry::{Action, Card, Order};
+use proofs::registry::{Action, BrokerOp, Card};
 use proofs::{BrokerId, Height, SecretKey};
 use protocol::wire::Message;
 use rand::{RngExt, SeedableRng};
@@ -122,7 +122,7 @@ async fn a_kiosk_that_may_not_write_hears_of_a_silent_edit() {
     let card =
         Card::sign((dock.federation.genesis.id(), BrokerId(1)), &key, "kiosk".parse().unwrap(), None, None);
     let root = dock.federation.client().0.broker(root_of(1));
-    root.order(BrokerId(1), Order::Enrol { card, may_write: false }).await.unwrap();
+    root.order(BrokerId(1), BrokerOp::Enrol { card, may_write: false }).await.unwrap();
     let kiosk = Freight::open(client.broker(key.clone()), Secret::new(&key, None)).await.unwrap();
     let mut feed = kiosk.changes(from);
     assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());

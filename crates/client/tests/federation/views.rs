@@ -7,7 +7,7 @@ use freight::{ChangeKind, ClaimReceipt, DoorHeld, Error, MoveRequest, Receipt, S
 use proofs::claims::{AMENDMENTS_MAX, Change, Edit, Limits, Tag};
 use proofs::codec::{self, List};
 use proofs::provenance::Witnesses;
-use proofs::registry::{Action, Decree, Resolution};
+use proofs::registry::{Action, GovernanceOp, Resolution};
 use proofs::{BadProof, BrokerId, Height};
 use protocol::Message;
 use protocol::wire::Answer;
@@ -170,7 +170,8 @@ async fn an_expelled_brokers_doors_are_free_and_its_facility_offers_none() {
     let dock = Dock::with_two_doors().await;
     dock.book(2, ("A".into(), 30, 60)).await.unwrap();
     let expel = async |sequence, broker| {
-        let resolution = Resolution { sequence, decrees: List::first_of([Decree::Remove(BrokerId(broker))]) };
+        let resolution =
+            Resolution { sequence, governance_ops: List::first_of([GovernanceOp::Remove(BrokerId(broker))]) };
         let approve =
             |number| resolution.approve(dock.federation.genesis.id(), BrokerId(number), &root_of(number));
         let action = Action::Resolve(resolution.clone(), List::first_of([0, 1, 3].map(approve)));

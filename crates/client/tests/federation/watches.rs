@@ -9,8 +9,8 @@ use harborline_client::{Client, Error, Watch, Witness};
 use proofs::read::Watched;
 use proofs::{Height, Value};
 use protocol::Message;
-use protocol::wire::keeper::Question::Changes;
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::keeper::Query::Changes;
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, key, put, value};
@@ -36,7 +36,7 @@ async fn a_keeper_that_skips_a_change_is_passed_over() {
     put(&broker, "dock/a/0830", "2").await;
     let ((client, wire), mut lies) = (federation.client(), 0..3);
     wire.tamper(move |_, mut message| {
-        if let Message::Ask { question: Question::Keeper(Changes { from, .. }), .. } = &mut message
+        if let Message::Ask { query: Query::Keeper(Changes { from, .. }), .. } = &mut message
             && lies.next().is_some()
         {
             *from = skipped;
@@ -133,8 +133,8 @@ async fn watch_slow_peers(pace: f64, seconds: u64) -> Option<Error> {
         if let Message::Submit { transactions, .. } = message {
             *transactions = Default::default();
         }
-        if let Message::Ask { question: question @ Question::Fresh { .. }, .. } = message {
-            *question = Question::Header(Height(u64::MAX));
+        if let Message::Ask { query: query @ Query::Fresh { .. }, .. } = message {
+            *query = Query::Header(Height(u64::MAX));
         }
         began.elapsed().mul_f64(1.0 / pace - 1.0)
     });

@@ -114,7 +114,7 @@ impl Tokens {
 
 /// Takes the tokens that pass `is_revoked` out of `all`, with those made with them, in which a thief would outlast its
 /// revocation.
-fn take_with_heirs(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) -> bool) -> Vec<Grant> {
+fn take_with_successors(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) -> bool) -> Vec<Grant> {
     let (mut makers, mut taken) =
         (Vec::from_iter(all.extract_if(.., |digest, _| is_revoked(digest))), Vec::new());
     while let Some((_, maker)) = makers.pop() {
@@ -130,7 +130,7 @@ fn take_with_heirs(all: &mut BTreeMap<String, Grant>, is_revoked: impl Fn(&str) 
 pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logged: &[String]) {
     let revocations = &tokens.revocations;
     let is_revoked = |digest: &str| revocations.has(digest) || logged.iter().any(|it| it == digest);
-    let gone = tokens.by_digest.change_in_memory(|all| take_with_heirs(all, is_revoked));
+    let gone = tokens.by_digest.change_in_memory(|all| take_with_successors(all, is_revoked));
     let mut digests = webhooks.change_in_memory(|all| webhooks::take_revoked(all, &gone, is_revoked));
     digests.extend(gone.into_iter().map(|grant| grant.digest));
     digests.retain(|digest| !revocations.has(digest));
@@ -196,7 +196,7 @@ pub async fn revoke_token(
     let revocations = &gateway.tokens.revocations;
     let digests = gateway.tokens.by_digest.change(|all| {
         // The tokens are saved last, so that a revocation that is cut short can be repeated.
-        let gone = take_with_heirs(all, |each| each == digest);
+        let gone = take_with_successors(all, |each| each == digest);
         let made = gateway.webhooks.change(|all| Ok(webhooks::take_revoked(all, &gone, |_| false)))?;
         revocations.note(&made);
         Ok(Vec::from_iter(gone.into_iter().map(|grant| grant.digest)))

@@ -14,14 +14,15 @@ use proofs::{BrokerId, CertifiedHeader, Genesis, Height, legacy};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Check a receipt or a snapshot. That needs no network, unless it rests on a landmark
+    /// Check a receipt or a snapshot. That needs no network, unless it rests on a checkpoint
     #[command(after_help = "Example:\n  harborline verify 0800.receipt --genesis .harborline/genesis")]
     Verify {
         file: PathBuf,
         /// The federation's genesis file. Use your own copy, not one that came with the receipt
         #[arg(long, value_name = "FILE", env = "HARBORLINE_GENESIS", default_value = ".harborline/genesis")]
         genesis: PathBuf,
-        /// A folder from which the log can be asked about a file that rests on a landmark [default: the genesis file's]
+        /// A folder from which the log can be asked about a file that rests on a checkpoint [default: the genesis
+        /// file's]
         #[arg(long)]
         dir: Option<PathBuf>,
         /// Ask no one, and believe such a file. One machine each of brokers with over half of the stake can forge it
@@ -69,12 +70,12 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A file that rests on a landmark must be of a block that the log has, unless there is no `dir` to ask that from.
+/// A file that rests on a checkpoint must be of a block that the log has, unless there is no `dir` to ask that from.
 /// Returns the block's height, and what the file shows.
 async fn verify(file: &Path, genesis: &Genesis, dir: Option<&Path>) -> Result<(Height, String)> {
     let read = if snapshot::is_one(file) { read_snapshot } else { read_receipt };
     let (block, words) = read(file, genesis)?;
-    let grounds = match dir.filter(|_| block.landmark.is_some()) {
+    let grounds = match dir.filter(|_| block.checkpoint.is_some()) {
         Some(dir) => {
             let logged = header_in_the_log(dir, genesis, block.header.height).await.context(
                 "it rests on a landmark, which a few machines can sign, and the log could not be asked about it. Name \
@@ -188,13 +189,13 @@ pub fn read_legacy_snapshot(file: &Path, genesis: &legacy::Genesis) -> Result<(V
 }
 
 pub fn whose_word(block: &Vouched) -> String {
-    let landmark = block
-        .landmark
+    let checkpoint = block
+        .checkpoint
         .map(|height| format!("most of the stake's signatures of the landmark at height {height}"));
     let votes = block.epochs.map(|(first, last)| match first == last {
         true => format!("the votes of epoch {last}"),
         false => format!("the votes of epochs {first} to {last}"),
     });
-    let grounds = Vec::from_iter(["the genesis file".into()].into_iter().chain(landmark).chain(votes));
+    let grounds = Vec::from_iter(["the genesis file".into()].into_iter().chain(checkpoint).chain(votes));
     format!("This rests on {}.", grounds.join(", and on "))
 }

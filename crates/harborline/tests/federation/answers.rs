@@ -149,14 +149,15 @@ async fn a_federation_that_imported_a_booking_does_not_disown_its_ticket() {
     let old = Federation::start("--peers 2 --shards 2");
     let ticket: Ticket = old.peers[0].book(SLOT, "L1")["ticket"].as_str().unwrap().parse().unwrap();
     old.close().run("export snapshot").says(0, "");
-    let heir = Federation::start(&format!("--shards 2 --import {}", old.path("snapshot").display()));
-    while heir.peers[0].put(json!({"dock/busy": "work"}))["height"].as_u64() <= Some(ticket.last_height().0) {
-    }
-    heir.run(&format!("get {SLOT}")).says(0, "L1");
-    heir.run(&format!("outcome {ticket}")).says(4, "another federation");
+    let successor = Federation::start(&format!("--shards 2 --import {}", old.path("snapshot").display()));
+    while successor.peers[0].put(json!({"dock/busy": "work"}))["height"].as_u64()
+        <= Some(ticket.last_height().0)
+    {}
+    successor.run(&format!("get {SLOT}")).says(0, "L1");
+    successor.run(&format!("outcome {ticket}")).says(4, "another federation");
 
-    let genesis = Genesis::from_file(&fs::read(heir.path("genesis")).unwrap()).unwrap();
-    let reader = Some(SecretKey::from_seed(heir.peers[0].secret("identity")));
+    let genesis = Genesis::from_file(&fs::read(successor.path("genesis")).unwrap()).unwrap();
+    let reader = Some(SecretKey::from_seed(successor.peers[0].secret("identity")));
     let client = Client::connect(Config { reader, ..Config::new(genesis.into()) }).unwrap();
     assert_eq!(client.look_up(ticket).await.err(), Some(client::Error::Undecided { ticket }));
 }

@@ -70,18 +70,21 @@ fn the_past_can_be_shown_proved_and_carried_to_another_federation() {
     refuses_every_forgery(&federation, "snapshot");
 
     fs::copy(federation.path("snapshot"), &snapshot).unwrap();
-    let heir = Federation::start(&format!("--shards 2 --import {}", snapshot.path().display()));
-    has(&heir.peers[0].get(&format!("/v1/keys/{SLOT}")), json!({"value": "load L2", "writer": "b3"}));
-    has(&heir.peers[0].get(&format!("/v1/keys/{old}")), json!({"value": "moved"}));
-    assert_eq!(heir.peers[0].get("/v1/folders/dock/past/000000100/")["rows"].as_array().unwrap().len(), 16);
+    let successor = Federation::start(&format!("--shards 2 --import {}", snapshot.path().display()));
+    has(&successor.peers[0].get(&format!("/v1/keys/{SLOT}")), json!({"value": "load L2", "writer": "b3"}));
+    has(&successor.peers[0].get(&format!("/v1/keys/{old}")), json!({"value": "moved"}));
+    assert_eq!(
+        successor.peers[0].get("/v1/folders/dock/past/000000100/")["rows"].as_array().unwrap().len(),
+        16
+    );
     let verify = format!("verify {} --genesis genesis", federation.path("receipt").display());
-    heir.run(&verify).says(1, "proves nothing");
+    successor.run(&verify).says(1, "proves nothing");
 }
 
 #[test]
 fn a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block() {
     let mut federation = Federation::start("--peers 1 --epoch-blocks 4 --shards 1");
-    // The same keys make two logs, so each has landmarks that the other's witness would have signed.
+    // The same keys make two logs, so each has checkpoints that the other's witness would have signed.
     federation.stop(rustix::process::Signal::TERM);
     let copy = tempfile::tempdir().unwrap();
     let copy_over = |from: &Path, to: &Path| {
@@ -94,7 +97,7 @@ fn a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block() {
         let height = peer.book(SLOT, load)["height"].as_u64().unwrap();
         while peer.put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(height + 20) {}
         federation.out(&format!("receipt {SLOT} whole"));
-        rest_on_a_landmark(&fs::read(federation.path("whole")).unwrap(), &genesis, peer.secret("voting"))
+        rest_on_a_checkpoint(&fs::read(federation.path("whole")).unwrap(), &genesis, peer.secret("voting"))
     };
     let forged = book(&mut federation, "load L2");
     federation.stop(rustix::process::Signal::TERM);
@@ -120,7 +123,7 @@ fn an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusti
     let [whole, genesis] = ["whole", "genesis"].map(|name| fs::read(old.path(name)).unwrap());
     let mut rows = &whole[MAGIC.len()..];
     let claim =
-        on_a_landmark(Provenance::deserialize(&mut rows).unwrap(), &genesis, old.peers[0].secret("voting"));
+        on_a_checkpoint(Provenance::deserialize(&mut rows).unwrap(), &genesis, old.peers[0].secret("voting"));
     fs::write(old.path("late"), [&encode(&(MAGIC, claim)), rows].concat()).unwrap();
     old.stop(rustix::process::Signal::TERM);
 
@@ -135,21 +138,25 @@ fn an_export_that_rests_on_a_landmark_is_restored_with_no_network_only_by_trusti
     needs_trust("accept west --dir new");
 }
 
-fn rest_on_a_landmark(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<u8> {
+fn rest_on_a_checkpoint(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<u8> {
     let mut receipt: ReceiptFile = decode(&receipt[ReceiptFile::MAGIC.len()..]).unwrap();
-    receipt.provenance = on_a_landmark(receipt.provenance, genesis, witness);
+    receipt.provenance = on_a_checkpoint(receipt.provenance, genesis, witness);
     receipt.to_file()
 }
 
-/// The same claim, with no votes. The only broker's witness signs its very block as a landmark.
-fn on_a_landmark(Provenance { leaf, tie, .. }: Provenance, genesis: &[u8], witness: [u8; 32]) -> Provenance {
+/// The same claim, with no votes. The only broker's witness signs its very block as a checkpoint.
+fn on_a_checkpoint(
+    Provenance { leaf, tie, .. }: Provenance,
+    genesis: &[u8],
+    witness: [u8; 32],
+) -> Provenance {
     let (block, brokers) = (leaf.id(), leaf.header.brokers);
     let digest = cosigned_digest(Genesis::from_file(genesis).unwrap().id(), block, brokers);
     let (no_drift, hops, signers) = (0u16, 1u8, (1u16, 1u8));
     let signature = VotingSecret::from_seed(witness).sign(&digest);
     let route = decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();
-    let landmark = Some(Box::new((route, leaf.clone())));
-    Provenance { landmark, epochs: Default::default(), leaf, tie }
+    let checkpoint = Some(Box::new((route, leaf.clone())));
+    Provenance { checkpoint, epochs: Default::default(), leaf, tie }
 }
 
 #[test]
@@ -212,7 +219,7 @@ fn whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it() {
         peers[0].put(json!({"@b0/busy/key": "work"}));
         (peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64() > Some(1)).then_some(())
     });
-    // Nothing is handed on until the dead heir has lapsed.
+    // Nothing is handed on until the dead successor has lapsed.
     federation.join("heir", "--broker b3").stop(rustix::process::Signal::KILL);
     assert!(federation.until_it_waits("revoke p3 --broker b3").contains("the archive's vaults"));
     federation.run("stop --dir p3").says(1, "vaults still need its pieces");
@@ -252,7 +259,7 @@ fn a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_ha
 #[test]
 fn a_revoked_peer_is_not_stopped_while_it_has_seats_in_the_open_epoch() {
     let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 10000");
-    let _heirs = [2, 3].map(|nth| federation.join(&format!("heir{nth}"), &format!("--broker b{nth}")));
+    let _successors = [2, 3].map(|nth| federation.join(&format!("heir{nth}"), &format!("--broker b{nth}")));
     for nth in [2, 3] {
         federation.until_it_waits(&format!("revoke p{nth} --broker b{nth}"));
         eventually("it knows that it is revoked", || {
@@ -301,7 +308,7 @@ fn an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_k
     assert_eq!(secrets("p3"), seated);
 }
 
-/// The archive has no room, so only the shelves had the rosters.
+/// The archive has no room, so only the block stores had the rosters.
 #[test]
 fn a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys() {
     let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 4");

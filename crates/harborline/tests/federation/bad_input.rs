@@ -10,7 +10,7 @@ use links::{Event, Lane, Links};
 use proofs::codec::{self, List};
 use proofs::transaction::{self, BadTransaction, Offer, Part, Transaction};
 use proofs::{FederationId, Genesis, Hash, Height, PeerId, SecretKey};
-use protocol::wire::{Message, Submission, TurnedBack};
+use protocol::wire::{Message, Rejection, Submission};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -200,7 +200,7 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
 
     let (heard, mut answers) = tokio::sync::mpsc::unbounded_channel();
     let links = Links::start(links::Config::new(SecretKey::from_seed([1; 32]), genesis.id()), move |event| {
-        if let Event::Heard { messages, .. } = event {
+        if let Event::Received { messages, .. } = event {
             messages.iter().for_each(|message| _ = heard.send(codec::decode::<Message>(message).unwrap()));
         }
         async {}
@@ -218,8 +218,8 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
             codec::encode(&Message::Submit { known, transactions }).into(),
         );
         let answer = tokio::time::timeout(Duration::from_secs(120), answers.recv()).await.unwrap().unwrap();
-        let Message::TurnedBack(turned_back) = answer else { panic!("{answer:?}") };
-        assert_eq!(*turned_back, [(id, TurnedBack::Invalid(why))]);
+        let Message::Rejection(rejected) = answer else { panic!("{answer:?}") };
+        assert_eq!(*rejected, [(id, Rejection::Invalid(why))]);
     }
     // Junk inside a sound link gets further than junk on a socket does.
     (0..=255).for_each(|byte| links.send(&gatherer.key, Lane::Urgent, vec![byte; 100].into()));

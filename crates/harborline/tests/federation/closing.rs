@@ -23,7 +23,7 @@ fn make_cards(old: &Federation, firms: &[&str]) {
     }
 }
 
-fn heir_of(old: &Federation, flags: &str) -> Federation {
+fn successor_of(old: &Federation, flags: &str) -> Federation {
     Federation::start(&format!("{flags} --shards 2 --import {}", old.path("snapshot").display()))
 }
 
@@ -75,10 +75,10 @@ fn a_closed_log_refuses_writes_for_good_and_its_heir_takes_the_same_request_keys
     has(&peer.get("/v1/keys/dock/before"), json!({"value": "L1"}));
     old.run("export snapshot").says(0, "all 2 keys");
 
-    let heir = heir_of(&old, "--peers 2");
-    has(&heir.peers[0].get("/v1/status"), json!({"generation": 2, "closed_at": null}));
-    has(&book_once(&heir.peers[0], "dock/before"), json!({"result": "booked", "repeat": true}));
-    has(&book_once(&heir.peers[0], "dock/after"), json!({"result": "booked", "repeat": false}));
+    let successor = successor_of(&old, "--peers 2");
+    has(&successor.peers[0].get("/v1/status"), json!({"generation": 2, "closed_at": null}));
+    has(&book_once(&successor.peers[0], "dock/before"), json!({"result": "booked", "repeat": true}));
+    has(&book_once(&successor.peers[0], "dock/after"), json!({"result": "booked", "repeat": false}));
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn bookings_that_race_the_closing_are_restored_exactly_if_they_were_confirmed() 
         old.close().out("export snapshot");
         bookers.into_iter().map(|booker| booker.join().unwrap()).sum()
     });
-    let restored = heir_of(&old, "--peers 2").peers[0].get("/v1/folders/dock/race/");
+    let restored = successor_of(&old, "--peers 2").peers[0].get("/v1/folders/dock/race/");
     assert!(
         confirmed > 0 && restored["rows"].as_array().unwrap().len() == confirmed,
         "{confirmed}: {restored}"
@@ -137,7 +137,7 @@ fn a_restore_keeps_brokers_numbers_expulsions_and_the_date() {
     old.run("get held/slot --dir abel").says(0, "written by b1");
     old.run("put @abel/notes/a text --dir abel").says(0, "Saved");
 
-    let trial = heir_of(&old, "--peers 3");
+    let trial = successor_of(&old, "--peers 3");
     assert_eq!(Vec::from_iter(trial.peers.iter().map(|peer| &peer.broker)), ["b0", "b2"]);
     trial.peers[1].put(json!({"@b2/notes/a": "text"}));
 }

@@ -315,7 +315,7 @@ fn a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never
     ran(&format!("book {SLOT} L1 --dir acme")).says(0, "");
     drop(running);
 
-    // With the note beside its data, the peer would know that it has lost its journal.
+    // With the note beside its data, the peer would know that it has lost its WAL.
     for restore in [
         "rm -r acme/data acme/data.note acme/genesis && cp copy/secrets.toml acme",
         "rm -r acme/* && cp -alT links acme",
@@ -366,7 +366,8 @@ fn a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_v
     assert_ne!(second.code, Some(0), "the log has begun again");
 }
 
-/// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.
+/// An epoch's manifest goes in one message. An epoch that is never archived keeps all later ones in the block stores
+/// too.
 #[test]
 fn an_epoch_that_is_too_long_to_archive_is_refused() {
     let dir = tempfile::tempdir().unwrap();
@@ -380,5 +381,5 @@ fn an_epoch_that_is_too_long_to_archive_is_refused() {
         "an epoch whose contents take {bytes} bytes can never be archived"
     );
     let longest = Settings { epoch_blocks: Settings::EPOCH_BLOCKS_MAX, ..Settings::default() };
-    assert!(proofs::bundle::Contents::epoch_bytes_max(longest) < links::MESSAGE_BYTES_MAX);
+    assert!(proofs::bundle::Manifest::epoch_bytes_max(longest) < links::MESSAGE_BYTES_MAX);
 }

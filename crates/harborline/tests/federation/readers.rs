@@ -12,7 +12,7 @@ use proofs::registry::{Bundle, Topic};
 use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
 use protocol::wire::forward::Forward;
 use protocol::wire::keeper::At;
-use protocol::wire::{Answer, AskId, Cannot, Message, Question, keeper};
+use protocol::wire::{Answer, AskId, Cannot, Message, Query, keeper};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -31,7 +31,7 @@ impl Asker {
     pub fn new(genesis: &Genesis, peer: &Contact, own: SecretKey) -> Self {
         let (told, heard) = mpsc::channel();
         let links = Links::start(links::Config::new(own, genesis.id()), move |event| {
-            if let Event::Heard { messages, .. } = event {
+            if let Event::Received { messages, .. } = event {
                 messages.into_iter().for_each(|message| _ = told.send(message));
             }
             async {}
@@ -45,13 +45,13 @@ impl Asker {
     }
 
     /// Whether the answer holds the load's text, or why the peer cannot answer. A busy peer is asked again.
-    fn ask(&self, question: &Question) -> Result<bool, Cannot> {
-        self.answer(question).map(|bytes| bytes.windows(LOAD.len()).any(|part| part == LOAD.as_bytes()))
+    fn ask(&self, query: &Query) -> Result<bool, Cannot> {
+        self.answer(query).map(|bytes| bytes.windows(LOAD.len()).any(|part| part == LOAD.as_bytes()))
     }
 
-    pub fn answer(&self, question: &Question) -> Result<bytes::Bytes, Cannot> {
+    pub fn answer(&self, query: &Query) -> Result<bytes::Bytes, Cannot> {
         eventually("the peer is not busy", || {
-            self.send(&Message::Ask { id: AskId(0), known: Height(0), question: question.clone() });
+            self.send(&Message::Ask { id: AskId(0), known: Height(0), query: query.clone() });
             let bytes = self.heard.recv_timeout(PATIENCE).unwrap();
             match codec::decode(&bytes).unwrap() {
                 Message::Answer { answer: Answer::Cannot(why), .. } => {
@@ -69,11 +69,11 @@ pub fn anyone() -> SecretKey {
 
 /// A proof that `key` is enrolled, which a member gives to anyone.
 pub fn enrolment(genesis: &Genesis, member: &Contact, key: &SecretKey) -> Message {
-    let (asker, question) =
-        (Asker::new(genesis, member, anyone()), Question::Registry(Topic::Peer(key.peer_key())));
-    match codec::decode(&eventually("the member has a registry", || asker.answer(&question).ok())).unwrap() {
-        Message::Answer { answer: Answer::Registry(height, excerpt), .. } => {
-            Message::Enrolment(excerpt.into_enrolment_proof(height).into())
+    let (asker, query) =
+        (Asker::new(genesis, member, anyone()), Query::Registry(Topic::Peer(key.peer_key())));
+    match codec::decode(&eventually("the member has a registry", || asker.answer(&query).ok())).unwrap() {
+        Message::Answer { answer: Answer::Registry(height, registry_proof), .. } => {
+            Message::Enrolment(registry_proof.into_enrolment_proof(height).into())
         }
         other => panic!("{other:?}"),
     }
@@ -92,33 +92,33 @@ pub fn contact(federation: &Federation, name: &str) -> Contact {
 }
 
 /// Each way to ask for rows. The first reads the booking.
-fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
+fn queries(genesis: &Genesis, at: At) -> Vec<Query> {
     let (key, shard) = (|| SLOT.parse().unwrap(), Shard(0));
     let of_keepers = [
-        keeper::Question::Read { keys: List::first_of([key()]), at, known: Default::default() },
-        keeper::Question::List { folder: DAY.parse().unwrap(), after: None, limit: 10, at },
-        keeper::Question::History { key: key(), at },
-        keeper::Question::Changes { watched: Watched::Key(key()), from: Height(0) },
-        keeper::Question::Chunk { shard, tree: Hash::ZERO, after: None },
-        keeper::Question::Runs { shard, after: Height(0), last: Default::default() },
+        keeper::Query::Read { keys: List::first_of([key()]), at, known: Default::default() },
+        keeper::Query::List { folder: DAY.parse().unwrap(), after: None, limit: 10, at },
+        keeper::Query::History { key: key(), at },
+        keeper::Query::Changes { watched: Watched::Key(key()), from: Height(0) },
+        keeper::Query::Chunk { shard, tree: Hash::ZERO, after: None },
+        keeper::Query::Runs { shard, after: Height(0), last: Default::default() },
     ];
     let of_others = [
-        Question::Forward(Forward { rank: 0, question: of_keepers[0].clone() }),
-        Question::Share(CertifiedHeader::genesis(genesis).id()),
-        Question::Archive(protocol::wire::archive::Question::Former {
+        Query::Forward(Forward { rank: 0, query: of_keepers[0].clone() }),
+        Query::Share(CertifiedHeader::genesis(genesis).id()),
+        Query::Archive(protocol::wire::archive::Query::PreRecovery {
             block: CertifiedHeader::genesis(genesis).id(),
             with_pieces: true,
         }),
-        Question::Inherited(CertifiedHeader::genesis(genesis).id()),
-        Question::Feed { height: Height(1), shards: List::first_of([shard]) },
-        Question::Archive(protocol::wire::archive::Question::Contents(Bundle::Snapshot(shard, Height(1)))),
-        Question::Archive(protocol::wire::archive::Question::Pieces {
+        Query::Inherited(CertifiedHeader::genesis(genesis).id()),
+        Query::Feed { height: Height(1), shards: List::first_of([shard]) },
+        Query::Archive(protocol::wire::archive::Query::Manifest(Bundle::Snapshot(shard, Height(1)))),
+        Query::Archive(protocol::wire::archive::Query::Pieces {
             bundle: Bundle::Epoch(Epoch(1)),
             first: 0,
             count: 1,
         }),
     ];
-    of_keepers.map(Question::Keeper).into_iter().chain(of_others).collect()
+    of_keepers.map(Query::Keeper).into_iter().chain(of_others).collect()
 }
 
 /// A holder is let go on its word that it lacks a block.
@@ -133,18 +133,18 @@ fn a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_blo
     federation.resume();
     let mut block = genesis.predecessor().unwrap().last.id();
     block.root = Hash::ZERO;
-    let question = Question::Archive(protocol::wire::archive::Question::Former { block, with_pieces: true });
+    let query = Query::Archive(protocol::wire::archive::Query::PreRecovery { block, with_pieces: true });
     let runtime = Runtime::new().unwrap();
     let _inside = runtime.enter();
     let [sound, unsure] = ["p0", "p1"].map(|name| {
         let asker = Asker::new(&genesis, &contact(&federation, name), anyone());
         asker.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, name), asker.links.key())));
-        let read = &questions(&genesis, At::AtLeast(Height(0)))[0];
+        let read = &queries(&genesis, At::AtLeast(Height(0)))[0];
         eventually("it answers", || asker.ask(read).ok());
         asker
     });
-    assert_eq!(sound.ask(&question), Err(Cannot::NotHeld));
-    unsure.send(&Message::Ask { id: AskId(0), known: Height(0), question });
+    assert_eq!(sound.ask(&query), Err(Cannot::NotHeld));
+    unsure.send(&Message::Ask { id: AskId(0), known: Height(0), query });
     let answer = codec::decode(&unsure.heard.recv_timeout(PATIENCE).unwrap()).unwrap();
     assert!(matches!(answer, Message::Answer { answer: Answer::Cannot(Cannot::Busy), .. }), "{answer:?}");
 }
@@ -156,8 +156,8 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
     let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
     let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
     let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
-    let (runtime, questions) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)));
-    let (_inside, read, ann) = (runtime.enter(), &questions[0], identity(&federation, "ann"));
+    let (runtime, queries) = (Runtime::new().unwrap(), queries(&genesis, At::AtLeast(booked)));
+    let (_inside, read, ann) = (runtime.enter(), &queries[0], identity(&federation, "ann"));
 
     let anns_links = ["p0", "kiosk"].map(|name| {
         let link = || Asker::new(&genesis, &contact(&federation, name), anyone());
@@ -170,13 +170,13 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
         self_made.send(&Message::Pass(Pass::sign(genesis.id(), &anyone(), self_made.links.key())));
         thief.send(&Message::Pass(pass));
         [&stranger, &self_made, &thief].iter().for_each(|asker| asker.send(&proof));
-        for (asker, question) in [&stranger, &self_made, &thief]
+        for (asker, query) in [&stranger, &self_made, &thief]
             .iter()
-            .flat_map(|asker| questions.iter().map(move |each| (asker, each)))
+            .flat_map(|asker| queries.iter().map(move |each| (asker, each)))
         {
-            assert_eq!(asker.ask(question), Err(Cannot::NotEnrolled), "{name}: {question:?}");
+            assert_eq!(asker.ask(query), Err(Cannot::NotEnrolled), "{name}: {query:?}");
         }
-        assert_eq!(stranger.ask(&Question::Tip), Ok(false));
+        assert_eq!(stranger.ask(&Query::Tip), Ok(false));
         own
     });
 
@@ -196,7 +196,7 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
         eventually("the revoked key is refused", || {
             gateway.heard.try_iter().for_each(|proof| link.send(&codec::decode(&proof).unwrap()));
             let height = federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap();
-            let answer = link.ask(&self::questions(&genesis, At::AtLeast(Height(height)))[0]);
+            let answer = link.ask(&self::queries(&genesis, At::AtLeast(Height(height)))[0]);
             assert!(answer.is_err() || height <= revoked + 128 + 8, "it still reads at {height}");
             (answer == Err(Cannot::NotEnrolled)).then_some(())
         });
@@ -211,7 +211,7 @@ fn a_revoked_key_stops_reading_outside_the_pool_within_128_blocks_however_long_a
     let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
     let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
     let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
-    let (runtime, read) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)).remove(0));
+    let (runtime, read) = (Runtime::new().unwrap(), queries(&genesis, At::AtLeast(booked)).remove(0));
     let _inside = runtime.enter();
     let link = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
     link.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), link.links.key())));
@@ -239,7 +239,7 @@ fn a_peer_sends_its_gateway_each_new_proof_and_a_keeper_asks_no_one_about_it() {
     let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
     let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
     let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
-    let (runtime, read) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)).remove(0));
+    let (runtime, read) = (Runtime::new().unwrap(), queries(&genesis, At::AtLeast(booked)).remove(0));
     let _inside = runtime.enter();
     let as_ann = |name| {
         let link = Asker::new(&genesis, &contact(&federation, name), anyone());
@@ -258,7 +258,7 @@ fn a_peer_sends_its_gateway_each_new_proof_and_a_keeper_asks_no_one_about_it() {
     });
     assert!(first.height < second.height && federation.peers[0].height() < first.height.0 + 96);
     let stranger = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
-    eventually("the keeper has that header", || stranger.answer(&Question::Header(second.height)).ok());
+    eventually("the keeper has that header", || stranger.answer(&Query::Header(second.height)).ok());
     federation.peers.iter().for_each(|peer| peer.kill());
 
     let link = as_ann("kiosk");
@@ -272,7 +272,7 @@ fn a_client_without_a_peer_of_its_own_renews_its_proof_whether_it_is_busy_or_was
     struct OnlyFrom(proofs::PeerKey, std::sync::Arc<dyn client::Transport>);
     impl client::Transport for OnlyFrom {
         fn send(&self, to: &Contact, message: Message) {
-            if to.key == self.0 || !matches!(message, Message::Ask { question: Question::Keeper(_), .. }) {
+            if to.key == self.0 || !matches!(message, Message::Ask { query: Query::Keeper(_), .. }) {
                 self.1.send(to, message);
             }
         }
@@ -321,8 +321,8 @@ fn a_peer_answers_strangers_if_its_owner_says_so() {
         let runtime = Runtime::new().unwrap();
         let _inside = runtime.enter();
         let stranger = Asker::new(&genesis, &contact(&federation, "p0"), anyone());
-        let mut all = questions(&genesis, At::AtLeast(booked)).into_iter();
-        let forward = all.find(|question| matches!(question, Question::Forward(_))).unwrap();
+        let mut all = queries(&genesis, At::AtLeast(booked)).into_iter();
+        let forward = all.find(|query| matches!(query, Query::Forward(_))).unwrap();
         assert_eq!(
             stranger.ask(&forward),
             Err(Cannot::NotEnrolled),

@@ -297,13 +297,13 @@ fn accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journa
     let booked = federation.peers[0].book(SLOT, "load L1");
     federation.stop(Signal::TERM);
 
-    let journal = || fs::read(federation.path("p0/data/journal")).unwrap();
-    let voted = journal();
+    let wal = || fs::read(federation.path("p0/data/journal")).unwrap();
+    let voted = wal();
     for restored in [&backup[..1], &backup, &[]] {
         fs::remove_file(federation.path("p0/genesis")).unwrap();
         restored.iter().for_each(|(name, bytes)| fs::write(federation.path(name), bytes).unwrap());
         federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
-        assert!(journal().len() == voted.len(), "the peer has forgotten its votes");
+        assert!(wal().len() == voted.len(), "the peer has forgotten its votes");
     }
     find_the_booking(&federation.peers, &booked);
 }
@@ -378,7 +378,7 @@ fn a_peer_that_has_its_salvage_and_has_lost_its_retired_folder_stays_retired() {
     assert!(retired.exists());
 }
 
-/// `apply` makes a journal which says that its new keys have never voted.
+/// `apply` makes a WAL which says that its new keys have never voted.
 #[test]
 fn secrets_that_are_restored_beside_another_keys_journal_do_not_begin_the_log_again() {
     let mut federation = Federation::start("--peers 1 --shards 1");
@@ -476,13 +476,13 @@ fn a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_
     federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new").says(1, "only 0 seats");
 }
 
-/// The sound journal has dropped the votes of the rounds that the damaged headers showed to be over.
+/// The sound WAL has dropped the votes of the rounds that the damaged headers showed to be over.
 #[test]
 fn a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal() {
     let mut federation = Federation::start("--peers 1 --shards 1 --epoch-blocks 8");
     let peer = federation.peers[0].clone();
     has(&peer.book(SLOT, "load L1"), json!({"result": "booked"}));
-    // By then the journal has been replaced in a later epoch.
+    // By then the WAL has been replaced in a later epoch.
     while peer.put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 140 {}
     federation.stop(Signal::TERM);
     // These lines say where the first few headers are.
@@ -543,7 +543,7 @@ fn a_folder_that_is_restored_from_before_it_accepted_loses_nothing_that_its_link
         assert!(fs::read(&files[1]).unwrap().starts_with(&new), "it has lost its new blocks");
     };
     let within = fs::canonicalize(retired.join("data")).unwrap();
-    // A journal may be lost, and an earlier release left no word that the files were all moved.
+    // A WAL may be lost, and an earlier release left no word that the files were all moved.
     for lacking in [None, Some(within.join("whole")), Some(federation.path("disk/journal"))] {
         lacking.iter().for_each(|file| fs::remove_file(file).unwrap());
         restore_and_accept();

@@ -14,7 +14,7 @@ use client::{Client, Config};
 use proofs::codec::encode;
 use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
-use proofs::registry::{Bundle, Missing, Post, Topic, Vault};
+use proofs::registry::{Assignment, Bundle, Missing, Topic, Vault};
 use proofs::seats::Seats;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BlockId, Folder, Genesis, Hash, Height, Key, PeerId, SecretKey, Shard, Shards};
@@ -323,11 +323,11 @@ fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// Makes the old disks of `peers` forget the first `count` headers and shares that they shelved.
+/// Makes the old disks of `peers` forget the first `count` headers and shares that they persisted.
 fn lose_first_blocks(peers: &[Peer], count: usize) {
     for old in peers.iter().flat_map(retired_folders) {
-        let shelf = fs::File::options().write(true).open(old.join("data/blocks-0.index")).unwrap();
-        shelf.write_all_at(&vec![0; 16 * count], 0).unwrap();
+        let block_store = fs::File::options().write(true).open(old.join("data/blocks-0.index")).unwrap();
+        block_store.write_all_at(&vec![0; 16 * count], 0).unwrap();
     }
 }
 
@@ -362,7 +362,7 @@ fn what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys() {
     federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
 }
 
-/// Waits until the vault that has the first former epoch `is` so, as the peer in `dir` can see.
+/// Waits until the vault that has the first pre-recovery epoch `is` so, as the peer in `dir` can see.
 fn wait_for_vault(federation: &Federation, dir: &str, what: &str, is: impl Fn(&Vault) -> bool) -> Vault {
     let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
     let peer = Peer { data: federation.path(dir).join("data"), ..federation.peers[0].clone() };
@@ -380,14 +380,15 @@ fn wait_for_vault(federation: &Federation, dir: &str, what: &str, is: impl Fn(&V
     })
 }
 
-/// The heirs get all else, and seek the damaged epoch in vain, since for a while its holders cannot read it.
+/// The successors get all else, and seek the damaged epoch in vain, since for a while its holders cannot read it.
 #[test]
 fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_it() {
     let federation = recovered_with_a_gap(40);
     hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
-    let has_gleaned = |vault: &Vault, post: &Post| vault.former.lacked_by(post).is_some();
+    let has_repaired_partly =
+        |vault: &Vault, assignment: &Assignment| vault.former.lacked_by(assignment).is_some();
     wait_for_vault(&federation, "p0", "all have gleaned", |it| {
-        it.posts.iter().all(|post| has_gleaned(it, post))
+        it.assignments.iter().all(|assignment| has_repaired_partly(it, assignment))
     });
     let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
     let files =
@@ -398,17 +399,24 @@ fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_i
 
     let _new = replace_every_peer(&federation);
     let vault = wait_for_vault(&federation, "new-p0", "the heirs have all else", |vault| {
-        let (old, heirs): (Vec<_>, Vec<_>) = vault.posts.iter().partition(|post| post.is_relieved);
-        let has_all = |heir: &&Post| old.iter().all(|old| heir.epochs.has_all(&old.epochs));
-        heirs.iter().map(|heir| heir.counted.count()).sum::<usize>() == 200
-            && heirs.iter().all(|heir| heir.has_snapshot && has_gleaned(vault, heir) && has_all(heir))
+        let (old, successors): (Vec<_>, Vec<_>) =
+            vault.assignments.iter().partition(|assignment| assignment.is_draining);
+        let has_all = |successor: &&Assignment| old.iter().all(|old| successor.epochs.has_all(&old.epochs));
+        successors.iter().map(|successor| successor.counted.count()).sum::<usize>() == 200
+            && successors.iter().all(|successor| {
+                successor.has_snapshot && has_repaired_partly(vault, successor) && has_all(successor)
+            })
     });
-    let kept = vault.posts.iter().filter(|post| post.former.is_some()).flat_map(|post| post.places.iter());
+    let kept = vault
+        .assignments
+        .iter()
+        .filter(|assignment| assignment.former.is_some())
+        .flat_map(|assignment| assignment.places.iter());
     assert_eq!(BTreeSet::from_iter(kept).len(), 200, "the only holders have been let go");
 
     files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     wait_for_vault(&federation, "new-p0", "they are let go", |it| {
-        it.posts.iter().all(|post| !post.is_relieved)
+        it.assignments.iter().all(|assignment| !assignment.is_draining)
     });
     hide();
     let get = format!("get {SLOT} --dir new-p0");
@@ -416,12 +424,14 @@ fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_i
     federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
 }
 
-/// The pages that a post with `places` would have gleaned of `heights`, by the old disks.
+/// The pages that an assignment with `places` would have repaired of `heights`, by the old disks.
 fn pages(old: &[Stored], places: Seats, heights: RangeInclusive<u64>) -> Vec<(Height, Vec<u8>)> {
     let page = |height| {
         let header = old.iter().find_map(|disk| disk.header(height))?;
         let mut pieces = Gathered::new(header.body);
-        old.iter().filter_map(|disk| disk.shelf.share(header.id())).for_each(|(_, it)| _ = pieces.add(it));
+        old.iter()
+            .filter_map(|disk| disk.block_store.share(header.id()))
+            .for_each(|(_, it)| _ = pieces.add(it));
         let share = pieces.rebuild().map(|body| Coded::new(body).share(places));
         Some((height, encode(&(header.leaf(), share.unwrap_or_default()))))
     };
@@ -458,62 +468,72 @@ fn genesis_of(federation: &Federation) -> Genesis {
 }
 
 /// Gives a stopped `holder` the blocks from `booked` on.
-fn write_pages(genesis: &Genesis, holder: &Peer, post: &Post, old: &[Stored], booked: u64) {
+fn write_pages(genesis: &Genesis, holder: &Peer, assignment: &Assignment, old: &[Stored], booked: u64) {
     let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis.id()).unwrap();
-    let (first, last) = genesis.former_epochs().heights(0).unwrap().into_inner();
-    for (height, page) in pages(old, post.places, booked..=last.0) {
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
+    let (first, last) = genesis.pre_recovery_epochs().heights(0).unwrap().into_inner();
+    for (height, page) in pages(old, assignment.places, booked..=last.0) {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment: assignment.since };
         disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
     }
 }
 
 /// Likewise, but hides them. Returns its index, and what that must say for it to find them.
-fn plant(genesis: &Genesis, holder: &Peer, post: &Post, old: &[Stored], booked: u64) -> (PathBuf, Vec<u8>) {
+fn plant(
+    genesis: &Genesis,
+    holder: &Peer,
+    assignment: &Assignment,
+    old: &[Stored],
+    booked: u64,
+) -> (PathBuf, Vec<u8>) {
     let is_index = |path: &PathBuf| {
         path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
     };
     let index = volumes(holder).find(is_index).unwrap();
     let without = fs::read(&index).unwrap();
-    write_pages(genesis, holder, post, old, booked);
+    write_pages(genesis, holder, assignment, old, booked);
     let with = fs::read(&index).unwrap();
     fs::write(&index, without).unwrap();
     (index, with)
 }
 
-fn let_go_of_b3(federation: &Federation, post: &Post) {
+fn let_go_of_b3(federation: &Federation, assignment: &Assignment) {
     federation.out("resolution propose change --stake b3=0");
     for broker in ["b0", "b1", "b2"] {
         federation.out(&format!("resolution sign change --broker {broker}"));
     }
     federation.out("resolution submit change");
-    wait_for_vault(federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
-}
-
-fn wait_until_all_have_the_booking(federation: &Federation, booked: u64) {
-    let first = *genesis_of(federation).former_epochs().heights(0).unwrap().start();
-    federation.run(&format!("history {SLOT}")).says(0, "load L1");
-    let lost = Missing::of((first.0..booked).map(|height| (Height(height), false))).summary();
-    wait_for_vault(federation, "p0", "the heirs have the block", |it| {
-        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.is_within(&lost));
-        it.posts.iter().all(has_it)
+    wait_for_vault(federation, "p0", "it is let go", |it| {
+        it.assignments.iter().all(|it| it.peer != assignment.peer)
     });
 }
 
-/// The only holder of a booking's block has not reported it, and cannot find it when its heirs ask.
+fn wait_until_all_have_the_booking(federation: &Federation, booked: u64) {
+    let first = *genesis_of(federation).pre_recovery_epochs().heights(0).unwrap().start();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    let lost = Missing::of((first.0..booked).map(|height| (Height(height), false))).summary();
+    wait_for_vault(federation, "p0", "the heirs have the block", |it| {
+        let has_it = |assignment: &Assignment| {
+            it.former.lacked_by(assignment).is_some_and(|lacks| lacks.is_within(&lost))
+        };
+        it.assignments.iter().all(has_it)
+    });
+}
+
+/// The only holder of a booking's block has not reported it, and cannot find it when its successors ask.
 #[test]
 fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that() {
     let (federation, old, booked) = recovered_without_old_disks();
     let vault = wait_for_vault(&federation, "p0", "all have gleaned", |it| {
-        it.posts.iter().filter(|post| it.former.lacked_by(post).is_some()).count() == 4
+        it.assignments.iter().filter(|assignment| it.former.lacked_by(assignment).is_some()).count() == 4
     });
-    let post = vault.posts.iter().find(|post| post.peer == PeerId(3)).unwrap();
+    let assignment = vault.assignments.iter().find(|assignment| assignment.peer == PeerId(3)).unwrap();
 
     let holder = &federation.peers[3];
     holder.kill();
-    let (index, with) = plant(&genesis_of(&federation), holder, post, &old, booked);
+    let (index, with) = plant(&genesis_of(&federation), holder, assignment, &old, booked);
     let running = holder.restart();
 
-    let_go_of_b3(&federation, post);
+    let_go_of_b3(&federation, assignment);
     drop(running);
     let running = holder.restart();
     holder.wait_until_serving();
@@ -536,17 +556,17 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
     federation.out(&format!("enrol {card} --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
     federation.until_it_waits("revoke p3 --broker b3 --force");
-    let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
+    let is_its = |assignment: &&Assignment| assignment.peer > PeerId(3) && assignment.places.count() == 50;
     let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
-        it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
+        it.assignments.iter().filter(is_its).any(|assignment| it.former.lacked_by(assignment).is_some())
     });
-    let post = vault.posts.iter().find(is_its).unwrap();
+    let assignment = vault.assignments.iter().find(is_its).unwrap();
 
     drop(running);
     let holder = Peer { data: federation.path("p4/data"), ..federation.peers[3].clone() };
-    let (index, with) = plant(&genesis_of(&federation), &holder, post, &old, booked);
+    let (index, with) = plant(&genesis_of(&federation), &holder, assignment, &old, booked);
     let running = federation.serving("peer --dir p4 --progress");
-    let_go_of_b3(&federation, post);
+    let_go_of_b3(&federation, assignment);
 
     fs::write(&index, with).unwrap();
     wait_until_all_have_the_booking(&federation, booked);
@@ -560,8 +580,9 @@ fn a_revoked_holder_erases_its_keys_only_when_its_heirs_have_what_is_left_of_an_
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// The holder has joined since the recovery, and has so many `pieces` of the booking's block only once its heirs have let
-/// it go. The blocks before that one are lost for good. Also returns the old disks, the block's height and the pieces.
+/// The holder has joined since the recovery, and has so many `pieces` of the booking's block only once its successors
+/// have let it go. The blocks before that one are lost for good. Also returns the old disks, the block's height and the
+/// pieces.
 fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u64, Seats) {
     const EPOCH_BLOCKS: u64 = 64;
     let (federation, old, booked) = recovered_without_old_disks_of(EPOCH_BLOCKS);
@@ -571,21 +592,23 @@ fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u
     federation.out(&format!("enrol {card} --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
     federation.until_it_waits("revoke p3 --broker b3 --force");
-    let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
+    let is_its = |assignment: &&Assignment| assignment.peer > PeerId(3) && assignment.places.count() == 50;
     let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
-        it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
+        it.assignments.iter().filter(is_its).any(|assignment| it.former.lacked_by(assignment).is_some())
     });
-    let post = vault.posts.iter().find(is_its).unwrap();
-    let post = &with_places(post, post.places.iter().take(pieces));
+    let assignment = vault.assignments.iter().find(is_its).unwrap();
+    let assignment = &with_places(assignment, assignment.places.iter().take(pieces));
 
     drop(running);
     let holder = Peer { data: federation.path("p4/data"), ..federation.peers[3].clone() };
-    let (index, with) = plant(&genesis_of(&federation), &holder, post, &old, booked);
+    let (index, with) = plant(&genesis_of(&federation), &holder, assignment, &old, booked);
     let running = federation.serving("peer --dir p4 --progress");
     let keys = || fs::read(federation.path("p4/secrets.toml")).ok();
     let (first_keys, peer) = (keys(), &federation.peers[0]);
     federation.until_it_waits("revoke p4 --broker b3 --force");
-    wait_for_vault(&federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
+    wait_for_vault(&federation, "p0", "it is let go", |it| {
+        it.assignments.iter().all(|it| it.peer != assignment.peer)
+    });
     eventually("it knows that it is revoked", || {
         hurry(peer);
         let status = serde_json::from_str::<Value>(&federation.run("status --json --dir p4").out).ok()?;
@@ -608,13 +631,13 @@ fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u
         hurry(peer);
     }
     drop(running);
-    (federation, old, booked, post.places)
+    (federation, old, booked, assignment.places)
 }
 
-fn with_places(post: &Post, places: impl Iterator<Item = usize>) -> Post {
-    let mut post = post.clone();
-    post.places = places.collect();
-    post
+fn with_places(assignment: &Assignment, places: impl Iterator<Item = usize>) -> Assignment {
+    let mut assignment = assignment.clone();
+    assignment.places = places.collect();
+    assignment
 }
 
 /// Whoever replaces disks one at a time waits for that word.
@@ -622,20 +645,20 @@ fn with_places(post: &Post, places: impl Iterator<Item = usize>) -> Post {
 fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
     let federation = recovered_with_a_gap(40);
     wait_for_vault(&federation, "p0", "all have gleaned", |it| {
-        it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+        it.assignments.iter().all(|assignment| it.former.lacked_by(assignment).is_some())
     });
     let is_mended = |status: &Value| status["mending"] == false;
     let mut running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
     federation.peers.iter().for_each(|peer| hurry_until(peer, "a mere restart is got over", is_mended));
 
     let (peer, others) = federation.peers.split_first().unwrap();
-    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let partial_repairs = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
     let files =
-        Vec::from_iter(others.iter().flat_map(gleanings).map(|path| (fs::read(&path).unwrap(), path)));
+        Vec::from_iter(others.iter().flat_map(partial_repairs).map(|path| (fs::read(&path).unwrap(), path)));
     let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
     hide();
     drop(running.remove(0));
-    gleanings(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    partial_repairs(peer).for_each(|volume| fs::remove_file(volume).unwrap());
     let _again = peer.restart();
     peer.wait_until_serving();
     let (height, since) = (others[0].height(), Instant::now());
@@ -650,7 +673,7 @@ fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// Restarts `peer` with no room for more of the archive, so that it takes no new post's pieces.
+/// Restarts `peer` with no room for more of the archive, so that it takes no new assignment's pieces.
 fn restart_with_no_room(peer: &Peer) -> impl Sized + use<> {
     let path = peer.data.with_file_name("settings.toml");
     let settings = fs::read_to_string(&path).unwrap().replace("archive_megabytes =", "# ");
@@ -658,12 +681,13 @@ fn restart_with_no_room(peer: &Peer) -> impl Sized + use<> {
     restart_without_retired_folder(peer)
 }
 
-/// The others have no room, so the log goes on counting on the post of a peer whose broker has given up its stake.
+/// The others have no room, so the log goes on counting on the assignment of a peer whose broker has given up its
+/// stake.
 #[test]
 fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned_for_a_post_that_has_been_relieved() {
     let federation = recovered_with_a_gap(40);
     wait_for_vault(&federation, "p0", "all have gleaned", |it| {
-        it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+        it.assignments.iter().all(|assignment| it.former.lacked_by(assignment).is_some())
     });
     let (peer, others) = federation.peers.split_first().unwrap();
     let mut running = Vec::from_iter(others.iter().map(restart_with_no_room));
@@ -671,19 +695,19 @@ fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned_for_a_post_that_has_
     (1..4).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
     federation.out("resolution submit change");
     wait_for_vault(&federation, "p0", "its post is relieved", |it| {
-        it.posts.iter().any(|post| post.peer == PeerId(0) && !post.is_filling())
+        it.assignments.iter().any(|assignment| assignment.peer == PeerId(0) && !assignment.is_filling())
     });
 
     let is_mended = |status: &Value| status["mending"] == false;
-    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let partial_repairs = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
     peer.kill();
-    gleanings(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    partial_repairs(peer).for_each(|volume| fs::remove_file(volume).unwrap());
     let _again = restart_without_retired_folder(peer);
     drop(running.remove(0));
     let _full = restart_without_retired_folder(&others[0]);
     hurry_until(&others[0], "a full disk that has lost nothing is mended", is_mended);
     hurry_until(peer, "it is mended", is_mended);
-    others.iter().flat_map(gleanings).for_each(|path| fs::write(path, []).unwrap());
+    others.iter().flat_map(partial_repairs).for_each(|path| fs::write(path, []).unwrap());
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
@@ -775,8 +799,9 @@ fn a_recovered_federation_with_short_epochs_archives_its_first() {
     assert_ne!(archived(&peer.get("/v1/status")), 0, "no epoch is archived");
 }
 
-/// Takes the pieces of `blocks` off a stopped peer's shelf, which leaves it as if it had lost its disk and mended.
-fn unshelve(peer: &Peer, genesis: &Genesis, blocks: &[BlockId]) {
+/// Takes the pieces of `blocks` off a stopped peer's block store, which leaves it as if it had lost its disk and
+/// mended.
+fn remove_from_block_store(peer: &Peer, genesis: &Genesis, blocks: &[BlockId]) {
     let index = peer.data.join("blocks-0.index");
     let titles = Vec::from_iter(blocks.iter().map(|it| Hash::of("shelved", &(genesis.id(), 2_u8, it))));
     let mut lines = fs::read(&index).unwrap();
@@ -798,14 +823,16 @@ fn last_blocks_that_only_the_archive_has_settle_tickets_and_repeats_and_are_hand
     federation.run("dev recover").says(0, "resumes it");
     federation.resume();
     wait_for_vault(&federation, "p0", "all have the old blocks", |it| {
-        it.posts.iter().all(|post| it.former.lacked_by(post).is_some_and(|lacks| lacks.count == 0))
+        it.assignments
+            .iter()
+            .all(|assignment| it.former.lacked_by(assignment).is_some_and(|lacks| lacks.count == 0))
     });
     hurry_until(&peers[0], "an epoch is archived", |it| it["archive"]["archived_epoch"].as_u64() > Some(0));
     federation.stop(Signal::TERM);
     let genesis = genesis_of(&federation);
     let handed = Vec::from_iter(genesis.predecessor().unwrap().last_blocks.iter().map(|(block, _)| *block));
     for peer in &peers {
-        unshelve(peer, &genesis, &handed);
+        remove_from_block_store(peer, &genesis, &handed);
         lose_retired_folder(peer);
     }
 
@@ -819,7 +846,7 @@ fn last_blocks_that_only_the_archive_has_settle_tickets_and_repeats_and_are_hand
     let origin = genesis.federation().settings.origin;
     let archived = Vec::from_iter((1..=6).filter_map(|nth| Some(disk.header(origin.plus(nth))?.id())));
     for peer in &peers {
-        unshelve(peer, &genesis, &archived);
+        remove_from_block_store(peer, &genesis, &archived);
     }
     federation.run("dev recover").says(0, "resumes it");
 }

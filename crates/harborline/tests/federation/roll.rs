@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use proofs::bls::VotingSecret;
 use proofs::codec::{self, List};
-use proofs::registry::{Approval, BROKERS_MAX, Decree, Resolution, Topic, Voter};
+use proofs::registry::{Approval, BROKERS_MAX, GovernanceOp, Resolution, Topic, Voter};
 use proofs::{BrokerId, Genesis};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -232,9 +232,9 @@ fn no_broker_signs_a_resolution_that_gives_a_newcomers_stake_to_anothers_witness
     let card = federation.out("keygen acme.root --name acme");
     federation.out(&format!("resolution propose change --admit {card}=9"));
     forge_resolution(&federation, |(resolution, _)| {
-        let Decree::Admit(mut applicant) = resolution.decrees[0].clone() else { panic!() };
+        let GovernanceOp::Admit(mut applicant) = resolution.governance_ops[0].clone() else { panic!() };
         applicant.broker.witness = Some(Voter::of(&VotingSecret::from_seed([7; 32])));
-        resolution.decrees = List::first_of([Decree::Admit(applicant)]);
+        resolution.governance_ops = List::first_of([GovernanceOp::Admit(applicant)]);
     });
     for words in ["sign change --broker b1", "show change", "submit change"] {
         federation.run(&format!("resolution {words}")).says(1, "acme's card is forged");
@@ -254,7 +254,7 @@ fn a_resolution_is_not_shown_as_signed_by_brokers_that_signed_another() {
     });
     federation.run("resolution show change").says(0, "signed by 2 brokers, with stake 2.");
     forge_resolution(&federation, |(resolution, _)| {
-        resolution.decrees = List::first_of([Decree::Stake(BrokerId(0), 20)]);
+        resolution.governance_ops = List::first_of([GovernanceOp::Stake(BrokerId(0), 20)]);
     });
     federation.run("resolution show change").says(0, "signed by 0 brokers, with stake 0.");
 }

@@ -12,7 +12,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use client::Client;
 use freight::{SealingKey, Secret};
-use proofs::registry::{Card, Order};
+use proofs::registry::{BrokerOp, Card};
 use proofs::{BrokerId, Hash, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -66,7 +66,7 @@ impl Federation {
         let card =
             Card::sign((client.genesis().id(), BrokerId(0)), &root, "grant".parse().unwrap(), None, None);
         let writer = client.twin_reading_as(root.clone()).unwrap().broker(root.clone());
-        writer.order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+        writer.order(BrokerId(0), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
         (writer, root)
     }
 

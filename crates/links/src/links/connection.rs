@@ -211,7 +211,7 @@ impl Connection {
             if !messages.is_empty() {
                 let whole: usize = messages.iter().map(|message| message.len() + OVERHEAD_BYTES).sum();
                 self.hold(&mut charge, since, held + whole)?;
-                (self.shared.handler)(Event::Heard { from: self.key, messages, arrived }).await;
+                (self.shared.handler)(Event::Received { from: self.key, messages, arrived }).await;
             }
             if let Some(ended) = ended {
                 return ended;

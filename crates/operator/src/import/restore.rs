@@ -153,10 +153,10 @@ impl Inheritance {
     /// Whether `genesis`, which another founder may have made, takes all of this over.
     pub fn is_kept_by(&self, genesis: &Genesis) -> bool {
         let is_kept = |old: &OldLog| {
-            let mut heir = Registry::clone(genesis.registry());
-            heir.inherit(&old.registry, &[]);
-            let names = heir.brokers().map(|(_, broker)| &broker.name).take(old.brokers.len());
-            heir.root() == genesis.registry().root()
+            let mut successor = Registry::clone(genesis.registry());
+            successor.inherit(&old.registry, &[]);
+            let names = successor.brokers().map(|(_, broker)| &broker.name).take(old.brokers.len());
+            successor.root() == genesis.registry().root()
                 && names.eq(old.brokers.iter().map(|broker| &broker.name))
         };
         let founding = genesis.founding();

@@ -13,7 +13,7 @@ use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{Epoch, PeerKey, codec};
 use protocol::Stored;
-use protocol::storage::Shelf;
+use protocol::storage::BlockStore;
 use tokio::time::sleep;
 
 use super::enrolment::Enrolment;
@@ -54,7 +54,7 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
             Some(enrolment) => retirement.or_else(|| {
                 Some(Retirement {
                     client: Client::connect(config.clone()).ok()?,
-                    shelf: peer.shelf(),
+                    block_store: peer.block_store(),
                     enrolment,
                     last_seated: None,
                 })
@@ -72,7 +72,7 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
 
 struct Retirement {
     client: Client,
-    shelf: Arc<dyn Shelf>,
+    block_store: Arc<dyn BlockStore>,
     enrolment: Enrolment,
     /// The last epoch that may have a seat for it, once it is proved to be out of the registry.
     last_seated: Option<Epoch>,
@@ -84,7 +84,8 @@ impl Retirement {
         if !self.seems_over().await? {
             return Ok(false);
         }
-        let (stored, (_, key)) = (Stored::new(self.client.genesis(), self.shelf.clone()), self.enrolment.of);
+        let (stored, (_, key)) =
+            (Stored::new(self.client.genesis(), self.block_store.clone()), self.enrolment.of);
         if !hand_over(&self.client, &stored, key, stored.federation.settings.shards.all().collect()).await {
             sleep(HANDOVER_GAP).await;
             return Ok(false);
@@ -116,7 +117,8 @@ impl Retirement {
         let (last, archive) = (*last, own.archive());
         // One epoch that is lost holds `archived` back for good, and it may be none of this peer's.
         if tip.height < settings.closing(last).plus(GRACE_BLOCKS)
-            || archive.archived < last && unarchived_seat(client, &key, Some(&self.shelf)).await?.is_some()
+            || archive.archived < last
+                && unarchived_seat(client, &key, Some(&self.block_store)).await?.is_some()
         {
             return Ok(false);
         }

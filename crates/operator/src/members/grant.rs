@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, Secret};
-use proofs::registry::{Card, Order, Refusal, Topic};
+use proofs::registry::{BrokerOp, Card, Refusal, Topic};
 use proofs::transaction::{Read, TRANSACTION_BYTES_MAX, WRITES_MAX};
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
@@ -21,7 +21,7 @@ const LEFT_ENROLLED: Unfinished =
 impl Root {
     /// Gives `order`, which enrols `key`, and then leaves the broker's keyring in its namespace, sealed to that key.
     /// Returns the height that saved the order. A key that is enrolled already needs none.
-    pub async fn enrol(&self, key: PeerKey, order: Option<Order>) -> Result<Option<Height>> {
+    pub async fn enrol(&self, key: PeerKey, order: Option<BrokerOp>) -> Result<Option<Height>> {
         let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
         let work = async |writer: &Broker| {
             let enrolled = async |_: &str| {
@@ -105,14 +105,15 @@ impl Root {
         let mut restarts = 0;
         loop {
             // Another command may be doing the same, or may have been interrupted.
-            self.order_unless(Refusal::Taken, Order::Enrol { card: card.clone(), may_write: true }).await?;
+            self.order_unless(Refusal::Taken, BrokerOp::Enrol { card: card.clone(), may_write: true })
+                .await?;
             let before = self.enrolled_as().await.context(LEFT_ENROLLED)?;
             // Whoever has a kiosk's invitation can copy the card out of the log, and enrol it with no right to write.
             if let Some((id, false)) = before
                 && restarts < RESTARTS_MAX
             {
                 restarts += 1;
-                self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?;
+                self.order_unless(Refusal::NoSuch, BrokerOp::Revoke(id)).await?;
                 continue;
             }
             let done = work(&writer).await;
@@ -123,7 +124,7 @@ impl Root {
                     restarts += 1;
                     continue;
                 }
-                Ok(Some((id, _))) => self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await,
+                Ok(Some((id, _))) => self.order_unless(Refusal::NoSuch, BrokerOp::Revoke(id)).await,
                 after => after.map(drop),
             };
             return match left {
@@ -145,7 +146,12 @@ impl Root {
     /// Brings the client past every change that was confirmed before this call. The proof is the refusal of an order
     /// to revoke no one, since a flood by the keys that are to be revoked could hold up any other.
     pub async fn see_the_present(&self) -> Result<()> {
-        match self.client.broker(self.keys.root()).order(self.broker, Order::Revoke(PeerId(u32::MAX))).await {
+        match self
+            .client
+            .broker(self.keys.root())
+            .order(self.broker, BrokerOp::Revoke(PeerId(u32::MAX)))
+            .await
+        {
             Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => Ok(()),
             Err(Error::Undecided { .. } | Error::TooOld { .. }) => bail!(
                 "nothing changed: the log has not been seen to move, so it is not known whether it can spare this \
@@ -156,7 +162,7 @@ impl Root {
     }
 
     /// Gives an order that may have been obeyed already, which the refusal `needless` would show.
-    async fn order_unless(&self, needless: Refusal, order: Order) -> Result<()> {
+    async fn order_unless(&self, needless: Refusal, order: BrokerOp) -> Result<()> {
         match self.client.broker(self.keys.root()).order(self.broker, order).await {
             Err(Error::Refused(why)) if why == needless => Ok(()),
             done => Ok(done.map(drop)?),

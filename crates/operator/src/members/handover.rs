@@ -10,7 +10,7 @@ use peer::Peer;
 use proofs::seats::QUORUM;
 use proofs::{PeerKey, Shard};
 use protocol::Stored;
-use protocol::archive::has_former_volumes;
+use protocol::archive::has_pre_recovery_volumes;
 use tokio::time::sleep;
 
 /// A block that is lost for good keeps its vault damaged, so the gap between tries doubles from the one to the other.
@@ -32,12 +32,12 @@ pub(super) async fn hand_over(
 }
 
 pub async fn keep_handing_over(peer: &Peer, key: PeerKey, config: client::Config) -> Infallible {
-    let (stored, mut gap) = (Stored::new(&config.genesis, peer.shelf()), GAP_MIN);
+    let (stored, mut gap) = (Stored::new(&config.genesis, peer.block_store()), GAP_MIN);
     loop {
         sleep(gap).await;
         gap = GAP_MAX.min(2 * gap);
-        let vaults = stored.shelf.archive().vaults().into_iter();
-        let vaults = BTreeSet::from_iter(vaults.filter(|vault| has_former_volumes(&stored, *vault)));
+        let vaults = stored.block_store.archive().vaults().into_iter();
+        let vaults = BTreeSet::from_iter(vaults.filter(|vault| has_pre_recovery_volumes(&stored, *vault)));
         let weakest = peer.status().node.archive.health.weakest;
         if !vaults.is_empty()
             && weakest.is_none_or(|places| usize::from(places) < QUORUM)

@@ -16,7 +16,7 @@ use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
 use proofs::registry::{Card, Name, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
-use protocol::wire::{Advance, Answer, AskId, Message, Question};
+use protocol::wire::{Advance, Answer, AskId, Message, Query};
 use tokio::sync::mpsc;
 
 use super::code::{self, Code};
@@ -219,7 +219,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
 
 /// The front of the genesis file, from any of `contacts`.
 pub async fn fetch_genesis(federation: FederationId, contacts: &[Contact]) -> Result<Genesis> {
-    fetch(federation, contacts, Question::Genesis, |_, answer| {
+    fetch(federation, contacts, Query::Genesis, |_, answer| {
         let Answer::Genesis(front) = answer else { return None };
         Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == federation)
     })
@@ -235,9 +235,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<Cli
             let pinned = |advance: Option<Box<Advance>>, _| {
                 CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
             };
-            pin = Some(
-                fetch(code.federation, &code.contacts, Question::Header(code.pin.height), pinned).await?,
-            );
+            pin = Some(fetch(code.federation, &code.contacts, Query::Header(code.pin.height), pinned).await?);
         }
         create(home, &genesis, settings, pin)?;
     }
@@ -290,7 +288,7 @@ fn card(home: &Home, may_vote: bool) -> Result<Card> {
 async fn fetch<T>(
     federation: FederationId,
     contacts: &[Contact],
-    question: Question,
+    query: Query,
     check: impl Fn(Option<Box<Advance>>, Answer) -> Option<T>,
 ) -> Result<T> {
     let (heard, mut events) = mpsc::channel(16);
@@ -299,14 +297,14 @@ async fn fetch<T>(
             _ = heard.try_send(event);
             std::future::ready(())
         });
-    let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
+    let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), query });
     for contact in contacts {
         links.learn(contact.clone());
         links.send(&contact.key, Lane::Urgent, ask.clone().into());
         let reply = async {
             loop {
                 match events.recv().await? {
-                    Event::Heard { from, messages, .. } if from == contact.key => {
+                    Event::Received { from, messages, .. } if from == contact.key => {
                         return codec::decode(messages.first()?).ok();
                     }
                     Event::Down(key, _) if key == contact.key => return None,

@@ -13,16 +13,16 @@ const WORK: u8 = 18;
 const WORK_MAX: u8 = 22;
 
 /// From the environment, or else from whoever is at the terminal.
-fn ask(question: &str) -> Result<Option<String>> {
+fn ask(query: &str) -> Result<Option<String>> {
     match std::env::var(VARIABLE) {
-        Err(_) if std::io::stdin().is_terminal() => Ok(Some(rpassword::prompt_password(question)?)),
+        Err(_) if std::io::stdin().is_terminal() => Ok(Some(rpassword::prompt_password(query)?)),
         given => Ok(given.ok()),
     }
 }
 
 pub fn lock(file: &Path, secret: Vec<u8>) -> Result<Vec<u8>> {
-    let question = format!("A passphrase for {}, or nothing for none: ", file.display());
-    let Some(passphrase) = ask(&question)?.filter(|passphrase| !passphrase.is_empty()) else {
+    let query = format!("A passphrase for {}, or nothing for none: ", file.display());
+    let Some(passphrase) = ask(&query)?.filter(|passphrase| !passphrase.is_empty()) else {
         warn!("{} has no passphrase, so whoever can read it can act as your broker.", file.display());
         return Ok(secret);
     };
@@ -36,8 +36,8 @@ pub fn unlock(file: &Path, bytes: Vec<u8>) -> Result<Vec<u8>> {
     if !bytes.starts_with(b"age-encryption.org/") {
         return Ok(bytes);
     }
-    let (name, question) = (file.display(), format!("The passphrase of {}: ", file.display()));
-    let passphrase = ask(&question)?
+    let (name, query) = (file.display(), format!("The passphrase of {}: ", file.display()));
+    let passphrase = ask(&query)?
         .with_context(|| format!("{name} has a passphrase: use a terminal, or set {VARIABLE}"))?;
     let mut identity = scrypt::Identity::new(passphrase.into());
     identity.set_max_work_factor(WORK_MAX);

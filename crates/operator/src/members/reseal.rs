@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Lease, Tx};
 use freight::{Keyring, SealingKey};
-use proofs::registry::{NewRoot, Order, Topic};
+use proofs::registry::{BrokerOp, NewRoot, Topic};
 use proofs::{Height, Key, PeerKey, Value};
 
 use super::grant::{GRANTS_AT_ONCE, RESTARTS_MAX, write};
@@ -55,7 +55,7 @@ impl Root {
         };
         self.as_writer(hand_over).await?;
         let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
-        let height = self.order(Order::Rekey { root, witness: None }).await.context(Unfinished(
+        let height = self.order(BrokerOp::Rekey { root, witness: None }).await.context(Unfinished(
             "the new key can open old loads, but has not been seen to replace the root key",
         ))?;
         Self { keys, ..self.clone() }.seal_to(Some(old)).await.map(|()| height).context(Unfinished(

@@ -8,10 +8,10 @@ use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use gateway::shapes::Status;
 use home::Home;
-use proofs::registry::{Entry, Order, Refusal, Topic, Vault};
+use proofs::registry::{BrokerOp, Entry, Refusal, Topic, Vault};
 use proofs::settings::Settings;
 use proofs::{Epoch, Height, PeerId, PeerKey, Shard};
-use protocol::storage::Shelf;
+use protocol::storage::BlockStore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -40,7 +40,7 @@ impl Root {
     /// Revokes `peer` if it can be spared. Only the log can tell that of its seats, since other brokers may be leaving too.
     pub async fn retire(&self, peer: PeerId) -> Result<Height> {
         self.check_rows_outlive(peer).await?;
-        match self.client.broker(self.keys.root()).revoke(self.broker, peer, Order::Retire).await {
+        match self.client.broker(self.keys.root()).revoke(self.broker, peer, BrokerOp::Retire).await {
             Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
                 "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \
                  with --force"
@@ -87,11 +87,11 @@ pub fn parting_words(entry: &Entry) -> Option<String> {
 
 /// The first epoch that the archive lacks, and whose pool has `key`. Only its seats have a closed epoch's blocks, and
 /// one that is open, or drawn already, needs their votes too. If a closed epoch's roster cannot be had, only the
-/// peer's `own` shelf can show that it has no part in that epoch.
+/// peer's `own` block store can show that it has no part in that epoch.
 pub(super) async fn unarchived_seat(
     client: &Client,
     key: &PeerKey,
-    own: Option<&Arc<dyn Shelf>>,
+    own: Option<&Arc<dyn BlockStore>>,
 ) -> Result<Option<Epoch>> {
     let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
     let drawn = if tip.next_pool.is_some() { tip.epoch.next() } else { tip.epoch };
@@ -100,8 +100,8 @@ pub(super) async fn unarchived_seat(
         let is_seated = match client.pool(epoch).await {
             Ok(pool) => pool.find(key).is_some(),
             Err(lost) => {
-                let (shelf, key) = (own.filter(|_| epoch < tip.epoch).ok_or(lost)?.clone(), *key);
-                spawn_blocking(move || may_have_part(&*shelf, settings, &key, epoch)).await?
+                let (block_store, key) = (own.filter(|_| epoch < tip.epoch).ok_or(lost)?.clone(), *key);
+                spawn_blocking(move || may_have_part(&*block_store, settings, &key, epoch)).await?
             }
         };
         if is_seated {
@@ -112,12 +112,12 @@ pub(super) async fn unarchived_seat(
 }
 
 /// Whether `shelf` has a roster of `epoch` that names `key`, or a piece of one of its blocks, or cannot be read.
-fn may_have_part(shelf: &dyn Shelf, settings: Settings, key: &PeerKey, epoch: Epoch) -> bool {
-    let failed_before = shelf.archive().failed_reads();
+fn may_have_part(block_store: &dyn BlockStore, settings: Settings, key: &PeerKey, epoch: Epoch) -> bool {
+    let failed_before = block_store.archive().failed_reads();
     let heights = settings.closing(epoch.previous()).next()..=settings.closing(epoch);
-    shelf.roster(epoch).is_some_and(|roster| roster.members.iter().any(|it| it.contact.key == *key))
-        || shelf.may_have_share(heights)
-        || shelf.archive().failed_reads() != failed_before
+    block_store.roster(epoch).is_some_and(|roster| roster.members.iter().any(|it| it.contact.key == *key))
+        || block_store.may_have_share(heights)
+        || block_store.archive().failed_reads() != failed_before
 }
 
 /// Each reason why the peer that had `key` must stay, in words.
@@ -129,15 +129,15 @@ async fn reasons_to_stay(client: &Client, key: &PeerKey, has_pieces: bool) -> Re
         false => format!("the archivists still need its pieces of epoch {epoch}, in which it had seats"),
     });
     let count = count_vaults(client, settings.shards.all(), |vault| vault.needs(key)).await?;
-    let posts = (count > 0).then(|| format!("{count} of the archive's vaults still need its pieces"));
-    // Only the peer can read its disk. It stops by itself once its heirs have all that is there.
+    let assignments = (count > 0).then(|| format!("{count} of the archive's vaults still need its pieces"));
+    // Only the peer can read its disk. It stops by itself once its successors have all that is there.
     let may_have_more = has_pieces
         && client.genesis().predecessor().is_some()
         && count_vaults(client, settings.shards.all(), |vault| !vault.has_taken_over()).await? > 0;
     let old = may_have_more.then(|| {
         "it may have the last pieces of a block from before a recovery (it stops by itself once it has handed them over)".into()
     });
-    Ok(seat.into_iter().chain(posts).chain(old).collect())
+    Ok(seat.into_iter().chain(assignments).chain(old).collect())
 }
 
 /// Refuses if the peer has been revoked, and the log or the archive still needs it.
@@ -202,7 +202,7 @@ mod tests {
     use fixtures::{Log, secret};
     use proofs::pieces::Share;
     use protocol::runtime::Disk;
-    use protocol::storage::Shelved;
+    use protocol::storage::BlockStoreItem;
     use store::{Directory, Store};
 
     use super::*;
@@ -214,20 +214,20 @@ mod tests {
         let (settings, data) = (log.genesis.federation().settings, dir.path().join("data"));
         std::fs::create_dir(&data).unwrap();
         let (mut store, _) = Store::open(Arc::new(Directory(data.clone())), log.genesis.id()).unwrap();
-        let shelf = store.shelf();
-        let mut shelve = |item| store.apply(Disk::Shelve(item)).unwrap();
+        let block_store = store.block_store();
+        let mut persist = |item| store.apply(Disk::Persist(item)).unwrap();
         let has_part = |name| {
-            [1, 2, 3, 4].map(|it| may_have_part(&*shelf, settings, &secret(name).peer_key(), Epoch(it)))
+            [1, 2, 3, 4].map(|it| may_have_part(&*block_store, settings, &secret(name).peer_key(), Epoch(it)))
         };
-        (1..=32).for_each(|height| shelve(Shelved::from(&log.certified(height))));
+        (1..=32).for_each(|height| persist(BlockStoreItem::from(&log.certified(height))));
         assert_eq!(has_part("b0.0"), [false; 4]);
 
-        shelve(Shelved::Roster(log.pool(1).roster().clone().into()));
+        persist(BlockStoreItem::Roster(log.pool(1).roster().clone().into()));
         assert_eq!((has_part("b0.0"), has_part("kiosk")), ([true, false, false, false], [false; 4]));
 
         // One epoch's first block, and another's last.
         for height in [9, 32] {
-            shelve(Shelved::Share(log.certified(height).leaf().clone().into(), Share::default()));
+            persist(BlockStoreItem::Share(log.certified(height).leaf().clone().into(), Share::default()));
         }
         assert_eq!(has_part("kiosk"), [false, true, false, true]);
 
@@ -242,12 +242,12 @@ mod tests {
         let mut log = Log::default();
         log.idle(8);
         let (mut store, _) = Store::open(Arc::new(store::Simulated::default()), log.genesis.id()).unwrap();
-        let piece = Shelved::Share(log.certified(5).leaf().clone().into(), Share::default());
-        store.apply(Disk::Shelve(piece)).unwrap();
-        let (shelf, settings) = (store.shelf(), log.genesis.federation().settings);
-        assert!(shelf.share(log.certified(5).id()).is_some());
+        let piece = BlockStoreItem::Share(log.certified(5).leaf().clone().into(), Share::default());
+        store.apply(Disk::Persist(piece)).unwrap();
+        let (block_store, settings) = (store.block_store(), log.genesis.federation().settings);
+        assert!(block_store.share(log.certified(5).id()).is_some());
         assert!(
-            may_have_part(&*shelf, settings, &secret("b0.0").peer_key(), Epoch(1)),
+            may_have_part(&*block_store, settings, &secret("b0.0").peer_key(), Epoch(1)),
             "it leaves with a piece that the archive lacks"
         );
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use home::Home;
-use proofs::registry::{Broker, Name, Order, Registry, Topic};
+use proofs::registry::{Broker, BrokerOp, Name, Registry, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
 
 use super::passphrase;
@@ -192,7 +192,7 @@ impl Root {
     }
 
     /// Returns the height that saved it.
-    pub async fn order(&self, order: Order) -> Result<Height> {
+    pub async fn order(&self, order: BrokerOp) -> Result<Height> {
         Ok(self.client.broker(self.keys.root()).order(self.broker, order).await?.position().height)
     }
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Chain, View};
 use crate::codec::List;
-use crate::row::{Leaf, LentRow, Path, Row};
+use crate::row::{BorrowedRow, Leaf, Path, Row};
 use crate::tree::Damaged;
 use crate::trie::{PartialTree, Span};
 use crate::{BadProof, Folder, Hash, Height, Key, Value};
@@ -93,13 +93,14 @@ impl ListProof {
         newest.extend(view.unfolded().iter().flat_map(|(_, run)| run.within(rest).take(limit + 1)));
 
         let mut bytes = 0;
-        let fits = |row: &LentRow| {
+        let fits = |row: &BorrowedRow| {
             let before = bytes;
             bytes += row.bytes();
             before <= Self::ROW_BYTES
         };
-        let rows =
-            List::first_of(newest.values().copied().take(limit).take_while(fits).filter_map(LentRow::to_row));
+        let rows = List::first_of(
+            newest.values().copied().take(limit).take_while(fits).filter_map(BorrowedRow::to_row),
+        );
         let more = rows.len() < newest.len() || scanned_to.is_some();
         let (first, last) = bounds(folder, after, rows.last().filter(|_| more));
         let page = [Span { first: &first, last: &last }];

@@ -22,10 +22,10 @@ const BLS_CHECKS: usize = 48;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     /// Signed by the broker's root key. Its orders are numbered, so that none can be obeyed twice.
-    Order {
+    BrokerOp {
         broker: BrokerId,
         sequence: u64,
-        order: Order,
+        order: BrokerOp,
     },
     /// Signed by the invitation's key.
     Join(Invitation, Card),
@@ -37,7 +37,7 @@ pub enum Action {
     Move(Address),
     /// It now holds these of its shards, so the keepers that it replaces can be let go.
     Filled(List<Shard, { Shards::COUNT_MAX }>),
-    /// Its broker's signature of the landmark at this height.
+    /// Its broker's signature of the checkpoint at this height.
     Cosign(Height, BlsSignature),
     /// What it has done for this vault.
     Archive(Shard, Report),
@@ -52,7 +52,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Order {
+pub enum BrokerOp {
     Enrol {
         card: Card,
         may_write: bool,
@@ -65,7 +65,7 @@ pub enum Order {
     Rekey {
         /// If none is named, the root key stays.
         root: Option<NewRoot>,
-        /// If none is named, the peer that signs its landmarks goes on doing so. Any other key is withdrawn.
+        /// If none is named, the peer that signs its checkpoints goes on doing so. Any other key is withdrawn.
         witness: Option<Voter>,
     },
     /// Revokes a peer, unless it is its broker's last voter and the log cannot spare that broker's seats.
@@ -118,11 +118,11 @@ pub struct Invitation {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Resolution {
     pub sequence: u64,
-    pub decrees: List<Decree, 255>,
+    pub governance_ops: List<GovernanceOp, 255>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Decree {
+pub enum GovernanceOp {
     Admit(Applicant),
     /// Revokes its peers and takes its stake. Its name and its keys' values stay.
     Remove(BrokerId),
@@ -142,7 +142,7 @@ pub struct Approval {
 
 /// An action as a block commits it: all that it takes to change the registry in the same way.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Deed {
+pub struct CommittedAction {
     pub signer: PeerKey,
     pub read_height: Height,
     pub action: Arc<Action>,
@@ -256,9 +256,9 @@ impl Invitation {
 
 impl Resolution {
     fn applicants(&self) -> impl Iterator<Item = &Applicant> {
-        self.decrees
-            .iter()
-            .filter_map(|decree| if let Decree::Admit(applicant) = decree { Some(applicant) } else { None })
+        self.governance_ops.iter().filter_map(|governance_op| {
+            if let GovernanceOp::Admit(applicant) = governance_op { Some(applicant) } else { None }
+        })
     }
 
     pub fn approve(&self, federation: FederationId, broker: BrokerId, root: &SecretKey) -> Approval {
@@ -278,17 +278,20 @@ impl Resolution {
 impl Action {
     /// The oldest protocol version whose blocks may carry it.
     pub fn protocol(&self) -> Protocol {
-        let of_decree = |decree: &Decree| match decree {
-            Decree::Admit(_) | Decree::Remove(_) | Decree::Stake(..) | Decree::Declare(_) => Protocol::V1,
-            Decree::Close | Decree::Budget(_) => Protocol::V2,
+        let of_governance_op = |governance_op: &GovernanceOp| match governance_op {
+            GovernanceOp::Admit(_)
+            | GovernanceOp::Remove(_)
+            | GovernanceOp::Stake(..)
+            | GovernanceOp::Declare(_) => Protocol::V1,
+            GovernanceOp::Close | GovernanceOp::Budget(_) => Protocol::V2,
         };
         match self {
-            Self::Order { order, .. } => match order {
-                Order::Enrol { .. } | Order::Rotate(..) | Order::Rekey { .. } => Protocol::V1,
-                Order::Revoke(_) | Order::Retire(_) => Protocol::V1,
+            Self::BrokerOp { order, .. } => match order {
+                BrokerOp::Enrol { .. } | BrokerOp::Rotate(..) | BrokerOp::Rekey { .. } => Protocol::V1,
+                BrokerOp::Revoke(_) | BrokerOp::Retire(_) => Protocol::V1,
             },
             Self::Resolve(resolution, _) => {
-                resolution.decrees.iter().map(of_decree).max().unwrap_or_default()
+                resolution.governance_ops.iter().map(of_governance_op).max().unwrap_or_default()
             }
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
@@ -298,9 +301,11 @@ impl Action {
 
     fn card(&self) -> Option<(BrokerId, &Card)> {
         match self {
-            Self::Order { broker, order: Order::Enrol { card, .. } | Order::Rotate(_, card), .. } => {
-                Some((*broker, card))
-            }
+            Self::BrokerOp {
+                broker,
+                order: BrokerOp::Enrol { card, .. } | BrokerOp::Rotate(_, card),
+                ..
+            } => Some((*broker, card)),
             Self::Join(invitation, card) => Some((invitation.terms.broker, card)),
             _ => None,
         }
@@ -309,7 +314,7 @@ impl Action {
     /// The BLS keys that it would bring into the registry.
     fn new_keys(&self) -> Vec<&Voter> {
         match self {
-            Self::Order { order: Order::Rekey { witness, .. }, .. } => witness.iter().collect(),
+            Self::BrokerOp { order: BrokerOp::Rekey { witness, .. }, .. } => witness.iter().collect(),
             Self::Resolve(resolution, _) => {
                 resolution.applicants().flat_map(|each| &each.broker.witness).collect()
             }
@@ -333,7 +338,7 @@ impl Action {
                 };
                 claims.extend(resolution.applicants().map(claim));
             }
-            Self::Order { broker, order: Order::Rekey { root: Some(root), .. }, .. } => {
+            Self::BrokerOp { broker, order: BrokerOp::Rekey { root: Some(root), .. }, .. } => {
                 claims.push((root.key, NewRoot::digest(federation, *broker), root.signature));
             }
             _ => {}
@@ -349,7 +354,7 @@ impl Action {
                 BLS_CHECKS + approvals.len() + resolution.applicants().count()
             }
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
-            Self::Order { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
+            Self::BrokerOp { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
             Self::Archive(..) => 8,
             Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,

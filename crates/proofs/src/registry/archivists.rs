@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bundle::Bundle;
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
-use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Assignment, Draft, Entry, Health, Refusal, Renewal, Report, Vault, VaultDuty, panel};
 use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;
 use crate::seats::{QUORUM, SEATS, Seats};
@@ -43,24 +43,27 @@ impl Vault {
     }
 
     pub(super) fn is_snapshot_held(&self) -> bool {
-        self.vouching(|post| post.has_snapshot).is_quorum()
+        self.vouching(|assignment| assignment.has_snapshot).is_quorum()
     }
 
-    /// Whether a quorum holds all of its former epochs, if it has any.
+    /// Whether a quorum holds all of its pre-recovery epochs, if it has any.
     pub fn has_taken_over(&self) -> bool {
-        self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
+        self.former.count == 0 || self.vouching(|assignment| self.former.are_held_by(assignment)).is_quorum()
     }
 
-    /// Whether `bundle` is a former epoch that no quorum holds.
+    /// Whether `bundle` is a pre-recovery epoch that no quorum holds.
     pub fn is_scarce(&self, bundle: Bundle, shards: Shards) -> bool {
-        matches!(bundle, Bundle::Former(_))
-            && !self.vouching(|post| self.holds(post, bundle, shards)).is_quorum()
+        matches!(bundle, Bundle::PreRecovery(_))
+            && !self.vouching(|assignment| self.holds(assignment, bundle, shards)).is_quorum()
     }
 
-    /// Whether a quorum has had `old`'s word that it has none of what they lack of the former epochs. Then each block that
-    /// it had is with 68 honest places, whatever its own heirs have made up.
-    pub(super) fn has_heard(&self, old: &Post) -> bool {
-        self.vouching(|post| !post.is_relieved && self.former.unheard(post, old).count() == 0).is_quorum()
+    /// Whether a quorum has had `old`'s word that it has none of what they lack of the pre-recovery epochs. Then each
+    /// block that it had is with 68 honest places, whatever its own successors have made up.
+    pub(super) fn has_heard(&self, old: &Assignment) -> bool {
+        self.vouching(|assignment| {
+            !assignment.is_draining && self.former.unheard(assignment, old).count() == 0
+        })
+        .is_quorum()
     }
 
     fn places_owned_by(&self, broker: BrokerId) -> usize {
@@ -68,41 +71,59 @@ impl Vault {
     }
 
     /// The places whose word counts, and is that they hold something.
-    fn vouching(&self, holds: impl Fn(&Post) -> bool) -> Seats {
-        places(self.posts.iter().filter(|post| holds(post)).map(|post| post.counted))
+    fn vouching(&self, holds: impl Fn(&Assignment) -> bool) -> Seats {
+        places(
+            self.assignments
+                .iter()
+                .filter(|assignment| holds(assignment))
+                .map(|assignment| assignment.counted),
+        )
     }
 }
 
 impl Draft<'_> {
-    pub(super) fn hear_report(&mut self, id: PeerId, number: Shard, report: &Report) -> Result<(), Refusal> {
+    pub(super) fn handle_report(
+        &mut self,
+        id: PeerId,
+        number: Shard,
+        report: &Report,
+    ) -> Result<(), Refusal> {
         let was = self.registry.vault(number).ok_or(Refusal::NoSuch)?;
         // Copying a vault costs far more than sending a report does.
         if was.peers().all(|peer| peer != id) {
             return Err(Refusal::Needless);
         }
         let mut vault = was.clone();
-        let own = was.posts.iter().filter(|post| post.peer == id);
+        let own = was.assignments.iter().filter(|assignment| assignment.peer == id);
         match *report {
-            Report::Held { post: since, ref epochs, ref snapshots } => vault.edit_posts(|post| {
-                if (post.peer, post.since) == (id, since) && post.is_filling() {
-                    let before = post.clone();
-                    post.epochs = post.epochs.with(epochs, was.epochs());
-                    post.has_snapshot |= was.snapshot.is_some_and(|(at, _)| snapshots.contains(&at));
-                    post.has_renewal |= was
-                        .renewal
-                        .is_some_and(|next| next.digest.is_some() && snapshots.contains(&next.since));
-                    post.stalled.take_if(|_| {
-                        (&post.epochs, post.has_snapshot) != (&before.epochs, before.has_snapshot)
-                    });
-                }
-            }),
-            Report::Gleaned { post: since, ref lacks, ref disclaimed } => {
-                // A relieved post may amend its word, since it cannot always show that it has more than it said.
-                let may_amend = |post: &Post| post.former.is_none() && was.former.lacked_by(post).is_some();
-                for post in own.filter(|post| post.since == since && (post.is_filling() || may_amend(post))) {
-                    vault.former.hear(post, lacks);
-                    let asked = was.posts.iter().filter(|old| disclaimed.contains(&old.id()));
-                    asked.for_each(|old| vault.former.settle(post, old));
+            Report::Held { assignment: since, ref epochs, ref snapshots } => {
+                vault.edit_assignments(|assignment| {
+                    if (assignment.peer, assignment.since) == (id, since) && assignment.is_filling() {
+                        let before = assignment.clone();
+                        assignment.epochs = assignment.epochs.with(epochs, was.epochs());
+                        assignment.has_snapshot |=
+                            was.snapshot.is_some_and(|(at, _)| snapshots.contains(&at));
+                        assignment.has_renewal |= was
+                            .renewal
+                            .is_some_and(|next| next.digest.is_some() && snapshots.contains(&next.since));
+                        assignment.stalled.take_if(|_| {
+                            (&assignment.epochs, assignment.has_snapshot)
+                                != (&before.epochs, before.has_snapshot)
+                        });
+                    }
+                })
+            }
+            Report::PartlyRepaired { assignment: since, ref lacks, ref disclaimed } => {
+                // A draining assignment may amend its word, since it cannot always show that it has more than it said.
+                let may_amend = |assignment: &Assignment| {
+                    assignment.former.is_none() && was.former.lacked_by(assignment).is_some()
+                };
+                for assignment in own.filter(|assignment| {
+                    assignment.since == since && (assignment.is_filling() || may_amend(assignment))
+                }) {
+                    vault.former.receive(assignment, lacks);
+                    let asked = was.assignments.iter().filter(|old| disclaimed.contains(&old.id()));
+                    asked.for_each(|old| vault.former.settle(assignment, old));
                 }
             }
             Report::Snapshot(since, digest) => {
@@ -112,18 +133,20 @@ impl Draft<'_> {
             }
             Report::Missed(since) => {
                 let made = vault.renewal.as_mut().filter(|next| next.since == since && next.digest.is_some());
-                made.ok_or(Refusal::Needless)?.missed |= places(own.map(|post| post.counted));
+                made.ok_or(Refusal::Needless)?.missed |= places(own.map(|assignment| assignment.counted));
             }
             Report::Faults(since, faulty) => {
                 let (_, heard) =
                     vault.audit.as_mut().filter(|(at, _)| *at == since).ok_or(Refusal::Needless)?;
-                let own = places(own.filter(|post| !post.is_relieved).map(|post| post.places));
+                let own = places(
+                    own.filter(|assignment| !assignment.is_draining).map(|assignment| assignment.places),
+                );
                 let own: Seats =
                     (own & panel(since)).iter().filter(|place| !heard.contains(*place)).collect();
                 *heard |= own;
-                vault.edit_posts(|post| {
-                    if !post.is_relieved && (post.places & faulty).count() > 0 {
-                        post.faults.0 += own.count() as u8;
+                vault.edit_assignments(|assignment| {
+                    if !assignment.is_draining && (assignment.places & faulty).count() > 0 {
+                        assignment.faults.0 += own.count() as u8;
                     }
                 });
             }
@@ -141,7 +164,7 @@ impl Draft<'_> {
     /// `id` had `entry`, and has been revoked. Its pieces prove themselves, so there is no harm in asking it for them.
     pub(super) fn keep_address(&mut self, id: PeerId, entry: &Entry) -> Option<()> {
         let contact = entry.peer.contact()?;
-        for Duty { vault: number, .. } in entry.duties.clone() {
+        for VaultDuty { vault: number, .. } in entry.duties.clone() {
             let mut vault = self.registry.vault(number)?.clone();
             vault.revoked = List::first_of(vault.revoked.into_iter().chain([(id, contact.clone())]));
             self.file_without(id, number, vault);
@@ -155,7 +178,7 @@ impl Draft<'_> {
         let is_due = |vault: &Vault| {
             let listed =
                 vault.former.departed.iter().filter(|(of, it)| *of == broker && it.key != contact.key);
-            (vault.elders.contains(&id) || vault.posts.iter().any(|post| post.peer == id))
+            (vault.elders.contains(&id) || vault.assignments.iter().any(|assignment| assignment.peer == id))
                 && !vault.has_taken_over()
                 && listed.count() < DEPARTED_A_PLACE * vault.places_owned_by(broker).max(1)
         };
@@ -168,17 +191,17 @@ impl Draft<'_> {
         }
     }
 
-    /// `id` is getting new keys, and perhaps an empty disk with them, so its posts stay with the old ones until
-    /// heirs have what they do.
-    pub(super) fn leave_posts_behind(&mut self, id: PeerId) -> Option<()> {
+    /// `id` is getting new keys, and perhaps an empty disk with them, so its assignments stay with the old ones until
+    /// successors have what they do.
+    pub(super) fn leave_assignments_behind(&mut self, id: PeerId) -> Option<()> {
         let entry = self.registry.entry(id)?;
         let (broker, contact) = (entry.peer.broker, entry.peer.contact()?);
-        for Duty { vault: number, .. } in entry.duties.clone() {
+        for VaultDuty { vault: number, .. } in entry.duties.clone() {
             let mut vault = self.registry.vault(number)?.clone();
-            vault.edit_posts(|post| {
-                if post.peer == id {
-                    (post.is_relieved, post.may_return) = (true, false);
-                    post.former.get_or_insert_with(|| contact.clone());
+            vault.edit_assignments(|assignment| {
+                if assignment.peer == id {
+                    (assignment.is_draining, assignment.may_return) = (true, false);
+                    assignment.former.get_or_insert_with(|| contact.clone());
                 }
             });
             self.file_without(id, number, vault);
@@ -187,11 +210,12 @@ impl Draft<'_> {
         Some(())
     }
 
-    /// Stores a vault in which the posts of `id` no longer count. Its repair can wait for its turn, but the truth cannot.
+    /// Stores a vault in which the assignments of `id` no longer count. Its repair can wait for its turn, but the truth
+    /// cannot.
     fn file_without(&mut self, id: PeerId, number: Shard, mut vault: Vault) {
-        vault.edit_posts(|post| {
-            if post.peer == id {
-                post.counted = Seats::default();
+        vault.edit_assignments(|assignment| {
+            if assignment.peer == id {
+                assignment.counted = Seats::default();
             }
         });
         self.assess(&mut vault);
@@ -243,12 +267,12 @@ impl Draft<'_> {
         let (number, vault) = filled[(epoch.0 as usize + filled.len() / 2).checked_rem(filled.len())?];
         let (mut vault, panel) =
             (Vault { audit: Some((self.height, Seats::default())), ..vault.clone() }, panel(self.height));
-        vault.edit_posts(|post| post.faults = (0, post.has_failed()));
+        vault.edit_assignments(|assignment| assignment.faults = (0, assignment.has_failed()));
         let called = vault
-            .posts
+            .assignments
             .iter()
-            .filter(|post| (post.places & panel).count() > 0)
-            .map(|post| post.peer)
+            .filter(|assignment| (assignment.places & panel).count() > 0)
+            .map(|assignment| assignment.peer)
             .collect();
         self.file(Shard(number as u16), vault, called);
         Some(())
@@ -263,14 +287,15 @@ impl Draft<'_> {
         self.promote_epochs(number, &mut vault);
         self.promote_snapshot(&mut vault);
         self.renew(number, &mut vault, last);
-        places.dismiss_relieved(&mut vault);
+        places.dismiss_draining(&mut vault);
         self.note_stalls(&mut vault);
         if vault.epochs() > 0 || vault.snapshots().next().is_some() {
             places.repair(&mut vault, last);
         }
-        let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
-        vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
-        vault.former.forget_all_but(&vault.posts);
+        let has_assignment =
+            |(id, _): &&(PeerId, _)| vault.assignments.iter().any(|assignment| assignment.peer == *id);
+        vault.revoked = List::first_of(vault.revoked.iter().filter(has_assignment).cloned());
+        vault.former.forget_all_but(&vault.assignments);
         self.list_elders(was, &mut vault);
         if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.has_taken_over() {
             vault.elders = List::default();
@@ -280,11 +305,14 @@ impl Draft<'_> {
             return None;
         }
 
-        // Only those who have something to fetch or to free are called, since each call costs an excerpt.
+        // Only those who have something to fetch or to free are called, since each call costs a registry proof.
         let has_news = closing.is_some() || vault.snapshots().ne(was.snapshots());
         let standing = |vault: &Vault| {
-            let posts = vault.posts.iter().map(|post| (post.peer, post.since, post.is_relieved));
-            BTreeSet::from_iter(posts.chain(vault.renewal.map(|next| (next.keeper, next.since, true))))
+            let assignments = vault
+                .assignments
+                .iter()
+                .map(|assignment| (assignment.peer, assignment.since, assignment.is_draining));
+            BTreeSet::from_iter(assignments.chain(vault.renewal.map(|next| (next.keeper, next.since, true))))
         };
         let moved = &standing(was) ^ &standing(&vault);
         let called = moved.into_iter().map(|(id, ..)| id).chain(vault.peers().filter(|_| has_news)).collect();
@@ -298,7 +326,8 @@ impl Draft<'_> {
         Some(())
     }
 
-    /// A holder keeps its pieces of the former epochs until those are taken over, so it is still asked when its post is gone.
+    /// A holder keeps its pieces of the pre-recovery epochs until those are taken over, so it is still asked when its
+    /// assignment is gone.
     fn list_elders(&self, was: &Vault, vault: &mut Vault) {
         if vault.has_taken_over() {
             vault.former.departed = List::default();
@@ -310,9 +339,9 @@ impl Draft<'_> {
             (*broker, new.unwrap_or_else(|| old.clone()))
         };
         vault.former.departed = List::first_of(vault.former.departed.iter().map(newest));
-        let posted = BTreeSet::from_iter(vault.posts.iter().map(|post| post.peer));
+        let posted = BTreeSet::from_iter(vault.assignments.iter().map(|assignment| assignment.peer));
         let broker_of = |id: &PeerId| self.registry.peer(*id).map(|peer| peer.broker);
-        for gone in was.posts.iter().filter(|post| !posted.contains(&post.peer)) {
+        for gone in was.assignments.iter().filter(|assignment| !posted.contains(&assignment.peer)) {
             let places = vault.places_owned_by(gone.broker);
             let listed = vault.elders.iter().filter(|id| broker_of(id) == Some(gone.broker)).count();
             if listed < ELDERS_A_PLACE * places.max(1) && !vault.elders.contains(&gone.peer) {
@@ -327,14 +356,16 @@ impl Draft<'_> {
     }
 
     fn assess(&self, vault: &mut Vault) {
-        let is_sound = |post: &&Post| vault.is_filled() && self.is_up(post) && post.is_whole(vault);
+        let is_sound = |assignment: &&Assignment| {
+            vault.is_filled() && self.is_up(assignment) && assignment.is_whole(vault)
+        };
         let (mut peers, mut once, mut twice) =
             (BTreeMap::<_, Seats>::new(), Seats::default(), Seats::default());
         vault
-            .posts
+            .assignments
             .iter()
             .filter(is_sound)
-            .for_each(|post| *peers.entry(post.peer).or_default() |= post.places);
+            .for_each(|assignment| *peers.entry(assignment.peer).or_default() |= assignment.places);
         for held in peers.values() {
             twice |= once & *held;
             once |= *held;
@@ -365,7 +396,8 @@ impl Draft<'_> {
 
     /// One that is overdue may be lost, so it is passed over for any later one. It is still sought, and its seats keep it.
     fn promote_epochs(&self, number: Shard, vault: &mut Vault) {
-        let is_held = |vault: &Vault, order| vault.vouching(|post| post.epochs.has(order)).is_quorum();
+        let is_held =
+            |vault: &Vault, order| vault.vouching(|assignment| assignment.epochs.has(order)).is_quorum();
         let next = |vault: &Vault| {
             let reach = if self.is_overdue(number, vault) { usize::MAX } else { 1 };
             self.looked_at(|| (vault.safe..vault.epochs()).take(reach)).find(|order| is_held(vault, *order))
@@ -393,11 +425,11 @@ impl Draft<'_> {
     fn promote_snapshot(&self, vault: &mut Vault) {
         let Some(Renewal { keeper, since, digest, missed }) = vault.renewal else { return };
         // An archivist says that it holds a new snapshot only once it has rebuilt and checked all of it.
-        let held = vault.vouching(|post| post.has_renewal);
+        let held = vault.vouching(|assignment| assignment.has_renewal);
         let is_safe = held.is_quorum() && (held & panel(since)).count() > PANEL / 2;
         if is_safe {
             (vault.snapshot, vault.asked) = (digest.map(|digest| (since, digest)), None);
-            vault.edit_posts(|post| post.has_snapshot = post.has_renewal);
+            vault.edit_assignments(|assignment| assignment.has_snapshot = assignment.has_renewal);
         }
         // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last. But the
         // archivists can tell when nothing comes, and liars alone are too few to say so.
@@ -407,7 +439,7 @@ impl Draft<'_> {
         vault.lapses = if is_safe { 0 } else { vault.lapses.wrapping_add(has_lapsed.into()) };
         if is_safe || has_lapsed || digest.is_none() && !self.is_present(keeper) {
             vault.renewal = None;
-            vault.edit_posts(|post| post.has_renewal = false);
+            vault.edit_assignments(|assignment| assignment.has_renewal = false);
         }
         vault.has_turn &= vault.renewal.is_some() && self.height.since(since) <= TURN_BLOCKS;
     }
@@ -457,29 +489,34 @@ impl Draft<'_> {
 
     /// No one is blamed for lacking what too few others have to give, or liars would inherit a vault that has had a loss.
     fn note_stalls(&self, vault: &mut Vault) {
-        let up = Vec::from_iter(vault.posts.iter().filter(|post| self.is_up(post)).cloned());
-        let count =
-            |holds: &dyn Fn(&&Post) -> bool| places(up.iter().filter(holds).map(|post| post.places)).count();
-        let holding = |order| count(&|post| post.epochs.has(order));
-        let has_snapshot = count(&|post| post.has_snapshot) >= PLACES_ENOUGH;
+        let up =
+            Vec::from_iter(vault.assignments.iter().filter(|assignment| self.is_up(assignment)).cloned());
+        let count = |holds: &dyn Fn(&&Assignment) -> bool| {
+            places(up.iter().filter(holds).map(|assignment| assignment.places)).count()
+        };
+        let holding = |order| count(&|assignment| assignment.epochs.has(order));
+        let has_snapshot = count(&|assignment| assignment.has_snapshot) >= PLACES_ENOUGH;
         // The next epoch can also be had from its seats.
         let (safe, mut can_be_had) =
             (vault.safe, BTreeMap::from([(vault.safe, holding(vault.safe) >= PIECES_NEEDED)]));
-        vault.edit_posts(|post| {
-            let oldest = post.epochs.lacking(0..safe).take(1);
-            let is_behind = (oldest.chain(post.epochs.lacking(safe.saturating_sub(1)..safe + 1)))
+        vault.edit_assignments(|assignment| {
+            let oldest = assignment.epochs.lacking(0..safe).take(1);
+            let is_behind = (oldest.chain(assignment.epochs.lacking(safe.saturating_sub(1)..safe + 1)))
                 .any(|order| *can_be_had.entry(order).or_insert_with(|| holding(order) >= PLACES_ENOUGH))
-                || has_snapshot && !post.has_snapshot;
-            post.stalled = is_behind.then(|| post.stalled.unwrap_or(self.height));
+                || has_snapshot && !assignment.has_snapshot;
+            assignment.stalled = is_behind.then(|| assignment.stalled.unwrap_or(self.height));
         });
     }
 
     /// Stores a vault, and notes in the entries of the `called` that they should look at it.
     fn file(&mut self, number: Shard, vault: Vault, called: BTreeSet<PeerId>) {
         for id in called {
-            let own = vault.posts.iter().filter(|post| post.peer == id && !post.is_relieved);
-            let own = places(own.map(|post| post.places));
-            let duty = Duty { vault: number, places: own.count() as u8, called: self.height.0 as u32 };
+            let own = vault
+                .assignments
+                .iter()
+                .filter(|assignment| assignment.peer == id && !assignment.is_draining);
+            let own = places(own.map(|assignment| assignment.places));
+            let duty = VaultDuty { vault: number, places: own.count() as u8, called: self.height.0 as u32 };
             let duty = vault.peers().any(|other| other == id).then_some(duty);
             _ = self.edit(id, |entry| {
                 entry.duties = List::first_of(
@@ -517,17 +554,17 @@ impl Draft<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::registry::Orders;
+    use crate::registry::EpochSet;
 
-    /// Or one lost block would have holders that are let go keep all of the vault's former epochs, for good.
+    /// Or one lost block would have holders that are let go keep all of the vault's pre-recovery epochs, for good.
     #[test]
     fn a_former_epoch_that_a_quorum_holds_is_not_scarce_for_being_beside_a_damaged_one() {
         let scarce = |holding: usize| {
-            let mut post = Post::new(PeerId(0), BrokerId(0), Height(9), (0..holding).collect());
-            (post.counted, post.epochs) = (post.places, Orders::of(1..2));
-            let mut vault = Vault { posts: List::first_of([post]), ..Vault::default() };
+            let mut assignment = Assignment::new(PeerId(0), BrokerId(0), Height(9), (0..holding).collect());
+            (assignment.counted, assignment.epochs) = (assignment.places, EpochSet::of(1..2));
+            let mut vault = Vault { assignments: List::first_of([assignment]), ..Vault::default() };
             vault.former.count = 2;
-            [0, 1].map(|number| vault.is_scarce(Bundle::Former(number), Shards::new(1).unwrap()))
+            [0, 1].map(|number| vault.is_scarce(Bundle::PreRecovery(number), Shards::new(1).unwrap()))
         };
         assert_eq!([QUORUM - 1, QUORUM].map(scarce), [[true, true], [true, false]]);
     }

@@ -10,8 +10,9 @@ pub enum Bundle {
     Epoch(Epoch),
     /// Its items are the chunks of one of the shard's trees. It is known by the block that asked for it.
     Snapshot(Shard, Height),
-    /// One of the [epochs from before a recovery](crate::registry::FormerEpochs). Its items are the blocks' bodies.
-    Former(u32),
+    /// One of the [epochs from before a recovery](crate::registry::PreRecoveryEpochs). Its items are the blocks'
+    /// bodies.
+    PreRecovery(u32),
 }
 
 impl Bundle {
@@ -20,7 +21,7 @@ impl Bundle {
         match self {
             Self::Epoch(epoch) => Shard((epoch.previous().0 as usize % shards.count()) as u16),
             Self::Snapshot(shard, _) => shard,
-            Self::Former(number) => Shard((number as usize % shards.count()) as u16),
+            Self::PreRecovery(number) => Shard((number as usize % shards.count()) as u16),
         }
     }
 }
@@ -30,12 +31,12 @@ impl std::fmt::Display for Bundle {
         match self {
             Self::Epoch(epoch) => write!(f, "epoch {epoch}"),
             Self::Snapshot(shard, _) => write!(f, "the snapshot of shard {shard}"),
-            Self::Former(number) => write!(f, "epoch {} from before a recovery", u64::from(*number) + 1),
+            Self::PreRecovery(number) => write!(f, "epoch {} from before a recovery", u64::from(*number) + 1),
         }
     }
 }
 
-/// `root` is the log's at the former epoch's last block.
-pub(crate) fn former_digest(first: Height, root: Hash, lost: &[Height]) -> Hash {
+/// `root` is the log's at the pre-recovery epoch's last block.
+pub(crate) fn pre_recovery_digest(first: Height, root: Hash, lost: &[Height]) -> Hash {
     Hash::of("former epoch", &(first, root, lost))
 }

@@ -3,7 +3,7 @@
 //! A closed log goes on making blocks, so that reads stay fresh and history stays served, but none of them changes what a
 //! restore would carry. So every export of a closed log has every confirmed write. There is no way to open it again.
 
-use super::{Account, Action, Order, Refusal, Registry};
+use super::{Account, Action, BrokerOp, Refusal, Registry};
 use crate::{BrokerId, Height};
 
 impl Registry {
@@ -15,8 +15,11 @@ impl Registry {
     /// A closed log takes only the actions that keep its peers running.
     pub(super) fn check_open_to(&self, action: &Action) -> Result<(), Refusal> {
         let is_upkeep = match action {
-            Action::Order { order, .. } => {
-                matches!(order, Order::Enrol { .. } | Order::Revoke(_) | Order::Rotate(..) | Order::Retire(_))
+            Action::BrokerOp { order, .. } => {
+                matches!(
+                    order,
+                    BrokerOp::Enrol { .. } | BrokerOp::Revoke(_) | BrokerOp::Rotate(..) | BrokerOp::Retire(_)
+                )
             }
             Action::Join(..) | Action::Present(_) | Action::Leave | Action::Move(_) | Action::Ready(_) => {
                 true

@@ -1,10 +1,10 @@
-//! The registry's record of the landmarks that brokers have cosigned. [`crate::landmark`] makes proofs from it.
+//! The registry's record of the checkpoints that brokers have cosigned. [`crate::checkpoint`] makes proofs from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Action, BROKERS_MAX, Broker, Column, Deed, Draft, Refusal, Voter};
+use super::{Action, BROKERS_MAX, Broker, Column, CommittedAction, Draft, Refusal, Voter};
 use crate::bls::{BlsSignature, VotingKey};
 use crate::codec::List;
 use crate::{BlockId, BrokerId, FederationId, Hash, Height};
@@ -31,7 +31,7 @@ impl Cosigner for Broker {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Landmark {
+pub(crate) struct Checkpoint {
     pub block: BlockId,
     /// The root of the broker table at that block.
     pub brokers: Hash,
@@ -48,11 +48,11 @@ pub(crate) struct Amendment {
     was: Option<Broker>,
 }
 
-/// The registry's record: the first and the last landmark of each broker table, and how the table has changed.
+/// The registry's record: the first and the last checkpoint of each broker table, and how the table has changed.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Landmarks {
+pub(crate) struct Checkpoints {
     /// The last is still being signed.
-    pub kept: Column<Landmark>,
+    pub kept: Column<Checkpoint>,
     pub amendments: Column<Amendment>,
 }
 
@@ -61,12 +61,12 @@ pub fn cosigned_digest(federation: FederationId, block: BlockId, brokers: Hash) 
     Hash::of("landmark", &(federation, block, brokers))
 }
 
-impl Landmark {
+impl Checkpoint {
     pub fn has(&self, broker: u32) -> bool {
         self.signers.get(broker as usize / 8).is_some_and(|byte| byte >> (broker % 8) & 1 == 1)
     }
 
-    /// Whether over half of `trusted`'s stake signed with the keys that it knows. `own` is the landmark's table.
+    /// Whether over half of `trusted`'s stake signed with the keys that it knows. `own` is the checkpoint's table.
     pub fn convinces<B: Cosigner>(&self, trusted: &Table<B>, own: &Table<B>) -> bool {
         let (mut signed, mut total) = (0, 0);
         for (id, broker) in trusted.iter() {
@@ -87,7 +87,7 @@ impl Landmark {
     }
 }
 
-impl Landmarks {
+impl Checkpoints {
     pub fn root(&self) -> Hash {
         Hash::of("landmarks", &(self.kept.root(), self.amendments.root()))
     }
@@ -104,10 +104,10 @@ impl Landmarks {
         self.amendments.push(Amendment { height, broker, was });
     }
 
-    /// Starts on the next landmark, and forgets those that no newcomer needs. `table` is today's.
+    /// Starts on the next checkpoint, and forgets those that no newcomer needs. `table` is today's.
     pub fn open(&mut self, block: BlockId, brokers: Hash, table: &Table) {
         let kept: Vec<_> = self.kept.iter().collect();
-        let is_failure = |last: &Landmark| {
+        let is_failure = |last: &Checkpoint| {
             let own = self.table_at(last.block.height, table);
             !last.convinces(&own, &own)
         };
@@ -117,10 +117,15 @@ impl Landmarks {
             _ => None,
         };
         needless.into_iter().for_each(|number| self.kept.set(number, None));
-        self.kept.push(Landmark { block, brokers, signers: List::default(), signature: BlsSignature::NONE });
+        self.kept.push(Checkpoint {
+            block,
+            brokers,
+            signers: List::default(),
+            signature: BlsSignature::NONE,
+        });
     }
 
-    fn last(&self) -> Option<&Landmark> {
+    fn last(&self) -> Option<&Checkpoint> {
         self.kept.get(self.kept.len().checked_sub(1)?)
     }
 
@@ -140,8 +145,10 @@ impl Landmarks {
         let mut signers = last.signers.to_vec();
         signers.resize(signers.len().max(broker as usize / 8 + 1), 0);
         signers[broker as usize / 8] |= 1 << (broker % 8);
-        self.kept
-            .set(self.kept.len() - 1, Some(Landmark { signers: List::first_of(signers), signature, ..last }));
+        self.kept.set(
+            self.kept.len() - 1,
+            Some(Checkpoint { signers: List::first_of(signers), signature, ..last }),
+        );
         Ok(())
     }
 
@@ -168,8 +175,8 @@ impl Landmarks {
 impl Draft<'_> {
     /// The places among `deeds` of the cosignatures that must not be taken. Only the sum of each broker's first
     /// is kept, so they are checked one by one only if that is wrong.
-    pub fn forged_cosignatures(&self, federation: FederationId, deeds: &[Deed]) -> Vec<usize> {
-        let Some(last) = self.registry.landmarks().last() else { return Vec::new() };
+    pub fn forged_cosignatures(&self, federation: FederationId, deeds: &[CommittedAction]) -> Vec<usize> {
+        let Some(last) = self.registry.checkpoints().last() else { return Vec::new() };
         let mut claims = BTreeMap::<BrokerId, Vec<(usize, &VotingKey, &BlsSignature)>>::new();
         for (place, deed) in deeds.iter().enumerate() {
             if let Action::Cosign(height, signature) = &*deed.action

@@ -8,16 +8,16 @@ use std::collections::BTreeSet;
 
 use super::rows::{has_room, is_plain};
 use super::{
-    Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, Card, Decree, Deed, Entry, Invitation,
-    Order, Peer, Presence, Refusal, Registry, Resolution, Voter,
+    Account, Action, Applicant, Approval, BROKERS_MAX, Broker, BrokerOp, Budget, Card, CommittedAction,
+    Entry, GovernanceOp, Invitation, Peer, Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
 use crate::settings::Settings;
 use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
-/// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
+/// A broker may change its keys this many times running, and earns one change back in this many checkpoints' time.
 pub(super) const REKEYS_MAX: u64 = 8;
-const REKEY_LANDMARKS: u64 = 64;
+const REKEY_CHECKPOINTS: u64 = 64;
 
 /// The registry as the block after `parent` has changed it so far.
 pub struct Draft<'a> {
@@ -55,8 +55,8 @@ impl Registry {
         let Header { height, brokers, .. } = last.header;
         let mut registry = self.clone();
         registry.switch_at(height.next());
-        if settings.is_landmark(height) {
-            registry.rows.landmarks.open(last.id(), brokers, &self.rows.brokers);
+        if settings.is_checkpoint(height) {
+            registry.rows.checkpoints.open(last.id(), brokers, &self.rows.brokers);
         }
         Draft {
             parent: self,
@@ -79,7 +79,7 @@ impl Registry {
         settings: Settings,
         last: &Leaf,
         time: Time,
-        deeds: &[Deed],
+        deeds: &[CommittedAction],
         stalled: &[Shard],
     ) -> Self {
         let mut draft = self.draft(settings, last, time);
@@ -88,7 +88,7 @@ impl Registry {
         }
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
-        draft.relieve_absent_witness();
+        draft.replace_absent_witness();
         draft.reassign();
         draft.tend_archive(last);
         draft.rotate(&last.header, stalled);
@@ -99,7 +99,7 @@ impl Registry {
     /// The broker that stands behind a transaction, whether or not that will commit.
     pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>, now: Time) -> Option<BrokerId> {
         match action {
-            Some(Action::Order { broker, .. }) => self.is_root(*broker, signer).then_some(*broker),
+            Some(Action::BrokerOp { broker, .. }) => self.is_root(*broker, signer).then_some(*broker),
             // Anyone can copy an invitation out of the log.
             Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => {
                 self.inviter(invitation, now)
@@ -129,7 +129,7 @@ impl Registry {
         let (Action::Cosign(height, _), Some((writer, _))) = (action, self.index.keys.get(signer)) else {
             return false;
         };
-        self.rows.landmarks.is_signed_by(writer.broker, *height)
+        self.rows.checkpoints.is_signed_by(writer.broker, *height)
     }
 
     pub fn is_root(&self, broker: BrokerId, key: &PeerKey) -> bool {
@@ -140,7 +140,7 @@ impl Registry {
 
 impl Draft<'_> {
     /// A cosignature is taken on trust here. [`Self::forged_cosignatures`] finds the bad ones.
-    pub fn enact(&mut self, deed: &Deed) -> Result<(), Refusal> {
+    pub fn enact(&mut self, deed: &CommittedAction) -> Result<(), Refusal> {
         let (before, touched) = (self.registry.clone(), self.touched.len());
         self.attempt(deed).inspect_err(|_| {
             self.registry = before;
@@ -148,13 +148,16 @@ impl Draft<'_> {
         })
     }
 
-    fn attempt(&mut self, Deed { signer, read_height, action }: &Deed) -> Result<(), Refusal> {
+    fn attempt(
+        &mut self,
+        CommittedAction { signer, read_height, action }: &CommittedAction,
+    ) -> Result<(), Refusal> {
         unless(action.protocol() <= self.protocol(), Refusal::NotUpgraded)?;
         self.parent.check_open_to(action)?;
         let own = self.parent.find(signer).filter(|(_, peer)| peer.address.is_some());
         let own = own.map(|(id, peer)| (id, peer.broker)).ok_or(Refusal::NotEnrolled);
         match &**action {
-            Action::Order { broker, sequence, order } => {
+            Action::BrokerOp { broker, sequence, order } => {
                 unless(self.parent.is_root(*broker, signer), Refusal::NotRoot)?;
                 let account = self.account(*broker)?;
                 unless(account.sequence == *sequence, Refusal::OutOfTurn)?;
@@ -168,22 +171,22 @@ impl Draft<'_> {
             Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
             Action::Bar { broker, is_barred } => self.bar(signer, *broker, *is_barred),
-            Action::Ready(protocol) => self.hear_ready(own?.0, *protocol),
+            Action::Ready(protocol) => self.handle_ready(own?.0, *protocol),
             Action::Move(address) => self.move_to(own?.0, address),
             Action::Filled(shards) => self.filled(own?.0, shards),
-            Action::Archive(vault, report) => self.hear_report(own?.0, *vault, report),
+            Action::Archive(vault, report) => self.handle_report(own?.0, *vault, report),
             Action::Cosign(height, signature) => {
                 let broker = self.cosigner(signer, *height)?;
-                self.registry.rows.landmarks.cosign(broker, signature)
+                self.registry.rows.checkpoints.cosign(broker, signature)
             }
         }
     }
 
-    /// The broker that `signer` cosigns for, if its key is still the one that the landmark's table has.
+    /// The broker that `signer` cosigns for, if its key is still the one that the checkpoint's table has.
     pub(crate) fn cosigner(&self, signer: &PeerKey, height: Height) -> Result<BrokerId, Refusal> {
         let broker = self.parent.find(signer).ok_or(Refusal::NotEnrolled)?.1.broker;
         let has_key = self.parent.broker(broker).is_some_and(|broker| broker.witness.is_some());
-        let is_wanted = has_key && self.registry.rows.landmarks.wants(broker, height);
+        let is_wanted = has_key && self.registry.rows.checkpoints.wants(broker, height);
         let is_unchanged = self.parent.account(broker).is_some_and(|account| account.amended <= height);
         unless(is_wanted && is_unchanged, Refusal::Needless).map(|()| broker)
     }
@@ -218,29 +221,29 @@ impl Draft<'_> {
         self.readdress(id, |peer| peer.address = Some(address.clone()))
     }
 
-    fn obey(&mut self, broker: BrokerId, order: &Order) -> Result<(), Refusal> {
+    fn obey(&mut self, broker: BrokerId, order: &BrokerOp) -> Result<(), Refusal> {
         let own =
             |id: &PeerId| self.registry.peer(*id).filter(|peer| peer.broker == broker).ok_or(Refusal::NoSuch);
         match order {
-            Order::Enrol { card, may_write } => self.enrol(broker, card, *may_write),
-            Order::Revoke(id) => {
+            BrokerOp::Enrol { card, may_write } => self.enrol(broker, card, *may_write),
+            BrokerOp::Revoke(id) => {
                 own(id)?;
                 self.revoke(*id);
                 Ok(())
             }
-            Order::Retire(id) => {
+            BrokerOp::Retire(id) => {
                 self.check_log_outlives(own(id)?)?;
                 self.revoke(*id);
                 Ok(())
             }
-            Order::Rotate(id, Card { name, key, address, voter, .. }) => {
+            BrokerOp::Rotate(id, Card { name, key, address, voter, .. }) => {
                 let old = own(id)?.clone();
                 unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
                 if voter.is_none() {
                     self.vacate(*id);
                 }
                 if old.key != *key {
-                    self.leave_posts_behind(*id);
+                    self.leave_assignments_behind(*id);
                     self.strand_shards(*id);
                     let height = self.height;
                     self.edit(*id, |entry| {
@@ -251,11 +254,11 @@ impl Draft<'_> {
                 self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })?;
                 self.tend_witness(broker, old.voter)
             }
-            Order::Rekey { root, witness } => self.rekey(broker, root.map(|root| root.key), witness),
+            BrokerOp::Rekey { root, witness } => self.rekey(broker, root.map(|root| root.key), witness),
         }
     }
 
-    /// The keys that are replaced stay on record, since a client that trusts an old header checks landmarks by that
+    /// The keys that are replaced stay on record, since a client that trusts an old header checks checkpoints by that
     /// header's keys. So changes are rationed, and an order that changes nothing leaves no record.
     fn rekey(&mut self, id: BrokerId, root: Option<PeerKey>, witness: &Option<Voter>) -> Result<(), Refusal> {
         let root = root.or(self.registry.broker(id).map(|broker| broker.root)).ok_or(Refusal::NoSuch)?;
@@ -273,7 +276,7 @@ impl Draft<'_> {
 
     /// The height by which one more change would be earned back too, unless that would be one too many.
     pub(super) fn ration(&self, earned: Height) -> Option<Height> {
-        let blocks_each = REKEY_LANDMARKS * self.settings.landmark_blocks();
+        let blocks_each = REKEY_CHECKPOINTS * self.settings.checkpoint_blocks();
         Some(earned.max(self.height).plus(blocks_each))
             .filter(|earned| earned.since(self.height) <= REKEYS_MAX * blocks_each)
     }
@@ -323,7 +326,7 @@ impl Draft<'_> {
         edit(&mut broker);
         self.put_account(id, Account { amended: self.height, ..account });
         self.registry.rows.brokers.set(id.0, Some(broker));
-        self.registry.rows.landmarks.amend(self.height, id, Some(was));
+        self.registry.rows.checkpoints.amend(self.height, id, Some(was));
         Ok(())
     }
 
@@ -333,14 +336,14 @@ impl Draft<'_> {
         unless(self.parent.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
         unless(self.parent.is_approved_by(approvals), Refusal::TooFewApprovals)?;
         self.registry.rows.head.resolutions += 1;
-        resolution.decrees.iter().try_for_each(|decree| self.decree(decree))?;
+        resolution.governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)
     }
 
-    pub(super) fn decree(&mut self, decree: &Decree) -> Result<(), Refusal> {
+    pub(super) fn governance_op(&mut self, governance_op: &GovernanceOp) -> Result<(), Refusal> {
         let rows = &mut self.registry.rows;
-        match decree {
-            Decree::Admit(Applicant { broker, .. }) => {
+        match governance_op {
+            GovernanceOp::Admit(Applicant { broker, .. }) => {
                 let is_new = rows
                     .brokers
                     .iter()
@@ -348,21 +351,21 @@ impl Draft<'_> {
                 unless(is_new && is_plain(&broker.name), Refusal::Taken)?;
                 unless((rows.brokers.len() as usize) < BROKERS_MAX, Refusal::NoRoom)?;
                 rows.accounts.push(Account { amended: self.height, ..Account::default() });
-                rows.landmarks.amend(self.height, BrokerId(rows.brokers.push(broker.clone())), None);
+                rows.checkpoints.amend(self.height, BrokerId(rows.brokers.push(broker.clone())), None);
             }
-            Decree::Remove(id) => {
+            GovernanceOp::Remove(id) => {
                 self.amend(*id, |broker| (broker.stake, broker.witness) = (0, None))?;
                 self.put_account(*id, Account { is_removed: true, ..self.account(*id)? });
                 let peers: Vec<_> = self.registry.peers_of(*id).map(|(peer, _)| peer).collect();
                 peers.into_iter().for_each(|peer| self.revoke(peer));
             }
-            Decree::Stake(id, stake) => self.amend(*id, |broker| broker.stake = *stake)?,
-            Decree::Budget(budget) => {
+            GovernanceOp::Stake(id, stake) => self.amend(*id, |broker| broker.stake = *stake)?,
+            GovernanceOp::Budget(budget) => {
                 unless(budget.floor_mib >= Budget::FLOOR_MIB_MIN, Refusal::BudgetTooSmall)?;
                 rows.head.v2.budget = *budget;
             }
-            Decree::Close => rows.head.v2.closed_at = Some(self.height),
-            Decree::Declare(namespace) => {
+            GovernanceOp::Close => rows.head.v2.closed_at = Some(self.height),
+            GovernanceOp::Declare(namespace) => {
                 let is_new = rows.head.namespaces.iter().all(|other| other.name != namespace.name);
                 unless(is_new && is_plain(&namespace.name), Refusal::Taken)?;
                 rows.head.namespaces = with(&rows.head.namespaces, namespace.clone())?;

@@ -30,13 +30,13 @@ impl Registry {
     /// `height` is that of the header that commits to this registry.
     pub fn prove_enrolment(&self, key: &PeerKey, height: Height) -> Option<EnrolmentProof> {
         self.find(key)?;
-        let rows = self.excerpt(Topic::Peer(*key)).0;
+        let rows = self.registry_proof(Topic::Peer(*key)).0;
         Some(EnrolmentProof::of(rows, height))
     }
 }
 
-impl super::Excerpt {
-    /// An excerpt of [`Topic::Peer`], unchecked, as a proof.
+impl super::RegistryProof {
+    /// A registry proof of [`Topic::Peer`], unchecked, as a proof.
     pub fn into_enrolment_proof(self, height: Height) -> EnrolmentProof {
         EnrolmentProof::of(self.0, height)
     }
@@ -46,7 +46,7 @@ impl EnrolmentProof {
     /// Hides all but the first peer's row, so that whoever made `rows` cannot pad a proof that others pass on.
     fn of(mut rows: Rows, height: Height) -> Self {
         let first = rows.peers.iter().next().map(|(number, _)| number);
-        (rows.peers, rows.landmarks) = (rows.peers.showing(first), rows.landmarks.hidden());
+        (rows.peers, rows.checkpoints) = (rows.peers.showing(first), rows.checkpoints.hidden());
         (rows.brokers, rows.accounts) = (rows.brokers.showing([]), rows.accounts.showing([]));
         (rows.keepers, rows.vaults) = (rows.keepers.showing([]), rows.vaults.showing([]));
         Self { height, rows }

@@ -1,5 +1,6 @@
-//! Which blocks of a vault's former epochs a post lacks. A list of those has no bound, so the log has only as much of
-//! it as can show that one post has all that another does. When that cannot be shown, it is taken to be untrue.
+//! Which blocks of a vault's pre-recovery epochs an assignment lacks. A list of those has no bound, so the log has only
+//! as much of it as can show that one assignment has all that another does. When that cannot be shown, it is taken to
+//! be untrue.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

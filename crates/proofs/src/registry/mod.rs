@@ -1,7 +1,7 @@
 //! The brokers, their stake, their peers, who is present, who keeps what, and who may write what.
 //!
 //! It changes only by certified [`Action`]s and by rules that every block applies, so all who follow the log
-//! derive the same one. Only the pool holds it whole. Anyone else is sent an [`Excerpt`] of the rows that it
+//! derive the same one. Only the pool holds it whole. Anyone else is sent an [`RegistryProof`] of the rows that it
 //! needs, which is the same registry with the other rows hidden.
 
 mod action;
@@ -14,17 +14,17 @@ mod column;
 mod cosigned;
 mod enact;
 mod enrolment;
-mod excerpt;
+mod epoch_set;
 mod index;
 mod keepers;
 mod lacks;
 mod mark;
-mod orders;
 mod parts;
 mod places;
 mod predecessor;
 mod presence;
 mod recover;
+mod registry_proof;
 mod rotation;
 mod rows;
 mod upgrade;
@@ -37,30 +37,33 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::action::{
-    Action, Applicant, Approval, Card, Decree, Deed, Invitation, NewRoot, Order, Refusal, Resolution, Terms,
+    Action, Applicant, Approval, BrokerOp, Card, CommittedAction, GovernanceOp, Invitation, NewRoot, Refusal,
+    Resolution, Terms,
 };
 pub use self::budget::Budget;
 pub use self::bundle::Bundle;
-pub(crate) use self::bundle::former_digest;
+pub(crate) use self::bundle::pre_recovery_digest;
 pub(crate) use self::column::Column;
+pub(crate) use self::cosigned::{Checkpoint, Checkpoints, Drift, Table};
 pub use self::cosigned::{Cosigner, cosigned_digest};
-pub(crate) use self::cosigned::{Drift, Landmark, Landmarks, Table};
 pub use self::enact::Draft;
 pub use self::enrolment::{EnrolmentClaim, EnrolmentProof};
-pub use self::excerpt::{Excerpt, Topic};
+pub use self::epoch_set::EpochSet;
 use self::index::Index;
 pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
-pub use self::orders::Orders;
 pub use self::parts::Gap;
-pub use self::predecessor::{Beginning, FormerEpochs, Handed, LAST_BLOCKS_MAX, Predecessor};
+pub use self::predecessor::{Beginning, Handed, LAST_BLOCKS_MAX, PreRecoveryEpochs, Predecessor};
 pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
+pub use self::registry_proof::{RegistryProof, Topic};
 use self::rows::Keepers;
 pub use self::rows::is_plain;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
 use self::upgrade::Upgrade;
-pub use self::vault::{Duty, Former, Health, Post, PostId, Rebuildable, Renewal, Report, Vault, panel};
+pub use self::vault::{
+    Assignment, AssignmentId, Health, PreRecovery, Rebuildable, Renewal, Report, Vault, VaultDuty, panel,
+};
 use crate::codec::List;
 use crate::version::extended;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Shard, Shards, Writer};
@@ -93,7 +96,7 @@ struct Head {
     hurried: u16,
     archive: Health,
     rebuildable: Rebuildable,
-    safe_epochs: Orders,
+    safe_epochs: EpochSet,
     v2: HeadV2,
 }
 
@@ -101,8 +104,8 @@ extended! {
     Head { namespaces, resolutions, considered, next_shard, hurried, archive, rebuildable, safe_epochs } + { v2 }
 }
 
-/// What protocol version 2 adds to the registry. Every excerpt carries it. Under version 1 every field but `upgrade`
-/// keeps its default value, and `upgrade` does until peers say that they are ready.
+/// What protocol version 2 adds to the registry. Every registry proof carries it. Under version 1 every field but
+/// `upgrade` keeps its default value, and `upgrade` does until peers say that they are ready.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct HeadV2 {
     upgrade: Upgrade,
@@ -119,20 +122,26 @@ struct Rows {
     accounts: Column<Account>,
     peers: Column<Entry>,
     keepers: Column<Keepers>,
-    landmarks: Landmarks,
+    checkpoints: Checkpoints,
     vaults: Column<Vault>,
 }
 
 impl Rows {
     fn root(&self) -> Hash {
-        let Self { head, brokers, accounts, peers, keepers, landmarks, vaults } = self;
-        let columns =
-            [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root(), vaults.root()];
+        let Self { head, brokers, accounts, peers, keepers, checkpoints, vaults } = self;
+        let columns = [
+            brokers.root(),
+            accounts.root(),
+            peers.root(),
+            keepers.root(),
+            checkpoints.root(),
+            vaults.root(),
+        ];
         Hash::of("registry", &(head, columns))
     }
 }
 
-/// Cheap to clone. One that came of an [`Excerpt`] knows only the rows that were shown.
+/// Cheap to clone. One that came of an [`RegistryProof`] knows only the rows that were shown.
 #[derive(Clone, Debug, Default)]
 pub struct Registry {
     rows: Rows,
@@ -200,12 +209,12 @@ impl Registry {
 
     /// Whether no row is hidden. This looks at them all.
     pub fn is_whole(&self) -> bool {
-        let Rows { head: _, brokers, accounts, peers, keepers, landmarks, vaults } = &self.rows;
+        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults } = &self.rows;
         brokers.is_whole()
             && accounts.is_whole()
             && peers.is_whole()
             && keepers.is_whole()
-            && landmarks.is_whole()
+            && checkpoints.is_whole()
             && vaults.is_whole()
     }
 
@@ -217,7 +226,7 @@ impl Registry {
         self.rows.brokers.iter().map(|(id, broker)| (BrokerId(id), broker))
     }
 
-    /// The root of the broker table alone, which is all that a landmark is checked against.
+    /// The root of the broker table alone, which is all that a checkpoint is checked against.
     pub fn brokers_root(&self) -> Hash {
         self.rows.brokers.root()
     }
@@ -226,8 +235,8 @@ impl Registry {
         &self.rows.brokers
     }
 
-    pub(crate) fn landmarks(&self) -> &Landmarks {
-        &self.rows.landmarks
+    pub(crate) fn checkpoints(&self) -> &Checkpoints {
+        &self.rows.checkpoints
     }
 
     pub fn account(&self, id: BrokerId) -> Option<&Account> {

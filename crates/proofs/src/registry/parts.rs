@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::cosigned::Landmarks;
-use super::{Excerpt, Registry, Rows};
+use super::cosigned::Checkpoints;
+use super::{Registry, RegistryProof, Rows};
 use crate::Hash;
 
 /// Of each column's rows.
@@ -26,8 +26,8 @@ macro_rules! by_column {
                 let ($ours, $theirs) = (&$rows.$path, &$other.$path);
                 $make
             }};
-            (landmarks $path:tt) => {{
-                let ($ours, $theirs) = (&$rows.landmarks.$path, &$other.landmarks.$path);
+            (checkpoints $path:tt) => {{
+                let ($ours, $theirs) = (&$rows.checkpoints.$path, &$other.checkpoints.$path);
                 $make
             }};
         }
@@ -37,19 +37,19 @@ macro_rules! by_column {
             accounts: column!(accounts),
             peers: column!(peers),
             keepers: column!(keepers),
-            landmarks: Landmarks { kept: column!(landmarks kept), amendments: column!(landmarks amendments) },
+            checkpoints: Checkpoints { kept: column!(checkpoints kept), amendments: column!(checkpoints amendments) },
             vaults: column!(vaults),
         }
     }};
 }
 
 impl Registry {
-    pub fn all_rows(&self) -> Excerpt {
-        Excerpt(self.rows.clone())
+    pub fn all_rows(&self) -> RegistryProof {
+        RegistryProof(self.rows.clone())
     }
 }
 
-impl Excerpt {
+impl RegistryProof {
     pub fn root(&self) -> Hash {
         self.0.root()
     }
@@ -71,14 +71,14 @@ impl Excerpt {
     }
 
     pub fn gap(&self) -> Option<Gap> {
-        let Rows { head: _, brokers, accounts, peers, keepers, landmarks, vaults } = &self.0;
+        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults } = &self.0;
         let firsts = [
             brokers.first_hidden(),
             accounts.first_hidden(),
             peers.first_hidden(),
             keepers.first_hidden(),
-            landmarks.kept.first_hidden(),
-            landmarks.amendments.first_hidden(),
+            checkpoints.kept.first_hidden(),
+            checkpoints.amendments.first_hidden(),
             vaults.first_hidden(),
         ];
         firsts.iter().any(Option::is_some).then(|| Gap(firsts.map(|first| first.unwrap_or(u32::MAX))))

@@ -13,8 +13,8 @@ use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::vault::{POSTS_MAX, places};
-use super::{Draft, Post, PostId, Vault};
+use super::vault::{ASSIGNMENTS_MAX, places};
+use super::{Assignment, AssignmentId, Draft, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -24,8 +24,8 @@ pub(super) const WEAK_PLACES_MAX: usize = 30;
 const FEW_ARCHIVISTS_MAX: usize = 20;
 /// How many places more than its share a broker may have in a vault, and a peer more than twice its share in all.
 const EXTRA_PLACES_MAX: usize = 8;
-/// How many relieved posts one broker may have for one place.
-const RELIEVED_MAX: usize = 3;
+/// How many draining assignments one broker may have for one place.
+const DRAINING_MAX: usize = 3;
 /// A place has this many deputies among all brokers, and then as many among those that are present.
 const DEPUTIES: u8 = 8;
 
@@ -48,12 +48,12 @@ pub(super) struct Places<'a> {
     pub number: Shard,
 }
 
-/// What a repair would change. Posts are named by their index.
+/// What a repair would change. Assignments are named by their index.
 #[derive(Default, PartialEq)]
 struct Repair {
     returning: BTreeSet<usize>,
     spent: BTreeSet<usize>,
-    /// Each place that needs an heir, with its broker and those of that broker's peers that can take it.
+    /// Each place that needs a successor, with its broker and those of that broker's peers that can take it.
     vacant: Vec<(usize, BrokerId, Vec<PeerId>)>,
 }
 
@@ -69,15 +69,19 @@ impl Draft<'_> {
     }
 
     /// One audit may have come while it was restarting.
-    pub(super) fn is_up(&self, post: &Post) -> bool {
-        post.former.is_none() && self.is_present(post.peer) && !(post.has_failed() && post.faults.1)
+    pub(super) fn is_up(&self, assignment: &Assignment) -> bool {
+        assignment.former.is_none()
+            && self.is_present(assignment.peer)
+            && !(assignment.has_failed() && assignment.faults.1)
     }
 
-    /// A post that has been relieved is not audited, so it stays weak until its last failure is two audits old.
-    fn is_weak(&self, post: &Post) -> bool {
-        !self.is_up(post)
-            || post.is_relieved && (post.has_failed() || post.faults.1)
-            || post.stalled.is_some_and(|since| self.height.since(since) > self.settings.archive_patience())
+    /// An assignment that has begun draining is not audited, so it stays weak until its last failure is two audits old.
+    fn is_weak(&self, assignment: &Assignment) -> bool {
+        !self.is_up(assignment)
+            || assignment.is_draining && (assignment.has_failed() || assignment.faults.1)
+            || assignment
+                .stalled
+                .is_some_and(|since| self.height.since(since) > self.settings.archive_patience())
     }
 
     fn votes(&self, id: PeerId) -> bool {
@@ -120,53 +124,63 @@ impl Places<'_> {
         all.filter(|broker| self.draft.registry.present_of(*broker).next().is_some())
     }
 
-    /// Notes for which of its places each post's word counts.
+    /// Notes for which of its places each assignment's word counts.
     pub fn count(&self, vault: &mut Vault) {
         let answering = Vec::from_iter((0..SEATS).map(|place| self.brokers(vault, place).next()));
-        vault.edit_posts(|post| {
-            let counts = post.is_filling() && self.draft.is_present(post.peer);
-            let is_own = |place: &usize| counts && answering[*place] == Some(post.broker);
-            post.counted = post.places.iter().filter(is_own).collect();
+        vault.edit_assignments(|assignment| {
+            let counts = assignment.is_filling() && self.draft.is_present(assignment.peer);
+            let is_own = |place: &usize| counts && answering[*place] == Some(assignment.broker);
+            assignment.counted = assignment.places.iter().filter(is_own).collect();
         });
     }
 
-    /// Lets go of each relieved post whose heirs hold all that it does, if a quorum does so without it. A holder
-    /// that is present goes only for heirs of the place's owner, or of its own broker, and a voter not for its
-    /// own broker's kiosks.
+    /// Lets go of each draining assignment whose successors hold all that it does, if a quorum does so without it. A
+    /// holder that is present goes only for successors of the place's owner, or of its own broker, and a voter not for
+    /// its own broker's kiosks.
     ///
-    /// Until the former epochs have been taken over, its heirs must have sought every block of them, and have each that
-    /// it has reported. It may have more than that, so they, and a quorum, must also have heard from it that it has none
-    /// that they lack.
-    pub fn dismiss_relieved(&self, vault: &mut Vault) {
+    /// Until the pre-recovery epochs have been taken over, its successors must have sought every block of them, and have
+    /// each that it has reported. It may have more than that, so they, and a quorum, must also have heard from it that
+    /// it has none that they lack.
+    pub fn dismiss_draining(&self, vault: &mut Vault) {
         let has_taken_over = vault.has_taken_over();
-        let is_needed = |old: &&Post| {
+        let is_needed = |old: &&Assignment| {
             let is_present = self.draft.is_present(old.peer);
-            if !old.is_relieved || has_taken_over && old.holdings() == 0 && !(old.may_return && is_present) {
-                return !old.is_relieved;
+            if !old.is_draining || has_taken_over && old.holdings() == 0 && !(old.may_return && is_present) {
+                return !old.is_draining;
             }
-            let has_all = |post: &&Post| {
-                post.epochs.has_all(&old.epochs)
-                    && (post.has_snapshot || !old.has_snapshot)
-                    && (has_taken_over || vault.former.lacks_no_more(post, old))
+            let has_all = |assignment: &&Assignment| {
+                assignment.epochs.has_all(&old.epochs)
+                    && (assignment.has_snapshot || !old.has_snapshot)
+                    && (has_taken_over || vault.former.lacks_no_more(assignment, old))
             };
-            let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
+            let successors =
+                vault.assignments.iter().filter(|assignment| !assignment.is_draining).filter(has_all);
             let mut inherited = Seats::default();
-            let is_settled = |heir: &&Post| has_taken_over || vault.former.unsettled(heir, old).count() == 0;
-            for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0).filter(is_settled)
+            let is_settled = |successor: &&Assignment| {
+                has_taken_over || vault.former.unsettled(successor, old).count() == 0
+            };
+            for successor in successors
+                .clone()
+                .filter(|successor| (successor.places & old.places).count() > 0)
+                .filter(is_settled)
             {
-                let is_rightful = |place: &usize| match heir.broker == old.broker {
+                let is_rightful = |place: &usize| match successor.broker == old.broker {
                     _ if !is_present => true,
-                    true => self.draft.votes(heir.peer) || !self.draft.votes(old.peer),
-                    false => vault.owners.get(*place) == Some(&heir.broker),
+                    true => self.draft.votes(successor.peer) || !self.draft.votes(old.peer),
+                    false => vault.owners.get(*place) == Some(&successor.broker),
                 };
-                inherited |=
-                    heir.places.iter().filter(is_rightful).filter(|_| self.draft.is_up(heir)).collect();
+                inherited |= successor
+                    .places
+                    .iter()
+                    .filter(is_rightful)
+                    .filter(|_| self.draft.is_up(successor))
+                    .collect();
             }
             inherited & old.places != old.places
-                || !places(heirs.map(|heir| heir.counted)).is_quorum()
+                || !places(successors.map(|successor| successor.counted)).is_quorum()
                 || !(has_taken_over || vault.has_heard(old))
         };
-        vault.posts = List::first_of(vault.posts.iter().filter(is_needed).cloned());
+        vault.assignments = List::first_of(vault.assignments.iter().filter(is_needed).cloned());
     }
 
     /// A change of stake moves every point on the line, so a vault takes up the new owners only when it needs repair
@@ -181,25 +195,25 @@ impl Places<'_> {
         if repair == Repair::default() {
             return;
         }
-        let returned = repair.returning.iter().flat_map(|index| vault.posts[*index].places.iter());
+        let returned = repair.returning.iter().flat_map(|index| vault.assignments[*index].places.iter());
         vault.former.unsettle(returned.chain(repair.vacant.iter().map(|(place, ..)| *place)).collect());
-        let mut posts = vault.posts.to_vec();
-        for (index, post) in posts.iter_mut().enumerate() {
+        let mut assignments = vault.assignments.to_vec();
+        for (index, assignment) in assignments.iter_mut().enumerate() {
             if repair.returning.contains(&index) {
-                (post.is_relieved, post.may_return) = (false, false);
+                (assignment.is_draining, assignment.may_return) = (false, false);
             } else if repair.spent.contains(&index) {
-                (post.is_relieved, post.may_return) = (true, self.draft.is_weak(post));
+                (assignment.is_draining, assignment.may_return) = (true, self.draft.is_weak(assignment));
             }
         }
-        let mut heirs = BTreeMap::<_, Seats>::new();
+        let mut successors = BTreeMap::<_, Seats>::new();
         for (place, broker, peers) in repair.vacant {
             let lot = Hash::of("archive peer", &(last.lot, self.number, place as u8, 0u8)).number();
-            *heirs.entry((peers[lot as usize % peers.len()], broker)).or_default() |=
+            *successors.entry((peers[lot as usize % peers.len()], broker)).or_default() |=
                 Seats::from_iter([place]);
         }
-        let post = |((peer, broker), places)| Post::new(peer, broker, self.draft.height, places);
-        posts.extend(heirs.into_iter().map(post));
-        vault.posts = within_bounds(posts, vault);
+        let assignment = |((peer, broker), places)| Assignment::new(peer, broker, self.draft.height, places);
+        assignments.extend(successors.into_iter().map(assignment));
+        vault.assignments = within_bounds(assignments, vault);
         self.count(vault);
     }
 
@@ -208,14 +222,20 @@ impl Places<'_> {
         vault.owners.iter().for_each(|broker| *extra.entry(*broker).or_default() += 1);
         owners.iter().for_each(|broker| *extra.entry(*broker).or_default() -= 1);
         extra.values().any(|extra| extra.unsigned_abs() > EXTRA_PLACES_MAX)
-            || vault.posts.iter().any(|post| !post.is_relieved && self.is_overloaded(post))
+            || vault
+                .assignments
+                .iter()
+                .any(|assignment| !assignment.is_draining && self.is_overloaded(assignment))
     }
 
     fn plan(&self, vault: &Vault, is_thorough: bool) -> Repair {
-        let (draft, posts) = (self.draft, &vault.posts);
-        let is_weak = Vec::from_iter(posts.iter().map(|post| draft.is_weak(post)));
-        let weak = posts.iter().zip(&is_weak).filter(|(post, is_weak)| post.is_filling() && **is_weak);
-        let mut shunned = BTreeSet::from_iter(weak.map(|(post, _)| post.peer));
+        let (draft, assignments) = (self.draft, &vault.assignments);
+        let is_weak = Vec::from_iter(assignments.iter().map(|assignment| draft.is_weak(assignment)));
+        let weak = assignments
+            .iter()
+            .zip(&is_weak)
+            .filter(|(assignment, is_weak)| assignment.is_filling() && **is_weak);
+        let mut shunned = BTreeSet::from_iter(weak.map(|(assignment, _)| assignment.peer));
 
         // Each place is due to the broker that answers for it or, if all of that one's peers are weak, to a spare.
         let is_able = |broker: &BrokerId| draft.registry.present_of(*broker).any(|id| !shunned.contains(&id));
@@ -225,47 +245,53 @@ impl Places<'_> {
             Some(first).filter(is_able).or_else(|| brokers.find(|spare| *spare != first).filter(is_able))
         };
         let due = Vec::from_iter((0..SEATS).map(due));
-        let is_astray = |post: &Post| {
-            post.places.iter().any(|place| due[place].is_some_and(|broker| broker != post.broker))
-                || !draft.votes(post.peer)
+        let is_astray = |assignment: &Assignment| {
+            assignment.places.iter().any(|place| due[place].is_some_and(|broker| broker != assignment.broker))
+                || !draft.votes(assignment.peer)
                     && draft
                         .registry
-                        .present_of(post.broker)
+                        .present_of(assignment.broker)
                         .any(|id| draft.votes(id) && !shunned.contains(&id))
         };
-        let is_fit = Vec::from_iter(posts.iter().zip(&is_weak).map(|(post, weak)| !weak && !is_astray(post)));
-        let serving = || posts.iter().enumerate().filter(|(_, post)| !post.is_relieved);
+        let is_fit = Vec::from_iter(
+            assignments.iter().zip(&is_weak).map(|(assignment, weak)| !weak && !is_astray(assignment)),
+        );
+        let serving = || assignments.iter().enumerate().filter(|(_, assignment)| !assignment.is_draining);
 
-        // A post that comes back costs no copy, so it waits for nothing.
+        // An assignment that comes back costs no copy, so it waits for nothing.
         let (mut repair, mut returned) = (Repair::default(), Seats::default());
-        let mut taken = places(serving().filter(|(index, _)| is_fit[*index]).map(|(_, post)| post.places));
-        for (index, post) in
-            posts.iter().enumerate().filter(|(index, post)| post.is_relieved && is_fit[*index])
+        let mut taken =
+            places(serving().filter(|(index, _)| is_fit[*index]).map(|(_, assignment)| assignment.places));
+        for (index, assignment) in assignments
+            .iter()
+            .enumerate()
+            .filter(|(index, assignment)| assignment.is_draining && is_fit[*index])
         {
-            if (taken & post.places).count() == 0 {
+            if (taken & assignment.places).count() == 0 {
                 repair.returning.insert(index);
-                returned |= post.places;
-                taken |= post.places;
+                returned |= assignment.places;
+                taken |= assignment.places;
             }
         }
 
         let must_repair = is_thorough || self.is_held_up(vault) || SEATS - taken.count() >= WEAK_PLACES_MAX;
-        let are_few = BTreeSet::from_iter(serving().map(|(_, post)| post.peer)).len() <= FEW_ARCHIVISTS_MAX;
-        for (index, post) in serving() {
-            let is_revoked = draft.registry.entry(post.peer).is_none();
+        let are_few =
+            BTreeSet::from_iter(serving().map(|(_, assignment)| assignment.peer)).len() <= FEW_ARCHIVISTS_MAX;
+        for (index, assignment) in serving() {
+            let is_revoked = draft.registry.entry(assignment.peer).is_none();
             let is_due = must_repair || is_revoked || are_few && !is_weak[index];
-            if !is_fit[index] && (is_due || (post.places & returned).count() > 0) {
+            if !is_fit[index] && (is_due || (assignment.places & returned).count() > 0) {
                 repair.spent.insert(index);
-            } else if self.is_overloaded(post)
-                && draft.takers(post.broker, &shunned).iter().any(|id| *id != post.peer)
+            } else if self.is_overloaded(assignment)
+                && draft.takers(assignment.broker, &shunned).iter().any(|id| *id != assignment.peer)
             {
                 repair.spent.insert(index);
-                shunned.insert(post.peer);
+                shunned.insert(assignment.peer);
             }
         }
         let kept = serving().filter(|(index, _)| !repair.spent.contains(index));
         let (taken, mut takers) =
-            (places(kept.map(|(_, post)| post.places).chain([returned])), BTreeMap::new());
+            (places(kept.map(|(_, assignment)| assignment.places).chain([returned])), BTreeMap::new());
         for (place, broker) in
             (0..SEATS).filter(|place| !taken.contains(*place)).filter_map(|place| Some((place, due[place]?)))
         {
@@ -283,80 +309,94 @@ impl Places<'_> {
             || vault.snapshot.is_some() && !vault.is_snapshot_held()
     }
 
-    /// Whether a post's peer has over twice its share of all the places, as the first peers do once others have joined.
-    fn is_overloaded(&self, post: &Post) -> bool {
+    /// Whether an assignment's peer has over twice its share of all the places, as the first peers do once others have
+    /// joined.
+    fn is_overloaded(&self, assignment: &Assignment) -> bool {
         let Draft { registry, settings, .. } = self.draft;
-        let duties = registry.entry(post.peer).into_iter().flat_map(|entry| &entry.duties);
+        let duties = registry.entry(assignment.peer).into_iter().flat_map(|entry| &entry.duties);
         let load: usize = duties.map(|duty| usize::from(duty.places)).sum();
         load > EXTRA_PLACES_MAX && {
             let total = self.line(true).last().map_or(0, |(end, _)| *end);
-            let stake = registry.broker(post.broker).map_or(0, |broker| broker.stake);
-            let peers = self.draft.takers(post.broker, &BTreeSet::new()).len() as u128;
+            let stake = registry.broker(assignment.broker).map_or(0, |broker| broker.stake);
+            let peers = self.draft.takers(assignment.broker, &BTreeSet::new()).len() as u128;
             let all = (settings.shards.count() * SEATS) as u128;
             (load - EXTRA_PLACES_MAX) as u128 * u128::from(total) * peers > 2 * all * u128::from(stake)
         }
     }
 }
 
-/// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that lacks least of the
-/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Until those epochs have been
-/// taken over its oldest is kept too, which may have what none of the later ones could get, and so are its other
-/// gleaners, as far as its room goes: that is as many posts as if each place that it owns had its own. Should the list be
-/// full all the same, each owner's best of each kind come first.
-fn within_bounds(posts: Vec<Post>, vault: &Vault) -> List<Post, POSTS_MAX> {
+/// Of a broker's draining assignments for one place, only those that hold most are kept, and the one that lacks least of
+/// the pre-recovery epochs, so that a broker which keeps changing its peers uses up no room but its own. Until those epochs
+/// have been taken over its oldest is kept too, which may have what none of the later ones could get, and so are its other
+/// partial repairers, as far as its room goes: that is as many assignments as if each place that it owns had its own.
+/// Should the list be full all the same, each owner's best of each kind come first.
+fn within_bounds(assignments: Vec<Assignment>, vault: &Vault) -> List<Assignment, ASSIGNMENTS_MAX> {
     let Vault { owners, former, .. } = vault;
-    let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
-    let room = POSTS_MAX - (posts.len() - relieved.len());
-    relieved.sort_by_key(|post| Reverse(post.holdings()));
-    let mut best = first_of_each_place(&relieved, |post| Some(former.lacked_by(post)?.count.into()));
+    let mut draining = Vec::from_iter(assignments.iter().filter(|assignment| assignment.is_draining));
+    let room = ASSIGNMENTS_MAX - (assignments.len() - draining.len());
+    draining.sort_by_key(|assignment| Reverse(assignment.holdings()));
+    let mut best =
+        first_of_each_place(&draining, |assignment| Some(former.lacked_by(assignment)?.count.into()));
     let has_taken_over = vault.has_taken_over();
     if !has_taken_over {
-        best.extend(first_of_each_place(&relieved, |post| Some(post.since.0)));
+        best.extend(first_of_each_place(&draining, |assignment| Some(assignment.since.0)));
     }
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
-    let (mut spare, mut gleaners) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
-    owners.iter().for_each(|owner| *spare.entry(*owner).or_default() += RELIEVED_MAX);
+    let (mut spare, mut partial_repairers) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
+    owners.iter().for_each(|owner| *spare.entry(*owner).or_default() += DRAINING_MAX);
     let mut take_room = |broker| {
         let left = spare.entry(broker).or_default();
         std::mem::replace(left, left.saturating_sub(1)) > 0
     };
-    for post in relieved {
+    for assignment in draining {
         let deepen = |place| {
-            let depth = depths.entry((post.broker, place)).or_default();
+            let depth = depths.entry((assignment.broker, place)).or_default();
             *depth += 1;
             *depth
         };
-        let depth = post.places.iter().map(deepen).min().filter(|depth| *depth <= RELIEVED_MAX);
-        let depth = if best.contains(&(post.peer, post.since)) { Some(1) } else { depth };
-        let is_lent = post.places.iter().all(|place| owners.get(place) != Some(&post.broker));
+        let depth = assignment.places.iter().map(deepen).min().filter(|depth| *depth <= DRAINING_MAX);
+        let depth = if best.contains(&(assignment.peer, assignment.since)) { Some(1) } else { depth };
+        let is_lent = assignment.places.iter().all(|place| owners.get(place) != Some(&assignment.broker));
         if let Some(depth) = depth {
-            take_room(post.broker);
-            ranked.push(((depth, is_lent), post.id()));
-        } else if let Some(lacks) = former.lacked_by(post).filter(|_| !has_taken_over) {
-            gleaners.push((lacks.count, post.since, post.peer, post.broker, is_lent));
+            take_room(assignment.broker);
+            ranked.push(((depth, is_lent), assignment.id()));
+        } else if let Some(lacks) = former.lacked_by(assignment).filter(|_| !has_taken_over) {
+            partial_repairers.push((
+                lacks.count,
+                assignment.since,
+                assignment.peer,
+                assignment.broker,
+                is_lent,
+            ));
         }
     }
-    gleaners.sort_unstable();
-    for (_, since, peer, broker, is_lent) in gleaners {
-        ranked.extend(take_room(broker).then_some(((RELIEVED_MAX + 1, is_lent), (peer, since))));
+    partial_repairers.sort_unstable();
+    for (_, since, peer, broker, is_lent) in partial_repairers {
+        ranked.extend(take_room(broker).then_some(((DRAINING_MAX + 1, is_lent), (peer, since))));
     }
     ranked.sort_by_key(|(rank, _)| *rank);
-    let kept = BTreeSet::from_iter(ranked.into_iter().take(room).map(|(_, post)| post));
+    let kept = BTreeSet::from_iter(ranked.into_iter().take(room).map(|(_, assignment)| assignment));
     List::first_of(
-        posts.into_iter().filter(|post| !post.is_relieved || kept.contains(&(post.peer, post.since))),
+        assignments.into_iter().filter(|assignment| {
+            !assignment.is_draining || kept.contains(&(assignment.peer, assignment.since))
+        }),
     )
 }
 
-/// Each broker's post of the lowest `rank` for each place, among those that have one.
-fn first_of_each_place(posts: &[&Post], rank: impl Fn(&Post) -> Option<u64>) -> BTreeSet<PostId> {
-    let mut ranked = Vec::from_iter(posts.iter().filter_map(|post| Some((rank(post)?, *post))));
+/// Each broker's assignment of the lowest `rank` for each place, among those that have one.
+fn first_of_each_place(
+    assignments: &[&Assignment],
+    rank: impl Fn(&Assignment) -> Option<u64>,
+) -> BTreeSet<AssignmentId> {
+    let mut ranked =
+        Vec::from_iter(assignments.iter().filter_map(|assignment| Some((rank(assignment)?, *assignment))));
     ranked.sort_by_key(|(rank, _)| *rank);
     let mut covered = BTreeMap::<BrokerId, Seats>::new();
-    ranked.retain(|(_, post)| {
-        let covered = covered.entry(post.broker).or_default();
-        let is_first = *covered & post.places != post.places;
-        *covered |= post.places;
+    ranked.retain(|(_, assignment)| {
+        let covered = covered.entry(assignment.broker).or_default();
+        let is_first = *covered & assignment.places != assignment.places;
+        *covered |= assignment.places;
         is_first
     });
-    ranked.into_iter().map(|(_, post)| post.id()).collect()
+    ranked.into_iter().map(|(_, assignment)| assignment.id()).collect()
 }

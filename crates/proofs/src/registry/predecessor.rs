@@ -54,7 +54,7 @@ pub struct Predecessor {
 /// The epochs of a log's earlier federations, numbered through from 0. Each federation's first begins with its genesis,
 /// and its last ends where it stopped.
 #[derive(Debug)]
-pub struct FormerEpochs {
+pub struct PreRecoveryEpochs {
     /// The height of each federation's last block.
     ends: Vec<Height>,
     epoch_blocks: u64,
@@ -62,7 +62,7 @@ pub struct FormerEpochs {
     last_blocks: Vec<(BlockId, Handed)>,
 }
 
-impl FormerEpochs {
+impl PreRecoveryEpochs {
     pub fn new(old: Option<&Predecessor>, epoch_blocks: u64) -> Self {
         let ends = old.into_iter().flat_map(Predecessor::lineage).map(|(_, last)| last).collect();
         Self { ends, epoch_blocks, last_blocks: old.map_or(Vec::new(), |old| old.last_blocks.to_vec()) }
@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn every_old_block_is_in_one_former_epoch() {
         let ends = [9, 10, 19, 21].map(Height).to_vec();
-        let epochs = FormerEpochs { ends, epoch_blocks: 4, last_blocks: Vec::new() };
+        let epochs = PreRecoveryEpochs { ends, epoch_blocks: 4, last_blocks: Vec::new() };
         let all = Vec::from_iter((0..).map_while(|number| epochs.heights(number)));
         let spans = Vec::from_iter(all.iter().map(|heights| (heights.start().0, heights.end().0)));
         assert_eq!(spans, [(0, 4), (5, 8), (9, 9), (10, 10), (11, 15), (16, 19), (20, 21)]);

@@ -227,8 +227,8 @@ impl Registry {
         (if line.iter().all(|each| each.voters.is_empty()) { Vec::new() } else { line }, attendance)
     }
 
-    /// What `broker` brings to the draw: nothing, unless it has stake and a voter of its has been present. An
-    /// excerpt on that broker is enough for this.
+    /// What `broker` brings to the draw: nothing, unless it has stake and a voter of its has been present. A
+    /// registry proof on that broker is enough for this.
     pub fn stake_of(&self, broker: BrokerId) -> Option<Stake<'_>> {
         let stake = Some(self.broker(broker)?.stake).filter(|stake| *stake > 0)?;
         let entries = self.peers_of(broker).map(|(_, entry)| entry);

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use super::bundle::{Bundle, former_digest};
-use super::predecessor::{FormerEpochs, Predecessor};
+use super::bundle::{Bundle, pre_recovery_digest};
+use super::predecessor::{PreRecoveryEpochs, Predecessor};
 use super::vault::Elders;
-use super::{Account, Decree, Entry, Former, Orders, Presence, Refusal, Registry, Vault};
+use super::{Account, Entry, EpochSet, GovernanceOp, PreRecovery, Presence, Refusal, Registry, Vault};
 use crate::codec::List;
 use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey, Shard};
@@ -30,7 +30,7 @@ impl Registry {
     ) -> Result<Self, Refusal> {
         let mut draft = self.draft(settings, last, last.header.time);
         dropped.peers.iter().for_each(|peer| draft.revoke(*peer));
-        dropped.brokers.iter().try_for_each(|broker| draft.decree(&Decree::Remove(*broker)))?;
+        dropped.brokers.iter().try_for_each(|broker| draft.governance_op(&GovernanceOp::Remove(*broker)))?;
         draft.close_archive();
         let (mut registry, origin) = (draft.registry, draft.height);
         for (id, entry) in registry.clone().rows.peers.iter() {
@@ -43,7 +43,7 @@ impl Registry {
         }
         registry.forget_readiness();
         // They were signed for the old identity.
-        registry.rows.landmarks = Default::default();
+        registry.rows.checkpoints = Default::default();
         if registry.line().is_empty() { Err(Refusal::NoVoters) } else { Ok(registry) }
     }
 
@@ -56,18 +56,18 @@ impl Registry {
         predecessor: &Predecessor,
         seated: &BTreeSet<PeerId>,
     ) {
-        let (epochs, nothing) = (FormerEpochs::new(Some(predecessor), epoch_blocks), Vault::default());
+        let (epochs, nothing) = (PreRecoveryEpochs::new(Some(predecessor), epoch_blocks), Vault::default());
         let earlier: u32 = old.rows.vaults.iter().map(|(_, vault)| vault.former.count).sum();
         let inherit = |own: Shard| {
             let (mut digests, mut sources, mut is_all_safe) = (Vec::new(), BTreeSet::from([own]), true);
             let numbers = (u32::from(own.0)..).step_by(shards.count());
             for (number, heights) in numbers.map_while(|number| Some((number, epochs.heights(number)?))) {
                 let epoch = number.checked_sub(earlier).map(|nth| Bundle::Epoch(Epoch(nth + 1)));
-                let was = epoch.unwrap_or(Bundle::Former(number));
+                let was = epoch.unwrap_or(Bundle::PreRecovery(number));
                 let vault = old.vault(was.vault(shards)).unwrap_or(&nothing);
                 // Only the last was never filed.
                 let digest = vault.digest(was, shards).unwrap_or_else(|| predecessor.last.id().root);
-                let anew = |_| former_digest(*heights.start(), digest, &epochs.lost(&heights));
+                let anew = |_| pre_recovery_digest(*heights.start(), digest, &epochs.lost(&heights));
                 digests.push(epoch.map_or(digest, anew));
                 sources.insert(was.vault(shards));
                 is_all_safe &= vault.is_safe(was, shards);
@@ -84,9 +84,9 @@ impl Registry {
             let former = digests.len() as u32;
             Vault {
                 epochs: List::first_of(digests),
-                former: Former { count: former, ..Former::default() },
+                former: PreRecovery { count: former, ..PreRecovery::default() },
                 safe: former,
-                saved: Orders::of(0..former),
+                saved: EpochSet::of(0..former),
                 elders,
                 ..Vault::default()
             }

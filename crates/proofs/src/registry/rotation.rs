@@ -50,9 +50,9 @@ impl Draft<'_> {
         let broker = self.draw_broker(shard, last, |id| !must_be_new || !listed.contains(&id))?;
         let idlest = self.registry.present_of(broker).find(|id| !listed.contains(id));
         match idlest.filter(|_| listed.len() < u8::MAX.into()) {
-            Some(heir) => {
-                self.appoint(heir, shard);
-                self.set_tenure(heir, shard, self.after_terms(FILLING_TERMS))
+            Some(successor) => {
+                self.appoint(successor, shard);
+                self.set_tenure(successor, shard, self.after_terms(FILLING_TERMS))
             }
             // Every present peer of the broker keeps the shard already, so nothing is copied.
             None => {

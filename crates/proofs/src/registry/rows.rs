@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Duty, Presence};
+use super::{Presence, VaultDuty};
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
 use crate::codec::{List, Text};
 use crate::version::extended;
@@ -29,7 +29,7 @@ pub struct Broker {
     /// What secrets are sealed to for it, until its root key announces another key. This never changes.
     pub sealing: PeerKey,
     pub stake: u32,
-    /// The key that it cosigns landmarks with, which is the voting key of one of its peers.
+    /// The key that it cosigns checkpoints with, which is the voting key of one of its peers.
     pub witness: Option<Voter>,
 }
 
@@ -128,7 +128,7 @@ pub struct Entry {
     /// Those of its shards that it has not yet said that it holds, each with the block that assigned it.
     pub filling: List<(Shard, Height), { Shards::COUNT_MAX }>,
     /// The vaults that it has a part in.
-    pub duties: List<Duty, { Shards::COUNT_MAX }>,
+    pub duties: List<VaultDuty, { Shards::COUNT_MAX }>,
     /// How many shards it has been given in vain since it last filled one.
     pub(super) lapses: u16,
     /// The read height of its last word on its presence, so that an older word cannot overrule it.

@@ -132,7 +132,7 @@ impl Draft<'_> {
         self.registry.protocol()
     }
 
-    pub(super) fn hear_ready(&mut self, id: PeerId, ready: Protocol) -> Result<(), Refusal> {
+    pub(super) fn handle_ready(&mut self, id: PeerId, ready: Protocol) -> Result<(), Refusal> {
         if ready > self.protocol().next() {
             return Err(Refusal::NotUpgraded);
         }

@@ -11,35 +11,35 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bundle::Bundle;
 use super::places::WEAK_PLACES_MAX;
-use super::{Entry, Lacks, Missing, Orders, Registry};
+use super::{Entry, EpochSet, Lacks, Missing, Registry};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
-pub(super) const POSTS_MAX: usize = 4 * SEATS;
+pub(super) const ASSIGNMENTS_MAX: usize = 4 * SEATS;
 /// Audits are made by a panel of this many places, of which most must agree.
 pub(super) const PANEL: usize = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vault {
-    /// Those that have not been relieved share out the places between them.
-    pub posts: List<Post, POSTS_MAX>,
+    /// Those that are not draining share out the places between them.
+    pub assignments: List<Assignment, ASSIGNMENTS_MAX>,
     /// The broker that each place belongs to.
     pub(super) owners: List<BrokerId, SEATS>,
-    /// Where to find those holders that have been revoked, and so have no entry. Their heirs may need them.
-    pub revoked: List<(PeerId, Contact), POSTS_MAX>,
+    /// Where to find those holders that have been revoked, and so have no entry. Their successors may need them.
+    pub revoked: List<(PeerId, Contact), ASSIGNMENTS_MAX>,
     /// The digests of its epochs, oldest first.
     pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
     /// Those of them that are from before a recovery. They come first, and count as safe, so that one which was lost
     /// holds up no other.
-    pub former: Former,
+    pub former: PreRecovery,
     /// Those who had a part in those, or in the shard's old snapshot, here or before the recovery. They are listed until
     /// the vault needs neither.
     pub elders: Elders,
     /// A quorum of places has held the epoch before this, and the earlier ones that are `saved`.
     pub safe: u32,
     /// Those are all of them, unless one was passed over because it seems to be lost.
-    pub(super) saved: Orders,
+    pub(super) saved: EpochSet,
     /// The newest snapshot that a quorum has held, and found to be right.
     pub snapshot: Option<(Height, Hash)>,
     pub renewal: Option<Renewal>,
@@ -61,129 +61,137 @@ pub struct Vault {
 
 /// A vault's epochs from before a recovery. If there are none, it is encoded as their count alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Former {
+pub struct PreRecovery {
     pub count: u32,
-    /// The least that each post has said that it lacks of them.
-    pub(super) gleaned: ByPost<Lacks>,
-    /// For each relieved post, the places whose present holders have heard from it that it has none of what they lack.
-    pub(super) disclaimed: ByPost<Seats>,
+    /// The least that each assignment has said that it lacks of them.
+    pub(super) partly_repaired: ByAssignment<Lacks>,
+    /// For each draining assignment, the places whose present holders have heard from it that it has none of what they
+    /// lack.
+    pub(super) disclaimed: ByAssignment<Seats>,
     /// Where to find the holders and elders whose keys have been revoked or replaced, until these epochs are taken over.
-    pub departed: List<(BrokerId, Contact), POSTS_MAX>,
+    pub departed: List<(BrokerId, Contact), ASSIGNMENTS_MAX>,
 }
 
-/// A post's peer, and the height at which it was given.
-pub type PostId = (PeerId, Height);
+/// An assignment's peer, and the height at which it was given.
+pub type AssignmentId = (PeerId, Height);
 
-pub(super) type Elders = List<PeerId, { 2 * POSTS_MAX }>;
+pub(super) type Elders = List<PeerId, { 2 * ASSIGNMENTS_MAX }>;
 
-/// In the order of the posts' ids.
-type ByPost<T> = List<(PostId, T), POSTS_MAX>;
+/// In the order of the assignments' ids.
+type ByAssignment<T> = List<(AssignmentId, T), ASSIGNMENTS_MAX>;
 
-fn line_of<'a, T>(lines: &'a ByPost<T>, post: &Post) -> Option<&'a T> {
-    Some(&lines[lines.binary_search_by_key(&post.id(), |(id, _)| *id).ok()?].1)
+fn line_of<'a, T>(lines: &'a ByAssignment<T>, assignment: &Assignment) -> Option<&'a T> {
+    Some(&lines[lines.binary_search_by_key(&assignment.id(), |(id, _)| *id).ok()?].1)
 }
 
-fn set_line<T>(lines: &mut ByPost<T>, post: &Post, line: T) {
-    let all = std::mem::take(lines).into_iter().chain([(post.id(), line)]);
+fn set_line<T>(lines: &mut ByAssignment<T>, assignment: &Assignment, line: T) {
+    let all = std::mem::take(lines).into_iter().chain([(assignment.id(), line)]);
     *lines = List::first_of(BTreeMap::from_iter(all));
 }
 
-impl BorshSerialize for Former {
+impl BorshSerialize for PreRecovery {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.count.serialize(writer)?;
-        let lines = (&self.gleaned, &self.disclaimed, &self.departed);
+        let lines = (&self.partly_repaired, &self.disclaimed, &self.departed);
         if self.count == 0 { Ok(()) } else { lines.serialize(writer) }
     }
 }
 
-impl BorshDeserialize for Former {
+impl BorshDeserialize for PreRecovery {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let count = u32::deserialize_reader(reader)?;
-        let (gleaned, disclaimed, departed) =
+        let (partly_repaired, disclaimed, departed) =
             if count == 0 { Default::default() } else { BorshDeserialize::deserialize_reader(reader)? };
-        Ok(Self { count, gleaned, disclaimed, departed })
+        Ok(Self { count, partly_repaired, disclaimed, departed })
     }
 }
 
-impl Former {
-    /// What `post` lacks of them, once it has sought every block.
-    pub fn lacked_by(&self, post: &Post) -> Option<&Lacks> {
+impl PreRecovery {
+    /// What `assignment` lacks of them, once it has sought every block.
+    pub fn lacked_by(&self, assignment: &Assignment) -> Option<&Lacks> {
         static NOTHING: LazyLock<Lacks> = LazyLock::new(|| Missing::default().summary());
-        if self.are_held_by(post) { Some(&NOTHING) } else { line_of(&self.gleaned, post) }
+        if self.are_held_by(assignment) { Some(&NOTHING) } else { line_of(&self.partly_repaired, assignment) }
     }
 
-    pub(super) fn are_held_by(&self, post: &Post) -> bool {
-        post.epochs.lacking(0..self.count).next().is_none()
+    pub(super) fn are_held_by(&self, assignment: &Assignment) -> bool {
+        assignment.epochs.lacking(0..self.count).next().is_none()
     }
 
-    /// Whether `heir` has sought every block of them, and has each that `old` has said that it does.
-    pub(super) fn lacks_no_more(&self, heir: &Post, old: &Post) -> bool {
-        self.lacked_by(heir).is_some_and(|own| self.lacked_by(old).is_none_or(|said| own.is_within(said)))
+    /// Whether `successor` has sought every block of them, and has each that `old` has said that it does.
+    pub(super) fn lacks_no_more(&self, successor: &Assignment, old: &Assignment) -> bool {
+        self.lacked_by(successor)
+            .is_some_and(|own| self.lacked_by(old).is_none_or(|said| own.is_within(said)))
     }
 
-    /// The places of `post`, if it serves and the relieved `old` may have a block that it has not reported and `post` lacks.
-    pub fn unheard(&self, post: &Post, old: &Post) -> Seats {
-        if post.is_relieved || !old.is_relieved || self.lacked_by(post).is_some_and(|lacks| lacks.count == 0)
+    /// The places of `assignment`, if it serves and the draining `old` may have a block that it has not reported and
+    /// `assignment` lacks.
+    pub fn unheard(&self, assignment: &Assignment, old: &Assignment) -> Seats {
+        if assignment.is_draining
+            || !old.is_draining
+            || self.lacked_by(assignment).is_some_and(|lacks| lacks.count == 0)
         {
             return Seats::default();
         }
-        without(post.places, line_of(&self.disclaimed, old).copied().unwrap_or_default())
+        without(assignment.places, line_of(&self.disclaimed, old).copied().unwrap_or_default())
     }
 
-    /// Those of them that `heir` has from `old`.
-    pub(super) fn unsettled(&self, heir: &Post, old: &Post) -> Seats {
-        let shared = heir.places & old.places;
-        if shared.count() > 0 { shared & self.unheard(heir, old) } else { shared }
+    /// Those of them that `successor` has from `old`.
+    pub(super) fn unsettled(&self, successor: &Assignment, old: &Assignment) -> Seats {
+        let shared = successor.places & old.places;
+        if shared.count() > 0 { shared & self.unheard(successor, old) } else { shared }
     }
 
-    /// Whether it is news that `post` has no more than these `lacks`.
-    pub fn is_news(&self, post: &Post, lacks: &Lacks) -> bool {
-        self.lacked_by(post).is_none_or(|said| lacks.count < said.count)
+    /// Whether it is news that `assignment` has no more than these `lacks`.
+    pub fn is_news(&self, assignment: &Assignment, lacks: &Lacks) -> bool {
+        self.lacked_by(assignment).is_none_or(|said| lacks.count < said.count)
     }
 
-    pub(super) fn hear(&mut self, post: &Post, lacks: &Lacks) {
-        if self.is_news(post, lacks) {
-            set_line(&mut self.gleaned, post, lacks.clone());
+    pub(super) fn receive(&mut self, assignment: &Assignment, lacks: &Lacks) {
+        if self.is_news(assignment, lacks) {
+            set_line(&mut self.partly_repaired, assignment, lacks.clone());
         }
     }
 
-    /// `old` has told `post` that it has none of what `post` lacks.
-    pub(super) fn settle(&mut self, post: &Post, old: &Post) {
-        let settled = self.unheard(post, old);
+    /// `old` has told `assignment` that it has none of what `assignment` lacks.
+    pub(super) fn settle(&mut self, assignment: &Assignment, old: &Assignment) {
+        let settled = self.unheard(assignment, old);
         if settled.count() > 0 {
             let all = places(line_of(&self.disclaimed, old).copied().into_iter().chain([settled]));
             set_line(&mut self.disclaimed, old, all);
         }
     }
 
-    /// The `moved` places have other heirs, who must ask for themselves.
+    /// The `moved` places have other successors, who must ask for themselves.
     pub(super) fn unsettle(&mut self, moved: Seats) {
         self.disclaimed = List::first_of(self.disclaimed.iter().map(|(id, all)| (*id, without(*all, moved))));
     }
 
-    pub(super) fn forget_all_but(&mut self, posts: &[Post]) {
-        let is_kept = |id: &PostId| posts.iter().any(|post| post.id() == *id);
-        self.gleaned = List::first_of(self.gleaned.iter().filter(|(id, _)| is_kept(id)).cloned());
-        let is_relieved = |id: &PostId| posts.iter().any(|post| post.id() == *id && post.is_relieved);
-        self.disclaimed = List::first_of(self.disclaimed.iter().filter(|(id, _)| is_relieved(id)).copied());
+    pub(super) fn forget_all_but(&mut self, assignments: &[Assignment]) {
+        let is_kept = |id: &AssignmentId| assignments.iter().any(|assignment| assignment.id() == *id);
+        self.partly_repaired =
+            List::first_of(self.partly_repaired.iter().filter(|(id, _)| is_kept(id)).cloned());
+        let is_draining = |id: &AssignmentId| {
+            assignments.iter().any(|assignment| assignment.id() == *id && assignment.is_draining)
+        };
+        self.disclaimed = List::first_of(self.disclaimed.iter().filter(|(id, _)| is_draining(id)).copied());
     }
 }
 
 /// The places that one peer was given at once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Post {
+pub struct Assignment {
     pub peer: PeerId,
     pub broker: BrokerId,
     pub since: Height,
     pub places: Seats,
     /// Those of its places for which its word counts: its broker owns them, or stands in for an owner that is absent.
     pub counted: Seats,
-    pub epochs: Orders,
+    pub epochs: EpochSet,
     pub has_snapshot: bool,
     pub has_renewal: bool,
     /// Its places have gone to others. It keeps what it has until they have it too.
-    pub is_relieved: bool,
-    /// It was relieved for being weak, so it goes on filling, and may get its places back.
+    pub is_draining: bool,
+    /// It was set to drain for being weak, so it goes on filling, and may get its places back.
     pub(super) may_return: bool,
     /// Who was given it, if its peer has had new keys since. The pieces may be with that one alone.
     pub former: Option<Contact>,
@@ -205,9 +213,9 @@ pub struct Renewal {
 
 /// A line in a peer's entry, which tells it when to look at a vault again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Duty {
+pub struct VaultDuty {
     pub vault: Shard,
-    /// Not counting those of which it has been relieved.
+    /// Not counting those which it is draining.
     pub places: u8,
     /// The low bits of the height at which the vault last had news for this peer.
     pub(super) called: u32,
@@ -216,20 +224,21 @@ pub struct Duty {
 /// What a peer tells the log about a vault.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Report {
-    /// All of the pieces for the post that it got at that height have been checked, and are on its disk.
-    Held { post: Height, epochs: Orders, snapshots: List<Height, 2> },
+    /// All of the pieces for the assignment that it got at that height have been checked, and are on its disk.
+    Held { assignment: Height, epochs: EpochSet, snapshots: List<Height, 2> },
     /// From the keeper that was asked for the snapshot at that height: the digest of its contents.
     Snapshot(Height, Hash),
     /// From the panel of the audit that began at that height: the places that could not show a piece.
     Faults(Height, Seats),
     /// From an archivist that has long been given nothing of the snapshot that was asked for at that height.
     Missed(Height),
-    /// Every block of the former epochs has been sought for the post that it got at that height, and what could be had
-    /// is on its disk. The holders of the relieved posts in `disclaimed` have answered that they have none of the rest.
-    Gleaned { post: Height, lacks: Lacks, disclaimed: List<PostId, 16> },
+    /// Every block of the pre-recovery epochs has been sought for the assignment that it got at that height, and what
+    /// could be had is on its disk. The holders of the draining assignments in `disclaimed` have answered that they
+    /// have none of the rest.
+    PartlyRepaired { assignment: Height, lacks: Lacks, disclaimed: List<AssignmentId, 16> },
 }
 
-/// How the whole archive stands. Every excerpt shows it.
+/// How the whole archive stands. Every registry proof shows it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
     /// Every epoch up to this one is safe, so its seats may drop their pieces.
@@ -245,7 +254,8 @@ pub struct Health {
     pub began_with_rows: bool,
 }
 
-/// The shards whose vaults can rebuild them, a bit for each. Every excerpt shows it, since a keeper frees no others.
+/// The shards whose vaults can rebuild them, a bit for each. Every registry proof shows it, since a keeper frees no
+/// others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rebuildable(List<u8, { Shards::COUNT_MAX / 8 }>);
 
@@ -282,9 +292,9 @@ pub(super) fn without(all: Seats, some: Seats) -> Seats {
     all.iter().filter(|place| !some.contains(*place)).collect()
 }
 
-impl Post {
+impl Assignment {
     pub(super) fn new(peer: PeerId, broker: BrokerId, since: Height, places: Seats) -> Self {
-        let (counted, epochs, has_snapshot, has_renewal, is_relieved, may_return, former, faults, stalled) =
+        let (counted, epochs, has_snapshot, has_renewal, is_draining, may_return, former, faults, stalled) =
             Default::default();
         Self {
             peer,
@@ -295,7 +305,7 @@ impl Post {
             epochs,
             has_snapshot,
             has_renewal,
-            is_relieved,
+            is_draining,
             may_return,
             former,
             faults,
@@ -303,13 +313,13 @@ impl Post {
         }
     }
 
-    pub fn id(&self) -> PostId {
+    pub fn id(&self) -> AssignmentId {
         (self.peer, self.since)
     }
 
     /// Whether its peer is to fetch what it lacks.
     pub fn is_filling(&self) -> bool {
-        !self.is_relieved || self.may_return
+        !self.is_draining || self.may_return
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -333,7 +343,7 @@ impl Post {
     }
 }
 
-impl Duty {
+impl VaultDuty {
     /// When it was last called. `entry` is the one that has it.
     pub fn called(&self, entry: &Entry) -> Height {
         entry.changed.minus((entry.changed.0 as u32).wrapping_sub(self.called).into())
@@ -345,10 +355,10 @@ impl Vault {
         self.epochs.len() as u32
     }
 
-    pub(super) fn edit_posts(&mut self, edit: impl FnMut(&mut Post)) {
-        let mut posts = std::mem::take(&mut self.posts).into_vec();
-        posts.iter_mut().for_each(edit);
-        self.posts = List::first_of(posts);
+    pub(super) fn edit_assignments(&mut self, edit: impl FnMut(&mut Assignment)) {
+        let mut assignments = std::mem::take(&mut self.assignments).into_vec();
+        assignments.iter_mut().for_each(edit);
+        self.assignments = List::first_of(assignments);
     }
 
     /// Its epoch that has `order` others before it. `own` is this vault's number.
@@ -356,7 +366,7 @@ impl Vault {
         let number = |order| order * shards.count() as u32 + u32::from(own.0);
         match order.checked_sub(self.former.count) {
             Some(order) => Bundle::Epoch(Epoch(number(order) + 1)),
-            None => Bundle::Former(number(order)),
+            None => Bundle::PreRecovery(number(order)),
         }
     }
 
@@ -366,7 +376,7 @@ impl Vault {
             Bundle::Epoch(epoch) => {
                 self.former.count.checked_add(epoch.0.checked_sub(1)? / shards.count() as u32)
             }
-            Bundle::Former(number) => {
+            Bundle::PreRecovery(number) => {
                 Some(number / shards.count() as u32).filter(|order| *order < self.former.count)
             }
             Bundle::Snapshot(..) => None,
@@ -397,38 +407,43 @@ impl Vault {
         }
     }
 
-    /// Whether `post` has said that it holds `bundle`.
-    pub fn holds(&self, post: &Post, bundle: Bundle, shards: Shards) -> bool {
+    /// Whether `assignment` has said that it holds `bundle`.
+    pub fn holds(&self, assignment: &Assignment, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
-            Bundle::Snapshot(..) if self.is_safe(bundle, shards) => post.has_snapshot,
-            Bundle::Snapshot(..) => post.has_renewal,
-            epoch => self.order(epoch, shards).is_some_and(|order| post.epochs.has(order)),
+            Bundle::Snapshot(..) if self.is_safe(bundle, shards) => assignment.has_snapshot,
+            Bundle::Snapshot(..) => assignment.has_renewal,
+            epoch => self.order(epoch, shards).is_some_and(|order| assignment.epochs.has(order)),
         }
     }
 
-    /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
-    /// that the vault is being repaired. Of the former epochs, only those that the peer holds whole count. The log cannot
-    /// tell what it has of the others, so it hands that over by itself.
+    /// Whether the revoked or replaced peer that had `key` still has an assignment here, and so many places are weak without the
+    /// revoked that the vault is being repaired. Of the pre-recovery epochs, only those that the peer holds whole count. The log
+    /// cannot tell what it has of the others, so it hands that over by itself.
     pub fn needs(&self, key: &PeerKey) -> bool {
-        let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
-        let is_own = |post: &&Post| {
-            let revoked = self.revoked.iter().filter(|(id, _)| *id == post.peer).map(|(_, contact)| contact);
-            revoked.chain(&post.former).any(|contact| contact.key == *key)
+        let is_revoked = |assignment: &Assignment| self.revoked.iter().any(|(id, _)| *id == assignment.peer);
+        let is_own = |assignment: &&Assignment| {
+            let revoked =
+                self.revoked.iter().filter(|(id, _)| *id == assignment.peer).map(|(_, contact)| contact);
+            revoked.chain(&assignment.former).any(|contact| contact.key == *key)
         };
-        let own = Vec::from_iter(self.posts.iter().filter(is_own));
-        let has_enough = |post: &Post| {
-            let mut lacking = post.epochs.lacking(0..self.former.count);
-            post.is_whole_from(self.former.count, self)
+        let own = Vec::from_iter(self.assignments.iter().filter(is_own));
+        let has_enough = |assignment: &Assignment| {
+            let mut lacking = assignment.epochs.lacking(0..self.former.count);
+            assignment.is_whole_from(self.former.count, self)
                 && !lacking.any(|order| own.iter().any(|old| old.epochs.has(order)))
         };
-        let whole = self.posts.iter().filter(|post| !is_revoked(post) && has_enough(post));
-        let former = self.posts.iter().filter_map(|post| post.former.as_ref());
+        let whole =
+            self.assignments.iter().filter(|assignment| !is_revoked(assignment) && has_enough(assignment));
+        let former = self.assignments.iter().filter_map(|assignment| assignment.former.as_ref());
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
-            && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS
+            && places(whole.map(|assignment| assignment.counted)).count() + WEAK_PLACES_MAX <= SEATS
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {
-        self.posts.iter().map(|post| post.peer).chain(self.renewal.map(|renewal| renewal.keeper))
+        self.assignments
+            .iter()
+            .map(|assignment| assignment.peer)
+            .chain(self.renewal.map(|renewal| renewal.keeper))
     }
 }
 
@@ -442,7 +457,7 @@ impl Registry {
     }
 
     /// The numbers of epochs that are safe: all up to [`Health::archived`], and any after one that is held up.
-    pub fn safe_epochs(&self) -> &Orders {
+    pub fn safe_epochs(&self) -> &EpochSet {
         &self.rows.head.safe_epochs
     }
 

@@ -1,4 +1,4 @@
-//! Which key signs landmarks for a broker.
+//! Which key signs checkpoints for a broker.
 //!
 //! That signature counts with all of the broker's stake, so the key is one peer's voting key, which never leaves
 //! that machine. No invitation carries it, and it is withdrawn in the block that retires the peer.
@@ -8,7 +8,7 @@ use super::{Account, Draft, Refusal, Registry, Voter};
 use crate::{BrokerId, Height, PeerId};
 
 impl Registry {
-    /// The peer of `broker`'s that signs its landmarks or, if none does, that should: the newest voter, since that is
+    /// The peer of `broker`'s that signs its checkpoints or, if none does, that should: the newest voter, since that is
     /// likely to stay the longest. One that is present goes before any that is not.
     pub(super) fn fittest_witness(&self, broker: BrokerId) -> Option<(PeerId, Voter)> {
         let now = self.broker(broker)?.witness.as_ref();
@@ -28,12 +28,12 @@ impl Draft<'_> {
         let Some(account) = self.account(id).ok().filter(|_| was.is_none() || was == retired) else {
             return Ok(());
         };
-        let heir = self.registry.fittest_witness(id);
-        if heir.as_ref().map(|(_, key)| key) == was.as_ref() {
+        let successor = self.registry.fittest_witness(id);
+        if successor.as_ref().map(|(_, key)| key) == was.as_ref() {
             return Ok(());
         }
-        match heir.zip(self.ration(account.witnesses_earned)) {
-            Some((heir, earned)) => self.make_witness(id, heir, earned),
+        match successor.zip(self.ration(account.witnesses_earned)) {
+            Some((successor, earned)) => self.make_witness(id, successor, earned),
             None if was.is_some() => self.amend(id, |broker| broker.witness = None),
             None => Ok(()),
         }
@@ -41,7 +41,7 @@ impl Draft<'_> {
 
     /// Looks at one broker in each block. If it has no witness, or that is an absent peer, a present voter takes over.
     /// Half of the ration is kept for retirements, so that laptops that come and go cannot use it up.
-    pub(super) fn relieve_absent_witness(&mut self) -> Option<()> {
+    pub(super) fn replace_absent_witness(&mut self) -> Option<()> {
         let registry = &self.registry;
         let id = BrokerId(self.height.0.checked_rem(registry.broker_table().len().into())? as u32);
         let was = &registry.broker(id)?.witness;

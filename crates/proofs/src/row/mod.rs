@@ -1,14 +1,14 @@
 //! A key's newest write, and the place and the leaf that a trie gives it.
 
-mod lent;
+mod borrowed;
 
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use self::lent::Contents;
-pub(crate) use self::lent::take_short;
-pub use self::lent::{Lent, LentRow, Packed};
+use self::borrowed::Contents;
+pub(crate) use self::borrowed::take_short;
+pub use self::borrowed::{Borrowed, BorrowedRow, Packed};
 use crate::codec::{List, decode, encode};
 use crate::trie::{Hashed, Span};
 use crate::{Folder, Hash, Height, Key, Position, Value, Writer};
@@ -33,9 +33,9 @@ impl Row {
         self.lend().bytes()
     }
 
-    pub fn lend(&self) -> LentRow<'_> {
+    pub fn lend(&self) -> BorrowedRow<'_> {
         let (key, value) = (self.key.as_str().as_bytes(), self.value.as_ref().map(Value::as_bytes));
-        LentRow { key, value, writer: self.writer, position: self.position }
+        BorrowedRow { key, value, writer: self.writer, position: self.position }
     }
 }
 
@@ -221,7 +221,7 @@ impl Past {
     }
 
     /// The same past, with a copy of `row` if that is the key's imported row.
-    pub(crate) fn with_import(self, row: LentRow) -> Self {
+    pub(crate) fn with_import(self, row: BorrowedRow) -> Self {
         match (self.start == Start::Import).then(|| row.to_row()).flatten() {
             Some(row) => Self { start: Start::Imported(row.into()), ..self },
             None => self,
@@ -229,7 +229,7 @@ impl Past {
     }
 
     /// The stored past of `old`, with more heights after it.
-    pub(crate) fn extended(old: Lent, later: &[Height]) -> Vec<u8> {
+    pub(crate) fn extended(old: Borrowed, later: &[Height]) -> Vec<u8> {
         let Self { mut start, heights } = Self::from_stored(old.past).with_import(old.row);
         let so_far =
             if let PastDigest::Chain(chain) = old.past_digest() { Some(chain) } else { start.chain() };
@@ -264,7 +264,7 @@ impl Kept {
         self.row.bytes() + 3 + self.past.len()
     }
 
-    pub fn lend(&self) -> Lent<'_> {
-        Lent { path: &self.path, row: self.row.lend(), past: &self.past }
+    pub fn lend(&self) -> Borrowed<'_> {
+        Borrowed { path: &self.path, row: self.row.lend(), past: &self.past }
     }
 }

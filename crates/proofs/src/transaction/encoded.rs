@@ -18,7 +18,7 @@ use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
 use crate::lanes::Digests;
 use crate::read::HolderProof;
-use crate::registry::{Action, Deed};
+use crate::registry::{Action, CommittedAction};
 use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
 
 // Where the fields of fixed size lie: the federation's tag, the signer, and the offer's nonce and read height.
@@ -45,14 +45,14 @@ pub struct Transaction {
 /// The end of an offer, which plain offers do not use.
 #[derive(Debug)]
 struct Rare {
-    holders: Vec<LentHolders>,
+    holders: Vec<BorrowedHolders>,
     action: Option<Arc<Action>>,
     claims: Option<Arc<Claims>>,
 }
 
 /// What is kept decoded of one of an offer's holder proofs. The proof can take 70 times its bytes, so it stays as those.
 #[derive(Clone, Debug)]
-pub struct LentHolders {
+pub struct BorrowedHolders {
     pub key_count: usize,
     pub is_whole: bool,
     pub as_of: Height,
@@ -68,7 +68,7 @@ impl Rare {
             let start = end - rest.len();
             let (keys, proof) = Holders::deserialize(rest).ok()?;
             let (is_whole, range) = (matches!(proof, HolderProof::Whole(_)), start..end - rest.len());
-            Some(LentHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), range })
+            Some(BorrowedHolders { key_count: keys.len(), is_whole, as_of: proof.as_of(), range })
         };
         let holders = (0..count).map(take).collect::<Option<_>>()?;
         let (action, claims) = super::take_ending(rest).ok()?;
@@ -78,13 +78,13 @@ impl Rare {
 
 /// One of a transaction's parts.
 #[derive(Clone, Copy)]
-pub struct LentPart<'a> {
+pub struct BorrowedPart<'a> {
     reads: (u16, &'a [u8]),
     writes: (u16, &'a [u8]),
 }
 
 #[derive(Clone, Copy)]
-pub struct LentWrite<'a> {
+pub struct BorrowedWrite<'a> {
     pub key: &'a [u8],
     /// `None` deletes the key.
     pub value: Option<&'a [u8]>,
@@ -114,7 +114,7 @@ fn take_read<'a>(bytes: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
 }
 
 #[inline(always)]
-fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
+fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<BorrowedWrite<'a>> {
     let key = take_name(bytes)?;
     let value = match take_flag(bytes)? {
         true => Some(take_count(bytes).and_then(|len| bytes.split_off(..usize::from(len)))?),
@@ -122,7 +122,7 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
     };
     let basis =
         *[Basis::Unread, Basis::Read, Basis::Overwrite].get(usize::from(*bytes.split_off_first()?))?;
-    Some(LentWrite { key, value, basis })
+    Some(BorrowedWrite { key, value, basis })
 }
 
 /// A count, and the bytes of that many items.
@@ -136,7 +136,7 @@ fn take_list<'a, T>(
     Some((count, &start[..start.len() - bytes.len()]))
 }
 
-impl<'a> LentPart<'a> {
+impl<'a> BorrowedPart<'a> {
     #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         Some(Self { reads: take_list(bytes, take_read)?, writes: take_list(bytes, take_write)? })
@@ -148,7 +148,7 @@ impl<'a> LentPart<'a> {
             true => Folder::admits(name),
             false => is_key(name),
         };
-        let fits = |write: LentWrite| write.value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
+        let fits = |write: BorrowedWrite| write.value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
         usize::from(self.reads.0) <= NAMES_MAX
             && usize::from(self.writes.0) <= WRITES_MAX
             && std::iter::from_fn(|| take_read(&mut reads)).all(is_name)
@@ -171,7 +171,7 @@ impl<'a> LentPart<'a> {
     }
 
     #[inline]
-    pub fn writes(self) -> impl Iterator<Item = LentWrite<'a>> + Clone {
+    pub fn writes(self) -> impl Iterator<Item = BorrowedWrite<'a>> + Clone {
         let mut bytes = self.writes.1;
         std::iter::from_fn(move || take_write(&mut bytes))
     }
@@ -192,16 +192,16 @@ struct Parts<'a> {
 }
 
 impl<'a> Iterator for Parts<'a> {
-    type Item = LentPart<'a>;
+    type Item = BorrowedPart<'a>;
 
     /// A part that came back through memory would stall the processor for longer than it takes to read one.
     #[inline(always)]
-    fn next(&mut self) -> Option<LentPart<'a>> {
+    fn next(&mut self) -> Option<BorrowedPart<'a>> {
         let left = match self.choices {
             Some(choices) => Some(choices.checked_sub(1)?),
             None => None,
         };
-        let part = LentPart::take(&mut self.rest)?;
+        let part = BorrowedPart::take(&mut self.rest)?;
         self.choices = left.or_else(|| self.rest.split_off_first().copied());
         Some(part)
     }
@@ -242,7 +242,7 @@ impl Transaction {
         let end =
             bytes.len().checked_sub(SIGNATURE_BYTES).filter(|_| bytes.len() <= TRANSACTION_BYTES_MAX)?;
         let rest = &mut bytes.get(PARTS_AT..end)?;
-        let part = |rest: &mut _| LentPart::take(rest).filter(|part| part.is_within_limits());
+        let part = |rest: &mut _| BorrowedPart::take(rest).filter(|part| part.is_within_limits());
         let common = part(rest)?;
         let (mut name_count, mut chosen_max) = (u32::from(common.name_count()), 0);
         for _ in 0..*rest.split_off_first().filter(|count| usize::from(**count) <= CHOICES_MAX)? {
@@ -320,16 +320,16 @@ impl Transaction {
 
     /// The common part, and then each choice.
     #[inline]
-    pub fn parts(&self) -> impl Iterator<Item = LentPart<'_>> + Clone {
+    pub fn parts(&self) -> impl Iterator<Item = BorrowedPart<'_>> + Clone {
         Parts { rest: &self.bytes()[PARTS_AT..], choices: None }
     }
 
     /// What is written if `choice` commits.
     #[inline]
-    pub fn writes(&self, choice: u8) -> impl Iterator<Item = LentWrite<'_>> + Clone {
+    pub fn writes(&self, choice: u8) -> impl Iterator<Item = BorrowedWrite<'_>> + Clone {
         let mut parts = self.parts();
         let (common, chosen) = (parts.next(), parts.nth(choice.into()));
-        common.into_iter().chain(chosen).flat_map(LentPart::writes)
+        common.into_iter().chain(chosen).flat_map(BorrowedPart::writes)
     }
 
     pub fn name_count(&self) -> usize {
@@ -341,7 +341,7 @@ impl Transaction {
         self.writes_max as usize
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = &LentHolders> {
+    pub fn holders(&self) -> impl Iterator<Item = &BorrowedHolders> {
         self.rare.iter().flat_map(|rare| &rare.holders)
     }
 
@@ -359,9 +359,9 @@ impl Transaction {
         self.rare.as_ref()?.claims.as_deref()
     }
 
-    pub fn deed(&self) -> Option<Deed> {
+    pub fn deed(&self) -> Option<CommittedAction> {
         let action = self.action()?.clone();
-        Some(Deed { signer: self.signer(), read_height: self.read_height(), action })
+        Some(CommittedAction { signer: self.signer(), read_height: self.read_height(), action })
     }
 
     pub fn encoded_len(&self) -> usize {

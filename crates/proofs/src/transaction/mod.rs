@@ -7,7 +7,7 @@
 mod batch;
 mod encoded;
 mod path;
-mod sheaf;
+mod signature_batch;
 mod signed;
 
 use std::io;
@@ -16,9 +16,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
-pub use self::encoded::{LentHolders, LentPart, LentWrite, Transaction};
+pub use self::encoded::{BorrowedHolders, BorrowedPart, BorrowedWrite, Transaction};
 pub use self::path::Path;
-pub use self::sheaf::{SHEAF_MAX, Unsigned};
+pub use self::signature_batch::{SIGNATURE_BATCH_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::claims::Claims;
 use crate::codec::{List, invalid};

@@ -93,7 +93,7 @@ impl Admissible {
         }
     }
 
-    /// The more there are, the less each costs. Those of one sheaf cost as one.
+    /// The more there are, the less each costs. Those of one signature batch cost as one.
     pub fn are_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
         let all = Vec::from_iter(all);
         let claims =

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use harborline_proofs::fold::Fold;
 use harborline_proofs::read::View;
-use harborline_proofs::row::{Kept, Lent, Path, Row};
+use harborline_proofs::row::{Borrowed, Kept, Path, Row};
 use harborline_proofs::run::{Link, Run};
 use harborline_proofs::table::{Cadence, EntryProof, Table};
 use harborline_proofs::tree::Tree;
@@ -89,8 +89,9 @@ impl World {
             assert!(self.table.accepts(&folds[0]));
             let (tree, changed) = self.tree.fold(&self.cut_runs(), &self.rows).unwrap();
             self.tree = tree;
-            self.rows
-                .extend(changed.rows.iter().filter_map(Lent::to_kept).map(|kept| (kept.path.clone(), kept)));
+            self.rows.extend(
+                changed.rows.iter().filter_map(Borrowed::to_kept).map(|kept| (kept.path.clone(), kept)),
+            );
         }
         let run = (!rows.is_empty()).then(|| Run::new(SHARD, height, rows.into_iter().rev().collect()));
         self.table = self.table.advance(

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret};
-use harborline_proofs::bundle::Contents;
+use harborline_proofs::bundle::Manifest;
 use harborline_proofs::codec::List;
 use harborline_proofs::registry::{
-    Action, Bundle, Card, Deed, Missing, Order, Orders, Peer, Post, Predecessor, Registry, Report, Vault,
-    panel,
+    Action, Assignment, BrokerOp, Bundle, Card, CommittedAction, EpochSet, Missing, Peer, Predecessor,
+    Registry, Report, Vault, panel,
 };
 use harborline_proofs::seats::Seats;
 use harborline_proofs::settings::Settings;
@@ -38,7 +38,7 @@ impl Archive {
         Self::begin(brokers, false)
     }
 
-    /// Likewise, and the vault begins with a former epoch that no one can get whole if it `is_damaged`.
+    /// Likewise, and the vault begins with a pre-recovery epoch that no one can get whole if it `is_damaged`.
     fn begin(brokers: &[(u32, u32)], is_damaged: bool) -> Self {
         let settings =
             Settings { shards: Shards::new(1).unwrap(), presence_epochs: 2, ..fixtures::settings() };
@@ -66,19 +66,19 @@ impl Archive {
     fn block(&mut self, reports: impl IntoIterator<Item = (PeerId, Report)>) {
         let (height, vault) = (self.last.header.height, self.vault());
         let is_alive = |id: &PeerId| !self.dead.contains(id);
-        let held = vault.posts.iter().filter(|post| {
+        let held = vault.assignments.iter().filter(|assignment| {
             self.is_diligent
-                && is_alive(&post.peer)
-                && post.epochs.lacking(self.lost..vault.epochs()).next().is_some()
+                && is_alive(&assignment.peer)
+                && assignment.epochs.lacking(self.lost..vault.epochs()).next().is_some()
         });
-        let reports = reports.into_iter().chain(held.map(|post| {
-            let (epochs, snapshots) = (Orders::of(self.lost..vault.epochs()), List::default());
-            (post.peer, Report::Held { post: post.since, epochs, snapshots })
+        let reports = reports.into_iter().chain(held.map(|assignment| {
+            let (epochs, snapshots) = (EpochSet::of(self.lost..vault.epochs()), List::default());
+            (assignment.peer, Report::Held { assignment: assignment.since, epochs, snapshots })
         }));
         let heartbeats =
             self.registry.peers().map(|(id, _)| id).filter(|id| height.0 % 8 == 1 && is_alive(id));
         let heartbeats = heartbeats.map(|id| (id, Action::Present(self.last.header.epoch)));
-        let deed = |(id, action)| Deed {
+        let deed = |(id, action)| CommittedAction {
             signer: self.registry.peer(id).unwrap().key,
             read_height: height,
             action: Arc::new(action),
@@ -93,10 +93,10 @@ impl Archive {
 
     fn revoke(&mut self, id: PeerId) {
         let broker = self.registry.peer(id).unwrap().broker;
-        let action = Arc::new(Action::Order { broker, sequence: 0, order: Order::Revoke(id) });
+        let action = Arc::new(Action::BrokerOp { broker, sequence: 0, order: BrokerOp::Revoke(id) });
         let signer = self.registry.broker(broker).unwrap().root;
         self.dead.insert(id);
-        self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
+        self.enact(&[CommittedAction { signer, read_height: self.last.header.height, action }]);
         assert!(self.registry.peer(id).is_none());
     }
 
@@ -105,44 +105,59 @@ impl Archive {
         let Peer { name, broker, address, voter, .. } = self.registry.peer(id).unwrap().clone();
         let card =
             Card::sign((self.id, broker), &secret(&format!("{id:?} {sequence}")), name, address, voter);
-        let action = Arc::new(Action::Order { broker, sequence, order: Order::Rotate(id, card) });
+        let action = Arc::new(Action::BrokerOp { broker, sequence, order: BrokerOp::Rotate(id, card) });
         let signer = self.registry.broker(broker).unwrap().root;
-        self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
+        self.enact(&[CommittedAction { signer, read_height: self.last.header.height, action }]);
     }
 
-    /// Each post that serves says that it lacks the first so many blocks, and that every relieved one does too.
-    fn glean(&mut self, lacking: u64) {
-        self.glean_but(&Vec::from_iter(0..lacking), |_| true);
+    /// Each assignment that serves says that it lacks the first so many blocks, and that every draining one does too.
+    fn partial_repair(&mut self, lacking: u64) {
+        self.repair_partly_but(&Vec::from_iter(0..lacking), |_| true);
     }
 
-    /// Each post that serves says that it lacks those `blocks`, as does each relieved one that it `has_heard`.
-    fn glean_but(&mut self, blocks: &[u64], has_heard: impl Fn(&Post) -> bool) {
-        self.block(Vec::from_iter(self.serving().iter().map(|post| self.gleaned(post, blocks, &has_heard))));
+    /// Each assignment that serves says that it lacks those `blocks`, as does each draining one that it `has_heard`.
+    fn repair_partly_but(&mut self, blocks: &[u64], has_heard: impl Fn(&Assignment) -> bool) {
+        self.block(Vec::from_iter(
+            self.serving().iter().map(|assignment| self.partly_repaired(assignment, blocks, &has_heard)),
+        ));
     }
 
-    fn gleaned(&self, post: &Post, blocks: &[u64], has_heard: impl Fn(&Post) -> bool) -> (PeerId, Report) {
+    fn partly_repaired(
+        &self,
+        assignment: &Assignment,
+        blocks: &[u64],
+        has_heard: impl Fn(&Assignment) -> bool,
+    ) -> (PeerId, Report) {
         let lacks = Missing::of(blocks.iter().map(|height| (Height(*height), true))).summary();
         let heard = self
             .vault()
-            .posts
+            .assignments
             .iter()
-            .filter(|old| old.is_relieved)
+            .filter(|old| old.is_draining)
             .filter(|old| has_heard(old))
-            .map(Post::id)
+            .map(Assignment::id)
             .collect::<Vec<_>>();
         assert!(heard.len() <= 16, "a report would leave some out, and they would be kept for that alone");
-        (post.peer, Report::Gleaned { post: post.since, lacks, disclaimed: List::first_of(heard) })
+        (
+            assignment.peer,
+            Report::PartlyRepaired { assignment: assignment.since, lacks, disclaimed: List::first_of(heard) },
+        )
     }
 
     fn has_departed(&self, key: PeerKey) -> bool {
         self.vault().former.departed.iter().any(|(_, contact)| contact.key == key)
     }
 
-    fn relieved(&self) -> Vec<Height> {
-        self.vault().posts.iter().filter(|post| post.is_relieved).map(|post| post.since).collect()
+    fn draining(&self) -> Vec<Height> {
+        self.vault()
+            .assignments
+            .iter()
+            .filter(|assignment| assignment.is_draining)
+            .map(|assignment| assignment.since)
+            .collect()
     }
 
-    fn enact(&mut self, deeds: &[Deed]) {
+    fn enact(&mut self, deeds: &[CommittedAction]) {
         let height = self.last.header.height;
         self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, deeds, &[]);
         self.last.before = self.last.after();
@@ -160,33 +175,43 @@ impl Archive {
         self.idle(blocks);
     }
 
-    fn serving(&self) -> Vec<Post> {
-        self.vault().posts.iter().filter(|post| !post.is_relieved).cloned().collect()
+    fn serving(&self) -> Vec<Assignment> {
+        self.vault().assignments.iter().filter(|assignment| !assignment.is_draining).cloned().collect()
     }
 
     fn places_of(&self, is_counted: impl Fn(PeerId) -> bool) -> usize {
-        self.serving().iter().filter(|post| is_counted(post.peer)).map(|post| post.places.count()).sum()
+        self.serving()
+            .iter()
+            .filter(|assignment| is_counted(assignment.peer))
+            .map(|assignment| assignment.places.count())
+            .sum()
     }
 }
 
-fn holds(post: &Post, epochs: u32, snapshot: Option<Height>) -> (PeerId, Report) {
+fn holds(assignment: &Assignment, epochs: u32, snapshot: Option<Height>) -> (PeerId, Report) {
     (
-        post.peer,
-        Report::Held { post: post.since, epochs: Orders::of(0..epochs), snapshots: List::first_of(snapshot) },
+        assignment.peer,
+        Report::Held {
+            assignment: assignment.since,
+            epochs: EpochSet::of(0..epochs),
+            snapshots: List::first_of(snapshot),
+        },
     )
 }
 
 #[test]
 fn an_epoch_is_safe_at_134_places_and_no_sooner() {
     let mut archive = Archive::new(&[(1, 1); 200]);
-    let posts = archive.serving();
-    assert_eq!(posts.len(), 200);
-    // A second word counts once, a word for no post not at all, and no one holds what is yet to come.
-    let twice = posts[..133].iter().chain(&posts[..133]).map(|post| holds(post, 9, None));
-    let unknown = Report::Held { post: Height(3), epochs: Orders::of(0..1), snapshots: List::default() };
-    archive.block(twice.chain([(posts[133].peer, unknown)]));
+    let assignments = archive.serving();
+    assert_eq!(assignments.len(), 200);
+    // A second word counts once, a word for no assignment not at all, and no one holds what is yet to come.
+    let twice =
+        assignments[..133].iter().chain(&assignments[..133]).map(|assignment| holds(assignment, 9, None));
+    let unknown =
+        Report::Held { assignment: Height(3), epochs: EpochSet::of(0..1), snapshots: List::default() };
+    archive.block(twice.chain([(assignments[133].peer, unknown)]));
     assert_eq!(archive.registry.archive().archived, Epoch(0));
-    archive.block([holds(&posts[133], 1, None)]);
+    archive.block([holds(&assignments[133], 1, None)]);
     archive.idle(16);
     assert_eq!(archive.registry.archive().archived, Epoch(1));
 }
@@ -213,10 +238,12 @@ fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_it
     }
     archive.is_diligent = false;
     archive.idle(4);
-    let relieved = |archive: &Archive| archive.vault().posts.iter().filter(|post| post.is_relieved).count();
-    assert_eq!((relieved(&archive), archive.registry.archive().repairing), (30, 1));
+    let draining = |archive: &Archive| {
+        archive.vault().assignments.iter().filter(|assignment| assignment.is_draining).count()
+    };
+    assert_eq!((draining(&archive), archive.registry.archive().repairing), (30, 1));
     archive.work(2);
-    assert_eq!((relieved(&archive), archive.registry.archive().weakest), (0, Some(200)));
+    assert_eq!((draining(&archive), archive.registry.archive().weakest), (0, Some(200)));
     assert!(archive.registry.entry(PeerId(0)).unwrap().duties.is_empty());
 }
 
@@ -267,33 +294,33 @@ fn heirs_are_not_replaced_for_lacking_what_is_lost_though_liars_say_that_they_ha
     archive.work(20);
     (archive.dead, archive.lost) = ((60..200).map(PeerId).collect(), archive.vault().safe);
     archive.work(120);
-    let (heirs, safe) =
-        (Vec::from_iter(archive.serving().iter().map(|post| post.since)), archive.vault().safe);
+    let (successors, safe) =
+        (Vec::from_iter(archive.serving().iter().map(|assignment| assignment.since)), archive.vault().safe);
     assert_eq!((archive.places_of(|id| id.0 < 60), archive.registry.archive().weakest), (200, Some(60)));
     archive.work(320);
-    assert!(archive.serving().iter().map(|post| post.since).eq(heirs));
+    assert!(archive.serving().iter().map(|assignment| assignment.since).eq(successors));
     assert_eq!(archive.vault().safe, safe + 40);
     // The dead may yet come back with it.
-    assert_eq!(archive.vault().posts.iter().filter(|post| post.is_relieved).count(), 140);
+    assert_eq!(archive.vault().assignments.iter().filter(|assignment| assignment.is_draining).count(), 140);
 }
 
 #[test]
 fn no_holder_of_a_damaged_epoch_is_let_go_until_its_heirs_lack_no_more_of_it() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    archive.glean(5);
+    archive.partial_repair(5);
     (0..4).for_each(|id| archive.rotate(PeerId(id), 0));
     archive.work(40);
-    assert_eq!(archive.relieved().len(), 4, "their heirs have not gleaned");
-    archive.glean(6);
+    assert_eq!(archive.draining().len(), 4, "their heirs have not gleaned");
+    archive.partial_repair(6);
     archive.work(4);
-    assert_eq!(archive.relieved().len(), 4, "their heirs have missed a block");
+    assert_eq!(archive.draining().len(), 4, "their heirs have missed a block");
     // One's word is not enough, even for its own places.
-    let heir = archive.serving()[0].clone();
-    archive.block([archive.gleaned(&heir, &[], |_| true)]);
-    assert_eq!(archive.relieved().len(), 4);
-    archive.glean(5);
-    assert_eq!((archive.relieved().len(), archive.registry.archive().weakest), (0, Some(0)));
+    let successor = archive.serving()[0].clone();
+    archive.block([archive.partly_repaired(&successor, &[], |_| true)]);
+    assert_eq!(archive.draining().len(), 4);
+    archive.partial_repair(5);
+    assert_eq!((archive.draining().len(), archive.registry.archive().weakest), (0, Some(0)));
 }
 
 #[test]
@@ -301,67 +328,69 @@ fn a_holder_that_has_said_nothing_of_a_damaged_epoch_is_kept_until_its_heirs_hav
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.rotate(PeerId(0), 0);
     archive.work(40);
-    assert_eq!(archive.relieved().len(), 1);
-    archive.glean(1000);
-    assert_eq!(archive.relieved(), []);
+    assert_eq!(archive.draining().len(), 1);
+    archive.partial_repair(1000);
+    assert_eq!(archive.draining(), []);
 }
 
 #[test]
 fn the_post_that_has_gleaned_most_is_not_crowded_out_by_its_brokers_later_ones() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    archive.glean(5);
+    archive.partial_repair(5);
     let first = archive.serving()[0].since;
     for sequence in 0..8 {
         archive.rotate(PeerId(0), sequence);
         archive.work(24);
     }
-    let relieved = archive.relieved();
-    assert!(relieved.contains(&first) && relieved.len() <= 4, "{relieved:?}");
+    let draining = archive.draining();
+    assert!(draining.contains(&first) && draining.len() <= 4, "{draining:?}");
 }
 
 #[test]
 fn a_post_that_has_a_former_epoch_whole_is_not_crowded_out_by_later_ones_that_cannot_get_it() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
-    let first = archive.serving().into_iter().find(|post| post.peer == PeerId(0)).unwrap();
+    let first = archive.serving().into_iter().find(|assignment| assignment.peer == PeerId(0)).unwrap();
     archive.block([holds(&first, 1, None)]);
     for sequence in 0..8 {
         archive.rotate(PeerId(0), sequence);
         archive.work(24);
     }
-    assert!(archive.relieved().contains(&first.since), "its only holder has been let go");
+    assert!(archive.draining().contains(&first.since), "its only holder has been let go");
 }
 
 #[test]
 fn the_posts_that_have_gleaned_most_are_kept_though_the_list_of_posts_is_full() {
     let mut archive = Archive::begin(&[(1, 1); 200], true);
     archive.work(2);
-    archive.glean(5);
+    archive.partial_repair(5);
     let first = archive.serving()[0].since;
     for sequence in 0..4 {
         (0..200).for_each(|id| archive.rotate(PeerId(id), sequence));
         archive.work(24);
     }
-    assert_eq!(archive.vault().posts.len(), 800);
-    assert_eq!(archive.relieved().into_iter().filter(|since| *since == first).count(), 200);
+    assert_eq!(archive.vault().assignments.len(), 800);
+    assert_eq!(archive.draining().into_iter().filter(|since| *since == first).count(), 200);
 }
 
-/// Whether one of 20 peers, once revoked, is still needed long after all have gleaned but for some `liars`, the first
-/// of whom is its heir. A peer that is needed does not erase its keys.
+/// Whether one of 20 peers, once revoked, is still needed long after all have repaired but for some `liars`, the first
+/// of whom is its successor. A peer that is needed does not erase its keys.
 fn is_needed_beside(liars: usize) -> bool {
     let mut archive = Archive::begin(&[(1, 1); 20], true);
-    let gleaned = |archive: &Archive, post: &Post| archive.gleaned(post, &[0, 1, 2, 3, 4], |_| true);
+    let partly_repaired = |archive: &Archive, assignment: &Assignment| {
+        archive.partly_repaired(assignment, &[0, 1, 2, 3, 4], |_| true)
+    };
     archive.work(2);
     let old = archive.serving()[0].clone();
     let key = archive.registry.peer(old.peer).unwrap().key;
-    archive.block([gleaned(&archive, &old)]);
+    archive.block([partly_repaired(&archive, &old)]);
     archive.revoke(old.peer);
     archive.work(24);
     let serving = archive.serving();
-    let heirs = serving.iter().filter(|post| post.since > old.since);
-    let liars = BTreeSet::from_iter(heirs.map(|post| post.peer).take(liars));
-    let honest = serving.iter().filter(|post| !liars.contains(&post.peer));
-    archive.block(Vec::from_iter(honest.map(|post| gleaned(&archive, post))));
+    let successors = serving.iter().filter(|assignment| assignment.since > old.since);
+    let liars = BTreeSet::from_iter(successors.map(|assignment| assignment.peer).take(liars));
+    let honest = serving.iter().filter(|assignment| !liars.contains(&assignment.peer));
+    archive.block(Vec::from_iter(honest.map(|assignment| partly_repaired(&archive, assignment))));
     archive.work(100);
     archive.vault().needs(&key)
 }
@@ -380,12 +409,12 @@ fn four_heirs_that_never_glean_do_not_keep_a_revoked_peer_needed() {
 fn a_replaced_peer_is_needed_while_30_places_lack_a_former_epoch_that_it_holds_whole() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    let post = archive.serving().into_iter().find(|post| post.peer == PeerId(0)).unwrap();
-    archive.block([holds(&post, 1, None)]);
+    let assignment = archive.serving().into_iter().find(|assignment| assignment.peer == PeerId(0)).unwrap();
+    archive.block([holds(&assignment, 1, None)]);
     let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.rotate(PeerId(0), 0);
     archive.work(40);
-    archive.glean(1);
+    archive.partial_repair(1);
     assert!(archive.vault().needs(&key));
     archive.lost = 0;
     archive.work(2);
@@ -396,24 +425,26 @@ fn a_replaced_peer_is_needed_while_30_places_lack_a_former_epoch_that_it_holds_w
 fn replaced_holders(blocks: Option<&[u64]>) -> Archive {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    blocks.inspect(|blocks| archive.glean_but(blocks, |_| true));
+    blocks.inspect(|blocks| archive.repair_partly_but(blocks, |_| true));
     (0..4).for_each(|id| archive.rotate(PeerId(id), 0));
     archive.work(40);
-    assert_eq!(archive.relieved().len(), 4);
+    assert_eq!(archive.draining().len(), 4);
     archive
 }
 
-/// Block 1 comes to light after the holders are relieved, and they cannot read their disks while block 2 is sought.
+/// Block 1 comes to light after the holders are draining, and they cannot read their disks while block 2 is sought.
 #[test]
 fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they() {
     let scattered = Vec::from_iter((10..50).step_by(2));
     let beside = |block| [&scattered[..], &[block]].concat();
-    for (holders_lack, heirs_lack) in [(vec![1], vec![2]), (vec![0, 1], vec![2]), (beside(61), beside(62))] {
+    for (holders_lack, successors_lack) in
+        [(vec![1], vec![2]), (vec![0, 1], vec![2]), (beside(61), beside(62))]
+    {
         let mut archive = replaced_holders(Some(&holders_lack));
-        archive.glean_but(&heirs_lack, |_| true);
-        assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
-        archive.glean_but(&[], |_| false);
-        assert_eq!(archive.relieved(), []);
+        archive.repair_partly_but(&successors_lack, |_| true);
+        assert_eq!(archive.draining().len(), 4, "the only holders of a block have been let go");
+        archive.repair_partly_but(&[], |_| false);
+        assert_eq!(archive.draining(), []);
     }
 }
 
@@ -422,38 +453,39 @@ fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_t
 fn the_holders_of_a_damaged_epoch_are_kept_while_they_may_have_a_block_that_they_have_not_reported() {
     for reported in [None, Some(&[1, 2][..])] {
         let mut archive = replaced_holders(reported);
-        archive.glean_but(&[1, 2], |_| false);
+        archive.repair_partly_but(&[1, 2], |_| false);
         archive.work(40);
-        assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
-        archive.glean_but(&[1], |old| old.peer != PeerId(0));
-        assert_eq!(archive.relieved().len(), 1);
-        archive.glean_but(&[1], |_| true);
-        assert_eq!(archive.relieved().len(), 0);
+        assert_eq!(archive.draining().len(), 4, "the only holders of a block have been let go");
+        archive.repair_partly_but(&[1], |old| old.peer != PeerId(0));
+        assert_eq!(archive.draining().len(), 1);
+        archive.repair_partly_but(&[1], |_| true);
+        assert_eq!(archive.draining().len(), 0);
     }
 }
 
-/// The first heirs had block 2 from the holders, who therefore disclaimed all that those lacked. The next have not.
+/// The first successors had block 2 from the holders, who therefore disclaimed all that those lacked. The next have
+/// not.
 #[test]
 fn a_holder_is_not_let_go_on_the_word_of_an_heir_that_has_been_replaced() {
     let mut archive = replaced_holders(None);
-    let (first, heir) = (archive.relieved()[0], archive.serving()[0].clone());
-    archive.block([archive.gleaned(&heir, &[1], |_| true)]);
+    let (first, successor) = (archive.draining()[0], archive.serving()[0].clone());
+    archive.block([archive.partly_repaired(&successor, &[1], |_| true)]);
     (0..4).for_each(|id| archive.rotate(PeerId(id), 1));
     archive.work(40);
-    archive.glean_but(&[1, 2], |_| false);
-    assert_eq!(archive.relieved().into_iter().filter(|since| *since == first).count(), 4);
+    archive.repair_partly_but(&[1, 2], |_| false);
+    assert_eq!(archive.draining().into_iter().filter(|since| *since == first).count(), 4);
 }
 
 #[test]
 fn a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places() {
     let mut archive = replaced_holders(Some(&[1]));
-    let dead = archive.relieved();
-    archive.glean_but(&[1], |_| false);
+    let dead = archive.draining();
+    archive.repair_partly_but(&[1], |_| false);
     let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.rotate(PeerId(0), 1);
     archive.work(40);
-    archive.glean_but(&[1], |old| !dead.contains(&old.since));
-    assert_eq!((archive.relieved(), archive.vault().needs(&key)), (dead, false));
+    archive.repair_partly_but(&[1], |old| !dead.contains(&old.since));
+    assert_eq!((archive.draining(), archive.vault().needs(&key)), (dead, false));
 }
 
 /// Whether the `nth` holders are kept while so many `sets` of peers, one for each of `brokers`, take over in turn and
@@ -463,14 +495,14 @@ fn are_kept_among_later_ones(nth: usize, brokers: u32, sets: u64) -> bool {
     let mut holders = Vec::new();
     for sequence in 0..sets {
         archive.work(24);
-        holders.push(BTreeSet::from_iter(archive.serving().iter().map(Post::id)));
-        archive.glean_but(&[1, 2], |_| false);
+        holders.push(BTreeSet::from_iter(archive.serving().iter().map(Assignment::id)));
+        archive.repair_partly_but(&[1, 2], |_| false);
         (0..brokers).for_each(|id| archive.rotate(PeerId(id), sequence));
     }
     archive.work(24);
     let vault = archive.vault();
-    let kept = vault.posts.iter().filter(|post| holders[nth].contains(&post.id()));
-    kept.map(|post| post.places.count()).sum::<usize>() == 200
+    let kept = vault.assignments.iter().filter(|assignment| holders[nth].contains(&assignment.id()));
+    kept.map(|assignment| assignment.places.count()).sum::<usize>() == 200
 }
 
 #[test]
@@ -490,32 +522,42 @@ fn a_broker_that_keeps_changing_its_gleaners_has_three_relieved_posts_for_each_p
     let mut archive = Archive::begin(&[(1, 1); 50], true);
     for sequence in 0..16 {
         archive.work(24);
-        archive.glean_but(&[1], |old| old.peer != PeerId(0));
+        archive.repair_partly_but(&[1], |old| old.peer != PeerId(0));
         archive.rotate(PeerId(0), sequence);
     }
     archive.work(24);
     let vault = archive.vault();
-    assert_eq!(vault.posts.iter().filter(|post| post.is_relieved && post.peer == PeerId(0)).count(), 3 * 4);
+    assert_eq!(
+        vault
+            .assignments
+            .iter()
+            .filter(|assignment| assignment.is_draining && assignment.peer == PeerId(0))
+            .count(),
+        3 * 4
+    );
 }
 
-/// 50 holders with a place each have block 1, and are cut off before they report it. One of their heirs lies, and so do 65 others.
+/// 50 holders with a place each have block 1, and are cut off before they report it. One of their successors lies, and so do 65
+/// others.
 #[test]
 fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
     let mut archive = Archive::begin(&[(1, 1); 200], true);
     archive.work(2);
-    let holders = || archive.serving().into_iter().filter(|post| post.peer.0 < 50);
-    let (first, holders) = (holders().next().unwrap(), BTreeSet::from_iter(holders().map(|post| post.id())));
+    let holders = || archive.serving().into_iter().filter(|assignment| assignment.peer.0 < 50);
+    let (first, holders) =
+        (holders().next().unwrap(), BTreeSet::from_iter(holders().map(|assignment| assignment.id())));
     archive.dead = (0..50).map(PeerId).collect();
     archive.work(100);
-    let left =
-        |archive: &Archive| archive.vault().posts.iter().filter(|it| holders.contains(&it.id())).count();
-    archive.glean_but(&[1], |_| false);
+    let left = |archive: &Archive| {
+        archive.vault().assignments.iter().filter(|it| holders.contains(&it.id())).count()
+    };
+    archive.repair_partly_but(&[1], |_| false);
     assert_eq!(left(&archive), 50);
     let mut serving = archive.serving();
-    serving.sort_by_key(|post| (post.places & first.places).count() == 0);
-    let mut say = |posts: &[Post]| {
-        let heard = |post| archive.gleaned(post, &[1], |old| old.id() == first.id());
-        archive.block(Vec::from_iter(posts.iter().map(heard)));
+    serving.sort_by_key(|assignment| (assignment.places & first.places).count() == 0);
+    let mut say = |assignments: &[Assignment]| {
+        let heard = |assignment| archive.partly_repaired(assignment, &[1], |old| old.id() == first.id());
+        archive.block(Vec::from_iter(assignments.iter().map(heard)));
         left(&archive)
     };
     assert_eq!(say(&serving[..66]), 50, "too few holders of a block are left");
@@ -530,8 +572,8 @@ fn a_holder_of_few_places_that_no_one_can_hear_keeps_its_post_but_need_not_keep_
     let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.revoke(PeerId(0));
     archive.work(40);
-    archive.glean_but(&[1], |_| false);
-    assert_eq!(archive.relieved().len(), 1);
+    archive.repair_partly_but(&[1], |_| false);
+    assert_eq!(archive.draining().len(), 1);
     assert!(!archive.vault().needs(&key), "it can never erase its keys");
 }
 
@@ -547,12 +589,13 @@ fn a_holder_of_a_damaged_epoch_goes_once_it_has_been_heard_however_few_peers_the
             archive.rotate(PeerId(0), 0)
         }
         archive.work(40);
-        archive.glean_but(&[1], |_| true);
-        assert!(!archive.vault().needs(&key) && archive.relieved().is_empty(), "{brokers} {is_revoked}");
+        archive.repair_partly_but(&[1], |_| true);
+        assert!(!archive.vault().needs(&key) && archive.draining().is_empty(), "{brokers} {is_revoked}");
     }
 }
 
-/// Each of four has 50 places. The heir and one other hear the holder, that other is replaced, and then a third hears it.
+/// Each of four has 50 places. The successor and one other hear the holder, that other is replaced, and then a third
+/// hears it.
 #[test]
 fn a_new_holder_of_a_place_has_not_heard_what_the_last_one_did() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
@@ -560,9 +603,13 @@ fn a_new_holder_of_a_place_has_not_heard_what_the_last_one_did() {
     archive.rotate(PeerId(0), 0);
     archive.work(40);
     let is_kept_once_heard_by = |archive: &mut Archive, peers: &[u32]| {
-        let heard = |post| archive.gleaned(post, &[1], |old| old.peer.0 == 0 && peers.contains(&post.peer.0));
+        let heard = |assignment| {
+            archive.partly_repaired(assignment, &[1], |old| {
+                old.peer.0 == 0 && peers.contains(&assignment.peer.0)
+            })
+        };
         archive.block(Vec::from_iter(archive.serving().iter().map(heard)));
-        archive.vault().posts.iter().any(|post| post.is_relieved && post.peer.0 == 0)
+        archive.vault().assignments.iter().any(|assignment| assignment.is_draining && assignment.peer.0 == 0)
     };
     assert!(is_kept_once_heard_by(&mut archive, &[0, 1]));
     archive.rotate(PeerId(1), 0);
@@ -579,9 +626,9 @@ fn a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over() 
         archive.work(2);
         archive.dead.insert(PeerId(0));
         archive.work(100);
-        archive.glean(5);
+        archive.partial_repair(5);
         let vault = archive.vault();
-        assert!(vault.posts.iter().all(|post| post.peer != PeerId(0)));
+        assert!(vault.assignments.iter().all(|assignment| assignment.peer != PeerId(0)));
         assert_eq!(vault.elders[..], Vec::from_iter(is_damaged.then_some(PeerId(0))));
     }
 }
@@ -601,7 +648,7 @@ fn a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders
     assert!(holders.iter().all(|id| elders.contains(id)), "a holder will not be asked");
 }
 
-/// Its heirs' word may be untrue, or out of date.
+/// Its successors' word may be untrue, or out of date.
 #[test]
 fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
@@ -609,8 +656,8 @@ fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() 
     let key = archive.registry.peer(PeerId(0)).unwrap().key;
     archive.revoke(PeerId(0));
     archive.work(40);
-    archive.glean(5);
-    assert_eq!(archive.relieved(), []);
+    archive.partial_repair(5);
+    assert_eq!(archive.draining(), []);
     assert!(archive.has_departed(key), "no search will ask it");
 
     archive.lost = 0;
@@ -634,7 +681,7 @@ fn a_broker_may_have_three_departed_keys_for_each_place_that_it_owns() {
 fn a_vault_with_no_former_epoch_takes_no_word_of_gleaning() {
     let mut archive = Archive::new(&[(1, 1); 4]);
     let before = archive.vault();
-    archive.glean(5);
+    archive.partial_repair(5);
     assert_eq!(archive.vault(), before);
 }
 
@@ -665,11 +712,13 @@ fn it_takes_most_of_a_panel_in_two_audits_running_to_replace_a_holder() {
             archive.work(1);
         }
         let since = archive.vault().audit.unwrap().0;
-        let (on, off): (Vec<_>, Vec<_>) =
-            archive.serving().into_iter().partition(|post| (post.places & panel(since)).count() > 0);
+        let (on, off): (Vec<_>, Vec<_>) = archive
+            .serving()
+            .into_iter()
+            .partition(|assignment| (assignment.places & panel(since)).count() > 0);
         let voices = on[..accusers].iter().chain(&on[..accusers]).chain(&off);
-        archive.block(voices.map(|post| (post.peer, Report::Faults(since, accused))));
-        archive.vault().posts.iter().filter(|post| post.is_relieved).count()
+        archive.block(voices.map(|assignment| (assignment.peer, Report::Faults(since, accused))));
+        archive.vault().assignments.iter().filter(|assignment| assignment.is_draining).count()
     };
     assert_eq!([10, 10, 11, 0, 11, 11].map(|accusers| audit(&mut archive, accusers)), [0, 0, 0, 0, 0, 40]);
 }
@@ -685,9 +734,11 @@ fn a_snapshot_is_safe_only_once_most_of_its_panel_holds_it() {
         (renewal.keeper, made(2)),
         (renewal.keeper, made(3)),
     ]);
-    let (on, off): (Vec<_>, Vec<_>) =
-        archive.serving().into_iter().partition(|post| (post.places & panel(renewal.since)).count() > 0);
-    archive.block(on[..10].iter().chain(&off).map(|post| holds(post, 0, Some(renewal.since))));
+    let (on, off): (Vec<_>, Vec<_>) = archive
+        .serving()
+        .into_iter()
+        .partition(|assignment| (assignment.places & panel(renewal.since)).count() > 0);
+    archive.block(on[..10].iter().chain(&off).map(|assignment| holds(assignment, 0, Some(renewal.since))));
     assert_eq!(archive.vault().snapshot, None);
     archive.block([holds(&on[10], 0, Some(renewal.since))]);
     assert_eq!(archive.vault().snapshot, Some((renewal.since, Hash([2; 32]))));
@@ -710,16 +761,16 @@ fn a_snapshot_that_takes_too_long_gets_longer_the_next_time() {
 fn another_keeper_is_asked_once_67_places_have_missed_a_snapshot_and_no_sooner() {
     let mut archive = Archive::new(&[(1, 1); 200]);
     archive.work(32 * 8);
-    let (first, posts) = (archive.vault().renewal.unwrap(), archive.serving());
-    let missed = |post: &Post| (post.peer, Report::Missed(first.since));
+    let (first, assignments) = (archive.vault().renewal.unwrap(), archive.serving());
+    let missed = |assignment: &Assignment| (assignment.peer, Report::Missed(first.since));
     // There is nothing to miss until it has been made.
-    archive.block(posts.iter().map(missed));
+    archive.block(assignments.iter().map(missed));
     archive.block([(first.keeper, Report::Snapshot(first.since, Hash::ZERO))]);
     // A second word counts once, and not at all from one that has got it since.
-    archive.block(posts[..66].iter().chain(&posts[..66]).map(missed));
-    archive.block([holds(&posts[0], 0, Some(first.since)), missed(&posts[66])]);
+    archive.block(assignments[..66].iter().chain(&assignments[..66]).map(missed));
+    archive.block([holds(&assignments[0], 0, Some(first.since)), missed(&assignments[66])]);
     assert_eq!(archive.vault().renewal.unwrap().since, first.since);
-    archive.block([missed(&posts[67])]);
+    archive.block([missed(&assignments[67])]);
     archive.idle(2);
     assert_ne!(archive.vault().renewal.unwrap().keeper, first.keeper);
 }
@@ -732,12 +783,12 @@ fn no_damaged_contents_say_anything_else_of_an_epoch() {
     let (federation, bundle) = (log.genesis.federation(), Bundle::Epoch(Epoch(2)));
     let digest =
         log.tip.registry.vault(Shard(1)).unwrap().digest(bundle, federation.settings.shards).unwrap();
-    let contents = Contents::of_epoch(
+    let contents = Manifest::of_epoch(
         log.sealed(2).leaf,
         log.pool(3).roster().clone(),
         [3, 4].map(|height| log.sealed(height)),
     );
-    let said = |contents: Contents| {
+    let said = |contents: Manifest| {
         let catalog = contents
             .check(federation, bundle, digest)
             .ok()
@@ -750,7 +801,7 @@ fn no_damaged_contents_say_anything_else_of_an_epoch() {
     assert!(fixtures::damaged(&contents).filter_map(said).all(|said| said == truth));
 }
 
-/// A shelf drops the epochs that are safe, and no others.
+/// A block store drops the epochs that are safe, and no others.
 #[test]
 fn an_epoch_that_is_lost_does_not_end_pruning() {
     let [whole, mut holed] = [0, 1].map(|lost| {
@@ -793,7 +844,7 @@ fn no_keeper_is_let_go_for_a_snapshot_from_before_an_epoch_that_is_lost() {
         }
         let renewal = archive.vault().renewal.unwrap();
         archive.block([(renewal.keeper, Report::Snapshot(renewal.since, Hash::ZERO))]);
-        archive.block(archive.serving().iter().map(|post| holds(post, 0, Some(renewal.since))));
+        archive.block(archive.serving().iter().map(|assignment| holds(assignment, 0, Some(renewal.since))));
         archive.registry.rebuildable().has(VAULT)
     };
     assert!(renew(&mut archive));

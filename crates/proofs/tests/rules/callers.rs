@@ -3,7 +3,7 @@
 use fixtures::{Log, secret};
 use harborline_proofs::caller::{Caller, Class};
 use harborline_proofs::pass::Pass;
-use harborline_proofs::registry::{EnrolmentClaim, Order, Terms};
+use harborline_proofs::registry::{BrokerOp, EnrolmentClaim, Terms};
 use harborline_proofs::{BrokerId, PeerKey, Time};
 
 const LINK: PeerKey = PeerKey([7; 32]);
@@ -31,7 +31,7 @@ fn a_proof_of_enrolment_serves_only_its_own_key_and_cannot_be_given_a_later_heig
     assert_eq!((last.payer(), last.may_read()), ((Class::Enrolled, Some(BrokerId(1)), key), true));
     assert_eq!((expired.payer(), expired.may_read()), ((Class::Provisional, Some(BrokerId(1)), key), false));
 
-    log.submit(log.order(1, Order::Revoke(log.tip.registry.find(&key).unwrap().0)));
+    log.submit(log.order(1, BrokerOp::Revoke(log.tip.registry.find(&key).unwrap().0)));
     proof.height = log.tip.id.height;
     assert!(log.tip.registry.prove_enrolment(&key, proof.height).is_none());
     for claim in [claim, proof.claim().unwrap()] {

@@ -2,11 +2,11 @@
 
 use fixtures::{Log, broker, damaged, found, peer, settings, votes, voting};
 use harborline_proofs::bls::{BlsSignature, VotingKey};
-use harborline_proofs::certificate::{Aggregate, Evidence, Motion, Statement};
+use harborline_proofs::certificate::{Aggregate, Evidence, Statement, VoteKind};
 use harborline_proofs::registry::{BadRegistry, Peer, Registry, Voter};
 use harborline_proofs::{BadProof, Epoch, Hash, Round, SealedHeader, codec};
 
-const SKIP: Statement = Statement { epoch: Epoch(1), round: Round(1), motion: Motion::Skip };
+const SKIP: Statement = Statement { epoch: Epoch(1), round: Round(1), vote_kind: VoteKind::Skip };
 
 /// More peers than seats, so that no two rounds have the same signers.
 fn log(blocks: u64) -> Log {
@@ -33,7 +33,7 @@ fn a_certificate_that_a_pool_remembers_passes_for_no_other() {
     let forgeries = [
         Aggregate { statement: Statement { epoch: Epoch(2), ..SKIP }, ..known },
         Aggregate { statement: Statement { round: Round(2), ..SKIP }, ..known },
-        Aggregate { statement: Statement { motion: Motion::Certify(log.tip.id), ..SKIP }, ..known },
+        Aggregate { statement: Statement { vote_kind: VoteKind::Certify(log.tip.id), ..SKIP }, ..known },
         Aggregate { seats: (0..200).collect(), ..known },
         Aggregate { signature: votes(pool, SKIP, 66..200).signature, ..known },
     ];
@@ -78,7 +78,7 @@ fn a_notarization_alone_seals_no_header() {
     assert_eq!(alone.verify(pool).unwrap_err(), BadProof("the block is not certified"));
 
     let mut twice = saved;
-    twice.descendant.as_mut().unwrap().votes = log.quorum(3, Motion::Notarize(log.tip.id));
+    twice.descendant.as_mut().unwrap().votes = log.quorum(3, VoteKind::Notarize(log.tip.id));
     assert_eq!(twice.verify(pool).unwrap_err(), BadProof("the descendant is not certified"));
 }
 
@@ -88,7 +88,7 @@ fn a_certified_block_does_not_save_a_notarized_fork() {
     fork.submit(fork.sign(0, "dock/a=stale"));
     let log = log(3);
     let mut stale = log.sealed_by(2, 3);
-    (stale.leaf, stale.votes) = (fork.tip.leaf.clone(), fork.quorum(2, Motion::Notarize(fork.tip.id)));
+    (stale.leaf, stale.votes) = (fork.tip.leaf.clone(), fork.quorum(2, VoteKind::Notarize(fork.tip.id)));
     assert_eq!(stale.verify(log.pool(2)).unwrap_err(), BadProof("the new log does not extend the old one"));
 }
 
@@ -136,15 +136,15 @@ fn a_key_made_from_other_keys_cannot_be_enrolled() {
 fn only_one_peers_contradiction_in_one_round_is_evidence() {
     let mut log = Log::default();
     log.idle(1);
-    let vote = |name, round, motion| {
-        Statement { round: Round(round), motion, ..SKIP }.sign(log.genesis.id(), &voting(name))
+    let vote = |name, round, vote_kind| {
+        Statement { round: Round(round), vote_kind, ..SKIP }.sign(log.genesis.id(), &voting(name))
     };
-    let skip = vote("b0.0", 1, Motion::Skip);
+    let skip = vote("b0.0", 1, VoteKind::Skip);
     let accuses = |other| Evidence { voter: peer(0, 0).key, votes: [skip, other] }.check(log.pool(1)).is_ok();
-    assert!(accuses(vote("b0.0", 1, Motion::Certify(log.tip.id))));
-    assert!(!accuses(vote("b0.0", 1, Motion::Notarize(log.tip.id))));
-    assert!(!accuses(vote("b0.0", 2, Motion::Certify(log.tip.id))));
-    assert!(!accuses(vote("b1.0", 1, Motion::Certify(log.tip.id))));
+    assert!(accuses(vote("b0.0", 1, VoteKind::Certify(log.tip.id))));
+    assert!(!accuses(vote("b0.0", 1, VoteKind::Notarize(log.tip.id))));
+    assert!(!accuses(vote("b0.0", 2, VoteKind::Certify(log.tip.id))));
+    assert!(!accuses(vote("b1.0", 1, VoteKind::Certify(log.tip.id))));
 }
 
 #[test]

@@ -145,7 +145,7 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
 fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
     let genesis = found(&[(1, 1); 16], settings());
     let committee = genesis.pool().committee(Round(891));
-    let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.lot_digest());
+    let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.vrf_digest());
     for skipped in [0, 450, 882] {
         let passes = |broker: &u32| committee.is_leaders(&lot(*broker), |round| round != Round(skipped));
         let passing = (0..16).filter(passes).count();

@@ -4,7 +4,7 @@ use fixtures::{Log, damaged, found, secret, settings};
 use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::identity::{Signature, all_signed, all_signed_narrow, all_signed_wide};
 use harborline_proofs::transaction::{
-    BadTransaction, Offer, Path, SHEAF_MAX, SignedTransaction, Transaction, Unsigned,
+    BadTransaction, Offer, Path, SIGNATURE_BATCH_MAX, SignedTransaction, Transaction, Unsigned,
 };
 use harborline_proofs::{Hash, PeerKey, Value};
 
@@ -66,7 +66,7 @@ fn a_changed_byte_in_a_transaction_spoils_it_and_no_other() {
 #[test]
 fn a_transaction_decodes_exactly_when_its_offer_does_and_reads_the_same() {
     let draft = Log::default().draft(0, "dock/ dock/é @b0/a=1").choosing(["dock/a:=1", "", "dock/c dock/b="]);
-    let both = [draft.sign().transaction(), &sheaf(2)[0]].map(encode);
+    let both = [draft.sign().transaction(), &signature_batch(2)[0]].map(encode);
     let places = both.iter().flat_map(|good| (3..good.len()).map(move |at| (good, at)));
     for ((good, at), byte) in places.flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
         let mut bytes = good.clone();
@@ -104,7 +104,7 @@ fn another_federations_transaction_is_refused_even_if_it_is_relabelled() {
     assert_eq!(reasons, [BadTransaction::OtherFederation, BadTransaction::BadSignature]);
 }
 
-fn sheaf(count: usize) -> Vec<Transaction> {
+fn signature_batch(count: usize) -> Vec<Transaction> {
     let (log, secret) = (Log::default(), fixtures::secret("b0.0"));
     let unsigned = |number| {
         log.draft(0, &format!("dock/a={number}")).offer.unsigned(log.genesis.id(), secret.peer_key())
@@ -116,7 +116,7 @@ fn sheaf(count: usize) -> Vec<Transaction> {
 #[test]
 fn each_of_a_sheaf_stands_alone_and_no_forgery_hides_among_them() {
     let federation = Log::default().genesis.id();
-    for all in (1..=SHEAF_MAX).map(sheaf) {
+    for all in (1..=SIGNATURE_BATCH_MAX).map(signature_batch) {
         assert!(all.iter().all(|each| each.signature() == all[0].signature()));
         assert!(
             all.iter().all(|each| SignedTransaction::verify_all(federation, vec![each.clone()]).is_some())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Catalog;
-use proofs::registry::Post;
+use proofs::registry::Assignment;
 use proofs::seats::Seats;
 use proofs::{Contact, PeerKey};
 
@@ -15,7 +15,7 @@ use super::{Host, fetch};
 use crate::runtime::{Context, Tick, ms};
 use crate::storage::archive::Pieces;
 use crate::wire::AskId;
-use crate::wire::archive::Question;
+use crate::wire::archive::Query;
 
 /// A holder that is busy or restarting is asked this often, this far apart.
 const TRIES: u8 = 3;
@@ -25,8 +25,8 @@ pub struct Audit {
     pub id: AskId,
     catalog: Arc<Catalog>,
     items: Range<u32>,
-    /// The posts that have yet to pass.
-    doubted: Vec<(Contact, Post)>,
+    /// The assignments that have yet to pass.
+    doubted: Vec<(Contact, Assignment)>,
     tries: u8,
     ask_at: Tick,
 }
@@ -34,10 +34,14 @@ pub struct Audit {
 impl Audit {
     pub fn new(cx: &mut Context<impl Host>, id: AskId, view: &View, catalog: Arc<Catalog>) -> Self {
         let items = cx.pick(catalog.stripes()).expect("a bundle has a stripe").clone();
-        let holders =
-            view.vault.posts.iter().filter(|post| !post.is_relieved && view.holds(post, catalog.bundle()));
-        let doubted =
-            holders.filter_map(|post| Some((view.present(post.peer)?.clone(), post.clone()))).collect();
+        let holders = view
+            .vault
+            .assignments
+            .iter()
+            .filter(|assignment| !assignment.is_draining && view.holds(assignment, catalog.bundle()));
+        let doubted = holders
+            .filter_map(|assignment| Some((view.present(assignment.peer)?.clone(), assignment.clone())))
+            .collect();
         Self { id, catalog, items, doubted, tries: 0, ask_at: cx.now.tick }
     }
 
@@ -50,14 +54,14 @@ impl Audit {
             peers.sort_by_key(|peer| peer.key);
             peers.dedup();
             let (first, count) = (self.items.start, self.items.len() as u8);
-            fetch::ask(cx, peers, self.id, Question::Pieces { bundle: self.catalog.bundle(), first, count });
+            fetch::ask(cx, peers, self.id, Query::Pieces { bundle: self.catalog.bundle(), first, count });
         }
-        is_over.then(|| self.doubted.iter().flat_map(|(_, post)| post.places.iter()).collect())
+        is_over.then(|| self.doubted.iter().flat_map(|(_, assignment)| assignment.places.iter()).collect())
     }
 
-    pub fn hear(&mut self, from: PeerKey, pieces: &Pieces) {
-        self.doubted.retain(|(peer, post)| {
-            peer.key != from || !are_whole(pieces, &self.catalog, &self.items, post.places)
+    pub fn receive(&mut self, from: PeerKey, pieces: &Pieces) {
+        self.doubted.retain(|(peer, assignment)| {
+            peer.key != from || !are_whole(pieces, &self.catalog, &self.items, assignment.places)
         });
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofs::{Contact, PeerKey};
 
-use super::former::ASKED_AT_ONCE;
+use super::pre_recovery::ASKED_AT_ONCE;
 use crate::runtime::{Tick, ms};
 
 /// How long a few that are silent keep the next few from being asked.
@@ -59,7 +59,7 @@ impl Canvass {
     }
 
     /// Returns whether `from` had been asked, and had yet to answer.
-    pub fn hear(&mut self, from: PeerKey) -> bool {
+    pub fn receive(&mut self, from: PeerKey) -> bool {
         self.awaited.remove(&from);
         self.silent.remove(&from)
     }
@@ -84,12 +84,12 @@ mod tests {
         let (mut canvass, now) = (Canvass::default(), Tick::default());
         canvass.add(peers(0..9));
         let mut asked = canvass.next(now);
-        (0..20).for_each(|_| _ = canvass.hear(asked[0].key));
+        (0..20).for_each(|_| _ = canvass.receive(asked[0].key));
         assert_eq!((canvass.next(now), canvass.ends_at(PACE)), (vec![], None));
         asked.extend(canvass.next(now + PACE));
         for honest in asked[1..].iter().rev() {
             assert_eq!(canvass.ends_at(4 * PACE), Some(now + 5 * PACE));
-            canvass.hear(honest.key);
+            canvass.receive(honest.key);
         }
         assert_eq!(canvass.ends_at(4 * PACE), Some(now + PACE));
     }
@@ -103,7 +103,7 @@ mod tests {
             now = canvass.next_at().max(now);
             for peer in canvass.next(now) {
                 if peer.key.0[0] % 10 != 0 {
-                    canvass.hear(peer.key);
+                    canvass.receive(peer.key);
                 }
                 asked.push(peer);
             }

@@ -3,7 +3,7 @@
 use std::io;
 
 use proofs::Leaf;
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
 use proofs::codec::decode;
 use proofs::pieces::Share;
 use proofs::registry::Bundle;
@@ -12,7 +12,11 @@ use crate::Stored;
 use crate::storage::archive::{Disk, Page, Volume};
 
 pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
-    stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()
+    stored
+        .block_store
+        .archive()
+        .volumes(bundle.vault(stored.federation.settings.shards), Some(bundle))
+        .into_iter()
 }
 
 /// Fails unless the disk holds less than `bytes_max`.
@@ -24,11 +28,11 @@ pub(super) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
 }
 
 /// The share is empty if the block is, or if only its header could be had.
-pub(super) fn gleaned(disk: &dyn Disk, volume: Volume, item: u32) -> Option<(Leaf, Share)> {
+pub(super) fn partly_repaired(disk: &dyn Disk, volume: Volume, item: u32) -> Option<(Leaf, Share)> {
     decode(&disk.read(volume, Page::Block(item))?).ok()
 }
 
-pub(super) fn kept_contents(stored: &Stored, bundle: Bundle) -> Option<Contents> {
+pub(super) fn kept_manifest(stored: &Stored, bundle: Bundle) -> Option<Manifest> {
     volumes(stored, bundle)
-        .find_map(|volume| decode(&stored.shelf.archive().read(volume, Page::Contents)?).ok())
+        .find_map(|volume| decode(&stored.block_store.archive().read(volume, Page::Manifest)?).ok())
 }

@@ -1,4 +1,4 @@
-//! Fetching what the archive's work needs: a vault's record, a bundle's contents, a stripe's pieces. All are proved.
+//! Fetching what the archive's work needs: a vault's record, a bundle's manifest, a stripe's pieces. All are proved.
 //!
 //! Each is asked for again and again until it is there. What no one asks for any more is forgotten.
 
@@ -10,13 +10,13 @@ use std::time::Duration;
 use proofs::bundle::Catalog;
 use proofs::codec::{decode, encode};
 use proofs::pieces::Gathered;
-use proofs::registry::{Bundle, Excerpt, Topic};
+use proofs::registry::{Bundle, RegistryProof, Topic};
 use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 
 use super::canvass::{Canvass, PACE};
-use super::former::{Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
+use super::pre_recovery::{Leaves, Part, Trail, survivors};
 use super::serve::contents;
 use super::view::View;
 use super::{Done, FIRST_ASK, Host};
@@ -24,7 +24,7 @@ use crate::Stored;
 use crate::ledger::State;
 use crate::runtime::{Context, Effect, Tick, Urgency, ms};
 use crate::wire;
-use crate::wire::archive::Question;
+use crate::wire::archive::Query;
 use crate::wire::{Answer, AskId, Cannot, Message};
 
 const ASK_AGAIN: Duration = ms(1000);
@@ -33,7 +33,8 @@ const QUICK_MISSES_MAX: usize = 8;
 /// So many answers about one bundle's contents are checked at once, or a liar's could keep out the next peer's.
 const CHECKS_MAX: usize = 4;
 const UNWANTED: Duration = ms(4000);
-/// A search for a former block may take longer than its turn. So this many of the oldest wait this long for their next.
+/// A search for a pre-recovery block may take longer than its turn. So this many of the oldest wait this long for their
+/// next.
 const PAUSED_MAX: usize = 16;
 const PAUSE_MAX: Duration = ms(3_600_000);
 
@@ -92,17 +93,17 @@ struct Cataloguing {
     /// The next to ask is first.
     sources: VecDeque<Contact>,
     misses: usize,
-    /// Those that have not answered. A question is good for one answer, however late.
+    /// Those that have not answered. A query is good for one answer, however late.
     awaited: BTreeSet<PeerKey>,
     checks: usize,
 }
 
-pub fn ask(cx: &mut Context<impl Host>, peers: Vec<Contact>, id: AskId, question: Question) {
+pub fn ask(cx: &mut Context<impl Host>, peers: Vec<Contact>, id: AskId, query: Query) {
     let keys: Vec<_> = peers.iter().map(|peer| peer.key).collect();
     learn(cx, peers);
     cx.out.send_all(
         keys,
-        Message::Ask { id, known: cx.chain.tip().height, question: wire::Question::Archive(question) },
+        Message::Ask { id, known: cx.chain.tip().height, query: wire::Query::Archive(query) },
     );
 }
 
@@ -142,12 +143,12 @@ impl Fetcher {
         let (tip, shards) = (cx.chain.tip().height, cx.federation().settings.shards);
         let fetch = wanted((&mut self.views, &mut self.serial), number, cx.now.tick, Viewing::default);
         let own = &mut fetch.state;
-        if let Some((height, topic, excerpt)) = own.offered.take_if(|(height, ..)| *height <= tip)
+        if let Some((height, topic, registry_proof)) = own.offered.take_if(|(height, ..)| *height <= tip)
             && own.view.as_ref().is_none_or(|old| old.height <= height)
             && let Some(registry) = cx
                 .chain
                 .header(height)
-                .and_then(|header| decode::<Excerpt>(&excerpt).ok()?.check(&header, topic).ok())
+                .and_then(|header| decode::<RegistryProof>(&registry_proof).ok()?.check(&header, topic).ok())
             && let Some(mut view) = View::of(&registry, height, number, shards)
         {
             match own.view.as_ref().filter(|_| topic == Topic::Vault(number)) {
@@ -171,10 +172,8 @@ impl Fetcher {
             let topic = if has_met { Topic::Vault(number) } else { Topic::Archivists(number) };
             let member = cx.some_member().key;
             own.asked = Some((member, topic));
-            cx.out.send(
-                member,
-                Message::Ask { id: fetch.id, known: tip, question: wire::Question::Registry(topic) },
-            );
+            cx.out
+                .send(member, Message::Ask { id: fetch.id, known: tip, query: wire::Query::Registry(topic) });
         }
         None
     }
@@ -212,7 +211,7 @@ impl Fetcher {
         let own = &mut fetch.state;
         if own.catalog.is_none() && own.checks == 0 && cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
-            let question = Question::Contents(bundle);
+            let query = Query::Manifest(bundle);
             if own.misses == 0 {
                 let stored = cx.chain.stored.clone();
                 own.checks += 1;
@@ -230,7 +229,7 @@ impl Fetcher {
                     own.sources = origin.into_iter().chain(archivists).collect();
                 }
                 own.awaited.extend(own.sources.front().map(|source| source.key));
-                ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
+                ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, query);
             }
             own.misses += 1;
         }
@@ -264,7 +263,7 @@ impl Fetcher {
             }
             fetch.state.lose_patience();
         }
-        ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.question);
+        ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.query);
         None
     }
 
@@ -275,11 +274,11 @@ impl Fetcher {
         height: Height,
         part: Part,
     ) -> Option<(CertifiedHeader, Gathered)> {
-        self.former_within(cx, height, part, PACE)
+        self.pre_recovery_within(cx, height, part, PACE)
     }
 
     /// Likewise, where each peer has at least `patience` in which to answer, before the search is in vain.
-    pub fn former_within(
+    pub fn pre_recovery_within(
         &mut self,
         cx: &mut Context<impl Host>,
         height: Height,
@@ -299,7 +298,7 @@ impl Fetcher {
         // Those of the vault that has the block are asked only if the pools' members do not help.
         own.is_stuck |= own.canvass.has_begun() && own.canvass.has_asked_all();
         let sought = Some(own.trail.sought().height).filter(|_| own.is_stuck && !own.has_archivists);
-        let bundle = sought.and_then(|sought| cx.chain.stored.former.with(sought)).map(Bundle::Former);
+        let bundle = sought.and_then(|sought| cx.chain.stored.former.with(sought)).map(Bundle::PreRecovery);
         let archivists = bundle.and_then(|bundle| {
             let (vault, least) = (bundle.vault(cx.federation().settings.shards), lately(cx));
             Some(self.view(cx, None, vault, (least, least))?.archivists(bundle, cx.random() as usize))
@@ -315,7 +314,7 @@ impl Fetcher {
         own.canvass.add(archivists.into_iter().flatten().map(|(peer, _)| peer));
         let peers = own.canvass.next(now);
         if !peers.is_empty() {
-            ask(cx, peers, id, own.trail.question());
+            ask(cx, peers, id, own.trail.query());
             cx.wake_by(own.canvass.next_at());
         }
         match own.canvass.ends_at(patience) {
@@ -343,7 +342,7 @@ impl Fetcher {
         Some((trail, shown))
     }
 
-    /// Whether the bundle's contents, or one of its stripes, have been sought and not found.
+    /// Whether the bundle's manifest, or one of its stripes, has been sought and not found.
     pub fn is_in_vain(&self, bundle: Bundle) -> bool {
         let contents = self.catalogs.get(&bundle).map(|fetch| &fetch.state);
         contents.is_some_and(|own| own.catalog.is_none() && own.misses >= QUICK_MISSES_MAX)
@@ -370,39 +369,39 @@ impl Fetcher {
         self.stripes.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
     }
 
-    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
+    pub fn receive(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
-            fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
+            fetch.state.receive(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
             let sought = state.trail.sought();
             let shown = match answer {
-                Answer::Former(block) => {
+                Answer::PreRecovery(block) => {
                     let seats = block.seats();
-                    state.trail.hear(&mut self.leaves, *block).ok().and(seats)
+                    state.trail.receive(&mut self.leaves, *block).ok().and(seats)
                 }
                 Answer::Cannot(Cannot::NotHeld) => Some(Seats::default()),
                 _ => None,
             };
-            if state.canvass.hear(from) {
+            if state.canvass.receive(from) {
                 state.shown.extend(shown.map(|seats| (from, seats)));
             }
-            // The next step is a new question, or late answers to the last would be taken for answers to it.
+            // The next step is a new query, or late answers to the last would be taken for answers to it.
             if state.trail.sought() != sought {
                 self.serial += 1;
                 (*id, *state) = (AskId(FIRST_ASK + self.serial), Following::new(state.trail.clone()));
             }
         } else if let Some(Fetch { state, .. }) = self.views.values_mut().find(|fetch| fetch.id == id) {
-            if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
+            if let (Some((_, topic)), Answer::Registry(height, registry_proof)) =
                 (state.asked.take_if(|(of, _)| *of == from), answer)
             {
-                state.offered = Some((height, topic, encode(&excerpt)));
+                state.offered = Some((height, topic, encode(&registry_proof)));
             }
         } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
             let (own, federation) = (&mut fetch.state, cx.federation());
             let is_awaited = own.awaited.remove(&from);
             match answer {
                 _ if !is_awaited => {}
-                Answer::Contents(contents) if own.catalog.is_none() && own.checks < CHECKS_MAX => {
+                Answer::Manifest(contents) if own.catalog.is_none() && own.checks < CHECKS_MAX => {
                     let (digest, stored) = (own.digest, cx.chain.stored.clone());
                     own.checks += 1;
                     cx.out.work(Urgency::Archive, move || {
@@ -472,22 +471,22 @@ mod tests {
 
     use fixtures::{Log, secret};
     use proofs::BlockId;
-    use proofs::bundle::Contents;
+    use proofs::bundle::Manifest;
     use proofs::codec::List;
     use proofs::pieces::{Coded, PIECES_NEEDED, Share};
     use proofs::pool::Roster;
     use proofs::registry::Registry;
     use proofs::{Epoch, Leaf, Time};
 
-    use super::super::glean::tests::OnePage;
     use super::super::parcels::Parcels;
+    use super::super::partial_repair::tests::OnePage;
     use super::*;
     use crate::Node;
     use crate::runtime::Chain;
     use crate::runtime::Effects;
     use crate::runtime::Me;
     use crate::runtime::Now;
-    use crate::storage::Shelf;
+    use crate::storage::BlockStore;
     use crate::storage::archive::{Disk, Page, Pieces, Volume};
     use crate::wire::archive::Parcel;
 
@@ -501,13 +500,13 @@ mod tests {
         }
     }
 
-    /// The encoding of an excerpt that takes twenty times as much memory.
-    fn bushy_excerpt() -> Vec<u8> {
-        let empty = encode(&Registry::default().excerpt(Topic::Brokers));
+    /// The encoding of a registry proof that takes twenty times as much memory.
+    fn bushy_registry_proof() -> Vec<u8> {
+        let empty = encode(&Registry::default().registry_proof(Topic::Brokers));
         let column = [&u32::MAX.to_le_bytes()[..], &bushy(15, 32)].concat();
         // An empty column is its length and its top, in five bytes.
         let mut tries = (0..=empty.len() - 5).map(|at| [&empty[..at], &column, &empty[at + 5..]].concat());
-        tries.find(|bytes| decode::<Excerpt>(bytes).is_ok()).unwrap()
+        tries.find(|bytes| decode::<RegistryProof>(bytes).is_ok()).unwrap()
     }
 
     /// A test that measures its whole process needs one of its own. If this is not that, it runs the test `name` in one.
@@ -540,12 +539,12 @@ mod tests {
         let chain = &mut Chain::start(tick, key, stored, Height(0), out);
         let me = &mut Me { key, secret, voting, entropy: Hash::ZERO, serving, favours, genesis, options };
         let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
-        let (mut fetcher, lie) = (Fetcher::default(), bushy_excerpt());
+        let (mut fetcher, lie) = (Fetcher::default(), bushy_registry_proof());
         for vault in (0..20).map(Shard) {
             assert!(fetcher.view(cx, None, vault, (Height(0), Height(0))).is_none());
             let Fetch { id, state, .. } = &fetcher.views[&vault];
             let (id, (from, _)) = (*id, state.asked.unwrap());
-            fetcher.hear(cx, from, id, Answer::Registry(Height(u64::MAX), decode(&lie).unwrap()));
+            fetcher.receive(cx, from, id, Answer::Registry(Height(u64::MAX), decode(&lie).unwrap()));
         }
         let peak = peak_megabytes();
         assert!(peak < 300, "20 answers of {} bytes took it to {peak} MB", lie.len());
@@ -558,7 +557,7 @@ mod tests {
         }
         let pieces = List::<Vec<u8>, PIECES_NEEDED>::first_of(vec![Vec::new(); PIECES_NEEDED]);
         let share = decode(&encode(&(Seats::default(), pieces, List::<Hash, 255>::default()))).unwrap();
-        let volume = Volume { vault: Shard(0), bundle: FIRST, post: Height(0) };
+        let volume = Volume { vault: Shard(0), bundle: FIRST, assignment: Height(0) };
         let parcel = Parcel { volume, first: 0, pieces: List::first_of(vec![(0, share); 500]) };
         let (mut parcels, before) = (Parcels::default(), peak_megabytes());
         (0..200).for_each(|_| parcels.add(Tick::default(), PeerKey([1; 32]), parcel.clone(), 16 << 20));
@@ -581,7 +580,7 @@ mod tests {
         catalog: Catalog,
     }
 
-    /// A peer's disk, with its `seats`' pieces of that epoch on the shelf, and its `places`' in the archive.
+    /// A peer's disk, with its `seats`' pieces of that epoch in the block store, and its `places`' in the archive.
     struct Holder {
         blocks: Vec<(CertifiedHeader, Coded)>,
         seats: Seats,
@@ -598,7 +597,7 @@ mod tests {
         }
 
         fn volumes(&self, vault: Shard, _: Option<Bundle>) -> Vec<Volume> {
-            vec![Volume { vault, bundle: FIRST, post: Height(9) }]
+            vec![Volume { vault, bundle: FIRST, assignment: Height(9) }]
         }
 
         fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
@@ -619,7 +618,7 @@ mod tests {
         }
     }
 
-    impl Shelf for Holder {
+    impl BlockStore for Holder {
         fn tip(&self) -> Height {
             Height(self.blocks.len() as u64)
         }
@@ -655,7 +654,7 @@ mod tests {
             let view = View::of(&log.tip.registry, Height(9), Shard(0), federation.settings.shards).unwrap();
             let (opening, roster) = (CertifiedHeader::genesis(&log.genesis), log.genesis.pool().roster());
             let headers = (1..=8).map(|height| log.sealed(height));
-            let contents = Contents::of_epoch(opening.leaf().clone(), roster.clone(), headers);
+            let contents = Manifest::of_epoch(opening.leaf().clone(), roster.clone(), headers);
             let catalog = contents.check(federation, FIRST, view.digest(FIRST).unwrap()).unwrap();
             Self { log, coded, view, catalog }
         }
@@ -670,7 +669,7 @@ mod tests {
         fn is_got(
             &self,
             mut seeks: impl FnMut(&mut Context<Node>, &mut Fetcher) -> bool,
-            reply: impl Fn(PeerKey, Question) -> Option<Answer>,
+            reply: impl Fn(PeerKey, Query) -> Option<Answer>,
         ) -> bool {
             let (genesis, secret) = (self.log.genesis.clone(), secret("archivist"));
             let (key, stored) = (secret.peer_key(), Stored::new(&genesis, Arc::new(OnePage::default())));
@@ -683,11 +682,11 @@ mod tests {
                 let effects = Vec::from_iter(out.drain());
                 let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
                 for effect in effects {
-                    if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect
-                        && let wire::Question::Archive(question) = question
+                    if let Effect::Send(peers, Message::Ask { id, query, .. }) = effect
+                        && let wire::Query::Archive(query) = query
                     {
-                        let answers = peers.into_iter().filter_map(|to| Some((to, reply(to, question)?)));
-                        answers.for_each(|(from, answer)| fetcher.hear(cx, from, id, answer));
+                        let answers = peers.into_iter().filter_map(|to| Some((to, reply(to, query)?)));
+                        answers.for_each(|(from, answer)| fetcher.receive(cx, from, id, answer));
                     }
                 }
                 seeks(cx, &mut fetcher)
@@ -695,7 +694,8 @@ mod tests {
         }
     }
 
-    /// Their brokers have since given all but one place each to other peers, to which a lying courier has sent nothing.
+    /// Their brokers have since given all but one place each to other peers, to which a lying repairer has sent
+    /// nothing.
     #[test]
     fn an_epochs_seats_give_their_pieces_though_they_have_a_few_in_the_archive_too() {
         let closed = Closed::new();
@@ -706,23 +706,23 @@ mod tests {
         let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
             fetcher.stripe(cx, (&closed.view, &closed.catalog), &(0..8), false).is_some()
         };
-        let reply = |to, question| super::super::answer(holders.get(&to)?, question);
+        let reply = |to, query| super::super::answer(holders.get(&to)?, query);
         assert!(closed.is_got(seeks, reply), "the blocks cannot be rebuilt");
     }
 
     /// The reader is cut off for ten seconds, in which the holders are replaced.
     #[test]
     fn a_stripe_is_sought_from_those_who_hold_it_now() {
-        let (closed, heir) = (Closed::new(), secret("heir").peer_key());
+        let (closed, successor) = (Closed::new(), secret("heir").peer_key());
         let shards = closed.view.shards;
         let mut later = View::of(&closed.log.tip.registry, Height(9), Shard(0), shards).unwrap();
-        later.contacts.values_mut().for_each(|(contact, _)| contact.key = heir);
+        later.contacts.values_mut().for_each(|(contact, _)| contact.key = successor);
         let seeks = |cx: &mut Context<Node>, fetcher: &mut Fetcher| {
             let view = if cx.now.tick < Tick(ms(10_000)) { &closed.view } else { &later };
             fetcher.stripe(cx, (view, &closed.catalog), &(0..8), true).is_some()
         };
         let disk = closed.holder(0..0, 0..50);
-        let reply = |to, question| super::super::answer(&disk, question).filter(|_| to == heir);
+        let reply = |to, query| super::super::answer(&disk, query).filter(|_| to == successor);
         assert!(closed.is_got(seeks, reply), "the heirs are never asked");
     }
 
@@ -755,8 +755,8 @@ mod tests {
         let (second, _) = (0..20).filter_map(|_| ask_next(cx)).find(|(peer, _)| *peer != first).unwrap();
         let is_checked = |from| {
             let (opening, roster) = (Box::new(log.genesis.leaf()), log.genesis.pool().roster().clone());
-            let contents = proofs::bundle::Contents::Epoch { opening, roster, blocks: Default::default() };
-            fetcher.hear(cx, from, id, Answer::Contents(contents.into()));
+            let contents = proofs::bundle::Manifest::Epoch { opening, roster, blocks: Default::default() };
+            fetcher.receive(cx, from, id, Answer::Manifest(contents.into()));
             cx.out.drain().any(|effect| matches!(effect, Effect::Work(_)))
         };
         assert_eq!([liar, first, first, second].map(is_checked), [false, true, false, true]);

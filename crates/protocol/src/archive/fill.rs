@@ -1,7 +1,7 @@
 //! Getting this peer's pieces of one bundle onto its disk, whether the bundle is new, repaired or merely checked.
 //!
-//! A piece can only be made from 50 others. So each stripe has a courier, one of those who lack it, who rebuilds it
-//! once and sends all the others their pieces. When nothing has come for a while, other couriers take a turn, and
+//! A piece can only be made from 50 others. So each stripe has a repairer, one of those who lack it, who rebuilds it
+//! once and sends all the others their pieces. When nothing has come for a while, other repairers take a turn, and
 //! in the end each peer fends for itself, as it does at once for a small, safe bundle. One stripe is in memory at a time.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use proofs::bundle::Catalog;
 use proofs::codec::{List, encode};
 use proofs::pieces::PIECES_NEEDED;
-use proofs::registry::{Bundle, Post};
+use proofs::registry::{Assignment, Bundle};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
 use proofs::{Hash, Key, PeerId};
@@ -31,14 +31,14 @@ use crate::storage::archive::{Disk, Page, Pieces, Volume};
 use crate::wire::Message;
 use crate::wire::archive::Parcel;
 
-const COURIER_TURNS: u8 = 3;
-/// A courier has at least this many bytes to itself, since each costs a link to every archivist.
-const COURIER_BYTES: u64 = 4 << 20;
+const REPAIRER_TURNS: u8 = 3;
+/// A repairer has at least this many bytes to itself, since each costs a link to every archivist.
+const REPAIRER_BYTES: u64 = 4 << 20;
 /// A new snapshot all comes from one keeper.
-const SNAPSHOT_COURIERS_MAX: usize = 4;
+const SNAPSHOT_REPAIRERS_MAX: usize = 4;
 const QUIET_MAX: Duration = ms(1500);
-// A chore that is stuck starts again from the first turn, so all the turns must fit before that.
-const _: () = assert!(3 * QUIET_MAX.as_millis() * (COURIER_TURNS as u128) < super::STUCK.as_millis());
+// A task that is stuck starts again from the first turn, so all the turns must fit before that.
+const _: () = assert!(3 * QUIET_MAX.as_millis() * (REPAIRER_TURNS as u128) < super::STUCK.as_millis());
 const QUIET_MS_A_BLOCK: u64 = 20;
 /// A bundle as small as this costs less to rebuild than to wait for.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -47,9 +47,9 @@ const SURVEY_BYTES: usize = 8 << 20;
 pub struct Filling {
     view: Arc<View>,
     catalog: Arc<Catalog>,
-    /// This peer's posts that need the bundle.
-    pub own: Vec<Post>,
-    /// The first item of each stripe that one of them lacks, and that post's volume.
+    /// This peer's assignments that need the bundle.
+    pub own: Vec<Assignment>,
+    /// The first item of each stripe that one of them lacks, and that assignment's volume.
     lacking: BTreeSet<(u32, Volume)>,
     stage: Stage,
 }
@@ -73,7 +73,7 @@ enum Stage {
     },
 }
 
-/// How long a courier is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
+/// How long a repairer is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
 /// a vault has for an epoch. Any leader can make stripes large, so each of the three parts has its bound.
 fn quiet(settings: Settings, bytes: usize, leisure: Duration) -> Duration {
     let blocks = settings.epoch_blocks.saturating_mul(settings.shards.count() as u64);
@@ -102,7 +102,7 @@ fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
 }
 
 impl Filling {
-    pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Post>) -> Self {
+    pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Assignment>) -> Self {
         Self { view, catalog, own, lacking: BTreeSet::new(), stage: Stage::Surveying(0) }
     }
 
@@ -118,7 +118,7 @@ impl Filling {
         self.view.is_safe(self.bundle())
     }
 
-    /// How long the couriers may take. A new epoch is on its seats' disks meanwhile, and to move it all at once would
+    /// How long the repairers may take. A new epoch is on its seats' disks meanwhile, and to move it all at once would
     /// hold up the new pool's first rounds, so that takes a quarter of an epoch. Anything else may be scarce.
     fn leisure(&self, settings: Settings) -> Duration {
         match self.bundle() {
@@ -127,18 +127,19 @@ impl Filling {
         }
     }
 
-    fn volume(&self, post: &Post) -> Volume {
-        Volume { vault: self.view.number, bundle: self.bundle(), post: post.since }
+    fn volume(&self, assignment: &Assignment) -> Volume {
+        Volume { vault: self.view.number, bundle: self.bundle(), assignment: assignment.since }
     }
 
     /// The next job, if one can be started.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, tools: &mut Tools) -> Option<Work> {
         let (catalog, volumes) =
-            (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
+            (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|assignment| self.volume(assignment))));
         let (is_safe, is_small) = (self.is_safe(), self.is_small());
         match &mut self.stage {
             &mut Stage::Surveying(from) => {
-                let places: usize = self.own.iter().map(|post| post.places.count().min(PIECES_NEEDED)).sum();
+                let places: usize =
+                    self.own.iter().map(|assignment| assignment.places.count().min(PIECES_NEEDED)).sum();
                 let (needed, budget) = (
                     catalog.bytes() * places as u64 / PIECES_NEEDED as u64,
                     cx.me.options.archive_bytes_max.unwrap_or(u64::MAX),
@@ -146,8 +147,8 @@ impl Filling {
                 let survey = move |disk: &dyn Disk| {
                     survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
                 };
-                // A large stripe costs its courier seconds of the pace. If it took no parcels meanwhile, and its word
-                // were needed, the whole vault would be no quicker than one courier.
+                // A large stripe costs its repairer seconds of the pace. If it took no parcels meanwhile, and its word
+                // were needed, the whole vault would be no quicker than one repairer.
                 let is_awaited = from == 0 && !is_safe && !is_small;
                 (is_awaited || tools.may_go(cx, is_safe)).then(|| Box::new(survey) as Work)
             }
@@ -179,9 +180,10 @@ impl Filling {
                 // Reading costs far less than sending.
                 tools.take_turn(cx, is_safe, bytes / 8);
                 self.lacking.extend(lacking);
-                // No courier comes to one that is thought to have its pieces.
-                let is_alone = self.own.iter().all(|post| self.view.holds(post, self.catalog.bundle()));
-                let turn = if is_alone || is_safe && is_small { COURIER_TURNS } else { 0 };
+                // No repairer comes to one that is thought to have its pieces.
+                let is_alone =
+                    self.own.iter().all(|assignment| self.view.holds(assignment, self.catalog.bundle()));
+                let turn = if is_alone || is_safe && is_small { REPAIRER_TURNS } else { 0 };
                 let receiving = Stage::Receiving { turn, quiet_since: now, rebuilding: None };
                 *stage = if next < stripes { Stage::Surveying(next) } else { receiving };
             }
@@ -214,10 +216,11 @@ impl Filling {
         false
     }
 
-    /// Checks and stores what couriers have sent.
+    /// Checks and stores what repairers have sent.
     fn unpack(&self, tools: &mut Tools) -> Option<Work> {
-        let places =
-            |parcel: &Packed| Some(self.own.iter().find(|post| self.volume(post) == parcel.volume)?.places);
+        let places = |parcel: &Packed| {
+            Some(self.own.iter().find(|assignment| self.volume(assignment) == parcel.volume)?.places)
+        };
         let parcels = tools.parcels.take(self.bundle());
         let parcels = parcels.filter(|parcel| self.lacking.contains(&(parcel.first, parcel.volume)));
         let parcels: Vec<_> = parcels.filter_map(|parcel| Some((places(&parcel)?, parcel))).collect();
@@ -239,28 +242,31 @@ impl Filling {
         }))
     }
 
-    /// The other posts that were present, and lacked the bundle, when this began.
-    fn others(&self) -> impl Iterator<Item = &Post> {
+    /// The other assignments that were present, and lacked the bundle, when this began.
+    fn others(&self) -> impl Iterator<Item = &Assignment> {
         let (view, me) = (&self.view, self.own[0].peer);
-        let lacks = |post: &&Post| {
-            post.is_filling() && !view.holds(post, self.bundle()) && view.present(post.peer).is_some()
+        let lacks = |assignment: &&Assignment| {
+            assignment.is_filling()
+                && !view.holds(assignment, self.bundle())
+                && view.present(assignment.peer).is_some()
         };
-        view.vault.posts.iter().filter(lacks).filter(move |post| post.peer != me)
+        view.vault.assignments.iter().filter(lacks).filter(move |assignment| assignment.peer != me)
     }
 
     /// A stripe that this peer lacks, and is to rebuild in `turn`.
     fn next_own(&self, turn: u8, leisure: Duration) -> Option<Range<u32>> {
         let (me, stripes) = (self.own[0].peer, self.catalog.stripes());
-        let peers =
-            Vec::from_iter(BTreeSet::<PeerId>::from_iter(self.others().map(|post| post.peer).chain([me])));
+        let peers = Vec::from_iter(BTreeSet::<PeerId>::from_iter(
+            self.others().map(|assignment| assignment.peer).chain([me]),
+        ));
         let most =
-            if self.view.maker(self.bundle()).is_some() { SNAPSHOT_COURIERS_MAX } else { stripes.len() };
-        // A courier fetches each byte once, and sends it four times over.
-        let each = COURIER_BYTES.max(BYTES_A_SECOND * leisure.as_secs() / 5);
-        let couriers = (1 + (self.catalog.bytes() / each) as usize).min(most).min(peers.len());
+            if self.view.maker(self.bundle()).is_some() { SNAPSHOT_REPAIRERS_MAX } else { stripes.len() };
+        // A repairer fetches each byte once, and sends it four times over.
+        let each = REPAIRER_BYTES.max(BYTES_A_SECOND * leisure.as_secs() / 5);
+        let repairers = (1 + (self.catalog.bytes() / each) as usize).min(most).min(peers.len());
         let first = Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
         let is_own =
-            |nth: usize| turn == COURIER_TURNS || peers[(first + nth % couriers) % peers.len()] == me;
+            |nth: usize| turn == REPAIRER_TURNS || peers[(first + nth % repairers) % peers.len()] == me;
         let nth_of = |item: u32| stripes.partition_point(|stripe| stripe.start < item);
         self.lacking
             .iter()
@@ -273,7 +279,7 @@ impl Filling {
         let Stage::Receiving { mut turn, mut quiet_since, ref rebuilding } = self.stage else { return None };
         let (catalog, bundle) = (self.catalog.clone(), self.bundle());
         let lacks = |items: &Range<u32>| {
-            self.own.iter().any(|post| self.lacking.contains(&(items.start, self.volume(post))))
+            self.own.iter().any(|assignment| self.lacking.contains(&(items.start, self.volume(assignment))))
         };
         let mut rebuilding = rebuilding.clone().filter(lacks);
         let leisure = self.leisure(cx.federation().settings);
@@ -281,14 +287,17 @@ impl Filling {
             let Some(items) = self.next_own(turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
                 let quiet = quiet(cx.federation().settings, usual, leisure);
-                if turn == COURIER_TURNS || !cx.is_time(quiet_since + quiet) {
+                if turn == REPAIRER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }
                 (turn, quiet_since) = (turn + 1, cx.now.tick);
                 continue;
             };
-            let sent =
-                if turn < COURIER_TURNS { self.others().map(|post| post.places.count()).sum() } else { 0 };
+            let sent = if turn < REPAIRER_TURNS {
+                self.others().map(|assignment| assignment.places.count()).sum()
+            } else {
+                0
+            };
             if !tools.take_turn(
                 cx,
                 self.is_safe(),
@@ -303,12 +312,16 @@ impl Filling {
         let items = rebuilding?;
         let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.is_safe())?;
         tools.fetcher.forget_stripe(bundle, &items);
-        let others = self.others().filter(|_| turn < COURIER_TURNS);
-        let others: Vec<_> = others.filter_map(|post| Some((self.view.present(post.peer)?, post))).collect();
-        fetch::learn(cx, others.iter().map(|(contact, _)| (*contact).clone()));
+        let others = self.others().filter(|_| turn < REPAIRER_TURNS);
         let others: Vec<_> =
-            others.iter().map(|(contact, post)| (contact.key, self.volume(post), post.places)).collect();
-        let own: Vec<_> = self.own.iter().map(|post| (self.volume(post), post.places)).collect();
+            others.filter_map(|assignment| Some((self.view.present(assignment.peer)?, assignment))).collect();
+        fetch::learn(cx, others.iter().map(|(contact, _)| (*contact).clone()));
+        let others: Vec<_> = others
+            .iter()
+            .map(|(contact, assignment)| (contact.key, self.volume(assignment), assignment.places))
+            .collect();
+        let own: Vec<_> =
+            self.own.iter().map(|assignment| (self.volume(assignment), assignment.places)).collect();
         Some(Box::new(move |disk| {
             let (coded, first) = (recode(&catalog, &items, &gathered)?, items.start);
             let pieces =
@@ -331,9 +344,9 @@ fn survey(
     mut next: usize,
     bytes_max: u64,
 ) -> io::Result<Step> {
-    for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Contents).is_none()) {
+    for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Manifest).is_none()) {
         check_room(disk, bytes_max)?;
-        disk.write(*volume, Page::Contents, encode(catalog.contents()))?;
+        disk.write(*volume, Page::Manifest, encode(catalog.contents()))?;
     }
     let (mut lacking, mut bytes) = (Vec::new(), 0);
     while let Some(items) = catalog.stripes().get(next).filter(|_| bytes < SURVEY_BYTES) {

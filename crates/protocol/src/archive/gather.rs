@@ -11,10 +11,10 @@ use proofs::{Contact, PeerKey};
 use super::view::Source;
 use crate::runtime::ms;
 use crate::storage::archive::Pieces;
-use crate::wire::archive::Question;
+use crate::wire::archive::Query;
 
 pub struct Gathering {
-    pub question: Question,
+    pub query: Query,
     /// How long those who are asked get, before others are asked as well.
     pub patience: Duration,
     pub items: Vec<Gathered>,
@@ -39,11 +39,7 @@ impl Gathering {
             item
         };
         Self {
-            question: Question::Pieces {
-                bundle: catalog.bundle(),
-                first: items.start,
-                count: items.len() as u8,
-            },
+            query: Query::Pieces { bundle: catalog.bundle(), first: items.start, count: items.len() as u8 },
             patience: ms(700 + bytes / 2000),
             items: codings.iter().map(begin).collect(),
             unasked: sources.len(),
@@ -93,7 +89,7 @@ impl Gathering {
     }
 
     /// Takes an answer, or `None` for a refusal.
-    pub fn hear(&mut self, from: PeerKey, pieces: Option<Pieces>) {
+    pub fn receive(&mut self, from: PeerKey, pieces: Option<Pieces>) {
         self.awaited.remove(&from);
         let Some(place) = self.sources.iter().position(|(peer, _)| peer.key == from) else { return };
         let before = self.missing();

@@ -1,8 +1,9 @@
-//! Handing over what is left of a former epoch that no quorum holds whole.
+//! Handing over what is left of a pre-recovery epoch that no quorum holds whole.
 //!
 //! A holder gives its headers and pieces, as they are, to the vault's archivists that have failed to rebuild those
 //! blocks. Nothing needs rebuilding before the holder leaves, and pieces from holders that are never up together still
-//! add up. Genesis proves each remnant, so the holder needs no post, no entry in the registry and no enrolled key.
+//! add up. Genesis proves each remnant, so the holder needs no assignment, no entry in the registry and no enrolled
+//! key.
 //!
 //! A block is handed over once a quorum of places has either rebuilt it or synced the holder's pieces. At least 68 of
 //! those places are honest, so either they hold 68 pieces of their own or one of them has all that the holder had.
@@ -17,8 +18,8 @@ use proofs::registry::{Bundle, Missing};
 use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Genesis, Height, Leaf};
 
-use super::disk::{check_room, gleaned};
-use super::former::{Leaves, Part, Trail};
+use super::disk::{check_room, partly_repaired};
+use super::pre_recovery::{Leaves, Part, Trail};
 use crate::storage::archive::{Disk, Page, Volume};
 use crate::wire::archive::{Handover, Remnant, Wants};
 use crate::wire::{Answer, Cannot};
@@ -38,7 +39,7 @@ pub struct Receiver<'a> {
     pub genesis: &'a Genesis,
     pub disk: &'a dyn Disk,
     pub remnants: &'a Remnants,
-    /// What the post that is asked has sought in vain.
+    /// What the assignment that is asked has sought in vain.
     pub missing: &'a Missing,
     pub bytes_max: u64,
 }
@@ -56,13 +57,13 @@ impl Handover {
 }
 
 impl Volume {
-    /// Remnants belong to no post, so their volumes are numbered down from a height that no log reaches.
+    /// Remnants belong to no assignment, so their volumes are numbered down from a height that no log reaches.
     fn layers(self) -> impl Iterator<Item = Self> {
-        (0..LAYERS).map(move |layer| Self { post: Height(u64::MAX - layer), ..self })
+        (0..LAYERS).map(move |layer| Self { assignment: Height(u64::MAX - layer), ..self })
     }
 
     pub(super) fn has_remnants(&self) -> bool {
-        self.post.0 > u64::MAX - LAYERS
+        self.assignment.0 > u64::MAX - LAYERS
     }
 }
 
@@ -113,8 +114,8 @@ impl Remnants {
 }
 
 impl Receiver<'_> {
-    pub fn answer(&self, question: Handover) -> Answer {
-        match question {
+    pub fn answer(&self, query: Handover) -> Answer {
+        match query {
             Handover::Wants(_) => Answer::Wants(self.wants()),
             Handover::Keep(volume, remnant) => {
                 let Some((header, item)) = self.locate(volume, &remnant) else {
@@ -138,8 +139,9 @@ impl Receiver<'_> {
 
     /// The header of a true `remnant` of `volume`'s epoch, and which of the epoch's items that block is.
     fn locate(&self, volume: Volume, remnant: &Remnant) -> Option<(CertifiedHeader, u32)> {
-        let (header, former) = (remnant.check(self.genesis)?, self.genesis.former_epochs());
-        let number = former.with(header.height).filter(|number| volume.bundle == Bundle::Former(*number))?;
+        let (header, former) = (remnant.check(self.genesis)?, self.genesis.pre_recovery_epochs());
+        let number =
+            former.with(header.height).filter(|number| volume.bundle == Bundle::PreRecovery(*number))?;
         let item = header.height.since(*former.heights(number)?.start()) as u32;
         Some((header, item))
     }
@@ -150,7 +152,7 @@ impl Receiver<'_> {
             return Ok(());
         }
         let failed_before = disk.failed_reads();
-        let kept = |layer| Some((layer, gleaned(disk, layer, item)?.1.seats()));
+        let kept = |layer| Some((layer, partly_repaired(disk, layer, item)?.1.seats()));
         let mut pages = BTreeMap::from_iter(volume.layers().filter_map(kept));
         if disk.failed_reads() != failed_before {
             return Err(io::Error::other("a read of the disk has failed"));
@@ -186,7 +188,7 @@ mod tests {
 
     use super::*;
 
-    const POST: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+    const POST: Volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment: Height(3) };
 
     /// Each volume's one page, and whether it is synced.
     #[derive(Default)]
@@ -241,7 +243,7 @@ mod tests {
     }
 
     /// An archivist that has sought block 1 in vain.
-    struct Heir {
+    struct Successor {
         old: (Arc<Genesis>, Leaf, Coded),
         disk: Pages,
         remnants: Remnants,
@@ -249,7 +251,7 @@ mod tests {
         bytes_max: u64,
     }
 
-    impl Heir {
+    impl Successor {
         fn new() -> Self {
             let ((disk, remnants), missing) = (Default::default(), Missing::of([(Height(1), false)]));
             Self { old: recovered(8, 1), disk, remnants, missing, bytes_max: u64::MAX }
@@ -280,66 +282,69 @@ mod tests {
         fn after_a_power_cut(&mut self) -> Vec<Share> {
             self.disk.pages.lock().unwrap().retain(|_, (_, is_synced)| *is_synced);
             self.remnants = Remnants::default();
-            POST.layers().filter_map(|layer| Some(gleaned(&self.disk, layer, 1)?.1)).collect()
+            POST.layers().filter_map(|layer| Some(partly_repaired(&self.disk, layer, 1)?.1)).collect()
         }
     }
 
     /// Each holder repeats the pieces of all before it, as one would that wanted to fill the disk.
     #[test]
     fn pieces_that_come_one_at_a_time_add_up_to_the_block_and_none_is_stored_twice() {
-        let mut heir = Heir::new();
+        let mut successor = Successor::new();
         for count in 0..60 {
-            assert!(heir.keeps(0..count) && heir.keeps(count.saturating_sub(1)..count));
-            assert_eq!(heir.says(), Some(count.min(PIECES_NEEDED)));
-            heir.after_a_power_cut();
+            assert!(successor.keeps(0..count) && successor.keeps(count.saturating_sub(1)..count));
+            assert_eq!(successor.says(), Some(count.min(PIECES_NEEDED)));
+            successor.after_a_power_cut();
         }
-        let (shares, mut gathered) = (heir.after_a_power_cut(), Gathered::new(heir.old.2.coding()));
+        let (shares, mut gathered) = (successor.after_a_power_cut(), Gathered::new(successor.old.2.coding()));
         assert_eq!(shares.iter().map(|share| share.seats().count()).sum::<usize>(), PIECES_NEEDED);
         shares.into_iter().for_each(|share| _ = gathered.add(share));
-        assert_eq!(Coded::new(gathered.rebuild().unwrap()).coding(), heir.old.2.coding());
+        assert_eq!(Coded::new(gathered.rebuild().unwrap()).coding(), successor.old.2.coding());
     }
 
     #[test]
     fn an_archivist_stores_no_more_pieces_than_rebuild_the_block() {
-        let mut heir = Heir::new();
-        assert!(heir.keeps(0..49) && heir.keeps(49..99));
-        assert_eq!(Vec::from_iter(heir.after_a_power_cut().iter().map(|it| it.seats().count())), [49, 1]);
+        let mut successor = Successor::new();
+        assert!(successor.keeps(0..49) && successor.keeps(49..99));
+        assert_eq!(
+            Vec::from_iter(successor.after_a_power_cut().iter().map(|it| it.seats().count())),
+            [49, 1]
+        );
     }
 
     #[test]
     fn no_damaged_remnant_is_kept() {
-        let heir = Heir::new();
-        assert!(fixtures::damaged(&heir.remnant(7..8)).all(|remnant| !heir.takes(remnant)));
-        let elsewhere = Volume { bundle: Bundle::Former(1), ..POST };
-        let answer = heir.receiver().answer(Handover::Keep(elsewhere, heir.remnant(7..8).into()));
-        assert!(matches!(answer, Answer::Cannot(_)) && heir.disk.bytes() == 0);
+        let successor = Successor::new();
+        assert!(fixtures::damaged(&successor.remnant(7..8)).all(|remnant| !successor.takes(remnant)));
+        let elsewhere = Volume { bundle: Bundle::PreRecovery(1), ..POST };
+        let answer = successor.receiver().answer(Handover::Keep(elsewhere, successor.remnant(7..8).into()));
+        assert!(matches!(answer, Answer::Cannot(_)) && successor.disk.bytes() == 0);
     }
 
     #[test]
     fn an_archivist_stores_no_remnant_of_a_block_that_it_has_rebuilt() {
-        let heir = Heir { missing: Missing::of([(Height(0), false)]), ..Heir::new() };
-        assert!(heir.keeps(0..9) && heir.disk.bytes() == 0);
+        let successor = Successor { missing: Missing::of([(Height(0), false)]), ..Successor::new() };
+        assert!(successor.keeps(0..9) && successor.disk.bytes() == 0);
     }
 
     #[test]
     fn an_archivist_does_not_say_that_it_has_kept_what_it_could_not_store() {
-        let mut heir = Heir { bytes_max: 100, ..Heir::new() };
-        assert_eq!((heir.keeps(0..9), heir.says()), (false, None));
-        (heir.bytes_max, heir.disk.fails_to_sync) = (u64::MAX, true.into());
-        assert_eq!((heir.keeps(0..9), heir.says()), (false, None));
-        (heir.disk.fails_to_sync, heir.disk.fails_to_read) = (false.into(), true.into());
-        assert_eq!((heir.keeps(9..12), heir.says()), (false, None));
-        heir.disk.fails_to_read = false.into();
-        assert_eq!((heir.keeps(0..9), heir.says()), (true, Some(9)));
-        assert_eq!(heir.after_a_power_cut(), [heir.old.2.share((0..9).collect())]);
+        let mut successor = Successor { bytes_max: 100, ..Successor::new() };
+        assert_eq!((successor.keeps(0..9), successor.says()), (false, None));
+        (successor.bytes_max, successor.disk.fails_to_sync) = (u64::MAX, true.into());
+        assert_eq!((successor.keeps(0..9), successor.says()), (false, None));
+        (successor.disk.fails_to_sync, successor.disk.fails_to_read) = (false.into(), true.into());
+        assert_eq!((successor.keeps(9..12), successor.says()), (false, None));
+        successor.disk.fails_to_read = false.into();
+        assert_eq!((successor.keeps(0..9), successor.says()), (true, Some(9)));
+        assert_eq!(successor.after_a_power_cut(), [successor.old.2.share((0..9).collect())]);
     }
 
     #[test]
     fn remnants_that_have_been_freed_are_wanted_again() {
-        let heir = Heir::new();
-        assert!(heir.keeps(0..9));
-        heir.remnants.remove(&heir.disk, POST.layers().next().unwrap()).unwrap();
-        assert_eq!(heir.says(), None);
+        let successor = Successor::new();
+        assert!(successor.keeps(0..9));
+        successor.remnants.remove(&successor.disk, POST.layers().next().unwrap()).unwrap();
+        assert_eq!(successor.says(), None);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
-use proofs::registry::{Bundle, Missing, PostId};
+use proofs::registry::{AssignmentId, Bundle, Missing};
 use proofs::{Hash, Height, Key, PeerKey};
 
 use crate::storage::archive::{Disk, Volume};
@@ -27,9 +27,9 @@ pub enum Step {
     },
     Inspected(Option<Key>),
     Synced,
-    Ungleaned(VecDeque<Lack>),
-    Gleaned,
-    /// A pass of gleaning has ended so, and what it got is synced.
+    Unrepaired(VecDeque<Lack>),
+    PartlyRepaired,
+    /// A pass of partial repair has ended so, and what it got is synced.
     Passed(Pass),
 }
 
@@ -49,6 +49,6 @@ pub struct Lack {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Pass {
     pub missing: Missing,
-    /// The relieved posts whose holders have answered that they have none of that.
-    pub disclaimed: BTreeSet<PostId>,
+    /// The draining assignments whose holders have answered that they have none of that.
+    pub disclaimed: BTreeSet<AssignmentId>,
 }

@@ -1,7 +1,8 @@
-//! A peer's volumes of former epochs whose posts are gone.
+//! A peer's volumes of pre-recovery epochs whose assignments are gone.
 //!
-//! The log may let a holder go that has a block which no one else does: it has only reports, and a bounded list of posts.
-//! So until a quorum holds such an epoch whole, its volume is freed only if others on the same disk have all of it.
+//! The log may let a holder go that has a block which no one else does: it has only reports, and a bounded list of
+//! assignments. So until a quorum holds such an epoch whole, its volume is freed only if others on the same disk have all
+//! of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,19 +10,19 @@ use std::io;
 use proofs::codec::decode;
 use proofs::seats::Seats;
 
-use super::disk::gleaned;
+use super::disk::partly_repaired;
 use crate::storage::archive::{Disk, Page, Pieces, Volume};
 
-/// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no gleaned ones, since
-/// a stripe has a blank for a block that was given up as lost. An item with none has its header alone.
+/// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no repaired ones,
+/// since a stripe has a blank for a block that was given up as lost. An item with none has its header alone.
 type Stock = BTreeMap<(u32, bool), Seats>;
 
-/// Frees each of `volumes` that adds nothing to the rest. All are of one former epoch, which has so many `items`.
+/// Frees each of `volumes` that adds nothing to the rest. All are of one pre-recovery epoch, which has so many `items`.
 pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Result<()> {
     let failed_before = disk.failed_reads();
     let mut stocks = BTreeMap::from_iter(volumes.iter().map(|it| (*it, stock(disk, *it, items))));
-    let has_contents = |volume: &&Volume| disk.read(**volume, Page::Contents).is_some();
-    let catalogued = BTreeSet::from_iter(volumes.iter().filter(has_contents));
+    let has_manifest = |volume: &&Volume| disk.read(**volume, Page::Manifest).is_some();
+    let catalogued = BTreeSet::from_iter(volumes.iter().filter(has_manifest));
     if disk.failed_reads() != failed_before {
         return Err(io::Error::other("a read of the disk has failed"));
     }
@@ -47,15 +48,15 @@ pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Resul
 }
 
 fn stock(disk: &dyn Disk, volume: Volume, items: u32) -> Stock {
-    let (mut stock, has_contents) = (Stock::new(), disk.read(volume, Page::Contents).is_some());
+    let (mut stock, has_manifest) = (Stock::new(), disk.read(volume, Page::Manifest).is_some());
     for item in 0..items {
         let stripe = disk.read(volume, Page::Stripe(item));
         // Those pieces have no headers, so they stand in for no others.
-        if stripe.is_some() && !has_contents {
+        if stripe.is_some() && !has_manifest {
             return Stock::new();
         }
         let stripe = stripe.and_then(|page| decode::<Pieces>(&page).ok()).into_iter().flatten();
-        let alone = gleaned(disk, volume, item).map(|(_, share)| ((item, false), share));
+        let alone = partly_repaired(disk, volume, item).map(|(_, share)| ((item, false), share));
         for (key, share) in stripe.map(|(nth, share)| ((item + u32::from(nth), true), share)).chain(alone) {
             *stock.entry(key).or_default() |= share.seats();
         }
@@ -84,10 +85,10 @@ mod tests {
     /// A volume that lists this item has the contents instead, and those places' pieces of a blank for item 0.
     const FILED: u32 = 9;
 
-    /// What each volume has gleaned. Reads of item 3 fail.
-    struct Gleanings(Mutex<BTreeMap<Volume, Vec<Kept>>>, AtomicU64);
+    /// What each volume has repaired. Reads of item 3 fail.
+    struct PartialRepairs(Mutex<BTreeMap<Volume, Vec<Kept>>>, AtomicU64);
 
-    impl Disk for Gleanings {
+    impl Disk for PartialRepairs {
         fn bytes(&self) -> u64 {
             0
         }
@@ -104,7 +105,7 @@ mod tests {
             let kept = self.0.lock().unwrap()[&volume].clone();
             if let Some((_, places)) = kept.iter().find(|(item, _)| *item == FILED) {
                 let stripe = encode(&Pieces::first_of([(0, BLANK.share(places.clone().collect()))]));
-                return matches!(page, Page::Contents | Page::Stripe(0)).then_some(stripe);
+                return matches!(page, Page::Manifest | Page::Stripe(0)).then_some(stripe);
             }
             let (item, places) = kept.into_iter().find(|(item, _)| page == Page::Block(*item))?;
             self.1.fetch_add((item == 3).into(), Ordering::SeqCst);
@@ -132,11 +133,15 @@ mod tests {
 
     /// Which of `volumes` are left.
     fn left(volumes: &[&[Kept]]) -> Vec<u64> {
-        let volume = |post| Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(post) };
+        let volume = |assignment| Volume {
+            vault: Shard(0),
+            bundle: Bundle::PreRecovery(0),
+            assignment: Height(assignment),
+        };
         let all = (0..).map(volume).zip(volumes.iter().map(|pages| pages.to_vec()));
-        let disk = Gleanings(Mutex::new(all.collect()), AtomicU64::new(0));
+        let disk = PartialRepairs(Mutex::new(all.collect()), AtomicU64::new(0));
         _ = thin(&disk, &disk.volumes(Shard(0), None), 4);
-        disk.volumes(Shard(0), None).iter().map(|volume| volume.post.0).collect()
+        disk.volumes(Shard(0), None).iter().map(|volume| volume.assignment.0).collect()
     }
 
     #[test]
@@ -149,7 +154,7 @@ mod tests {
         assert_eq!(left(&[&[(0, 0..4), (3, 0..4)], &[(0, 0..4)]]), [0, 1]);
     }
 
-    /// A block that the recovery gave up as lost is filed as a blank, and may still be gleaned.
+    /// A block that the recovery gave up as lost is filed as a blank, and may still be repaired.
     #[test]
     fn the_pieces_of_a_blank_do_not_stand_in_for_those_of_a_block() {
         assert_eq!(left(&[&[(0, 0..4)], &[(FILED, 0..4)]]), [0, 1]);

@@ -6,21 +6,21 @@
 
 mod audit;
 mod canvass;
-mod chore;
 mod disk;
 mod fetch;
 mod fill;
-mod former;
 mod gather;
-mod glean;
 mod handover;
 mod job;
 mod leftovers;
 mod parcels;
+mod partial_repair;
+mod pre_recovery;
 mod read;
 mod serve;
 mod snapshot;
 mod tasks;
+mod vault_task;
 mod view;
 mod wanted;
 
@@ -33,37 +33,37 @@ use proofs::registry::{Bundle, Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Epoch, Height, PeerKey, Shard};
 
-use self::chore::Chore;
 use self::fetch::Fetcher;
-pub(crate) use self::former::pieces_at;
-pub use self::former::{
-    ASKED_AT_ONCE, Inventory, Leaves, Part, Trail, all_pieces_at, has_former_volumes, survivors,
-};
 pub use self::gather::Gathering;
 use self::handover::Receiver;
 use self::job::Outcome;
 use self::parcels::Parcels;
+pub(crate) use self::pre_recovery::pieces_at;
+pub use self::pre_recovery::{
+    ASKED_AT_ONCE, Inventory, Leaves, Part, Trail, all_pieces_at, has_pre_recovery_volumes, survivors,
+};
 use self::read::Reader;
 pub(crate) use self::serve::answer;
 use self::tasks::{Holdings, Left};
+use self::vault_task::VaultTask;
 pub use self::view::View;
 pub(crate) use self::wanted::{Rebuilt, Wanted};
 use crate::keeper;
 use crate::ledger::State;
 use crate::runtime::{Context, Effect, Enrolled, RoleHost, Tick, ms};
-use crate::storage::Shelved;
+use crate::storage::BlockStoreItem;
 use crate::wire::archive::{Bookmark, Handover, Parcel};
 use crate::wire::{Answer, AskId, Cannot, Message};
 
-/// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a courier needs a twentieth.
+/// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a repairer needs a twentieth.
 const BYTES_A_SECOND: u64 = 8 << 20;
-/// Not all chores may work on a backlog, so that there is always room for a vault with a new bundle.
-const CHORES_MAX: usize = 12;
+/// Not all tasks may work on a backlog, so that there is always room for a vault with a new bundle.
+const VAULT_TASKS_MAX: usize = 12;
 const BACKLOGS_MAX: usize = 8;
 /// How many bundles may be under way besides the first in each queue, and how many blocks' contents that may be.
 const EXTRA_MAX: u64 = 16;
 const EXTRA_BLOCKS_MAX: u64 = 4096;
-/// A chore that has got nowhere for this long gives way to others for as long.
+/// A task that has got nowhere for this long gives way to others for as long.
 const STUCK: Duration = ms(20_000);
 /// Pieces that come before their bundle has been opened wait, within these bounds.
 const PARCELS_BYTES_MAX: usize = 16 << 20;
@@ -89,14 +89,14 @@ pub struct Status {
 
 pub(crate) enum Done {
     Catalogued(Bundle, Option<Arc<Catalog>>),
-    Chore(Shard, Outcome),
+    VaultTask(Shard, Outcome),
     Read(Vec<keeper::Input>),
 }
 
 /// An epoch's roster and headers, read back from the archive.
-pub(crate) struct Unarchived(pub Vec<Shelved>);
+pub(crate) struct Unarchived(pub Vec<BlockStoreItem>);
 
-/// What all the chores share.
+/// What all the tasks share.
 #[derive(Default)]
 pub(crate) struct Tools {
     fetcher: Fetcher,
@@ -136,7 +136,7 @@ pub(crate) struct Archivist {
     tools: Tools,
     reader: Reader,
     vaults: BTreeMap<Shard, Standing>,
-    chores: BTreeMap<Shard, Chore>,
+    vault_tasks: BTreeMap<Shard, VaultTask>,
     /// The last block that changed this peer's entry, as far as its duties have been read.
     called: Option<Height>,
     /// The tip at which it last did all that it could, and when to look again. Any news clears it.
@@ -179,16 +179,16 @@ impl Archivist {
         wanted.to_mend = to_mend.or(wanted.to_mend.take());
     }
 
-    /// The shelf needs nothing up to `pruned`, and lacks the headers or the roster of `epoch`, which has closed.
+    /// The block store needs nothing up to `pruned`, and lacks the headers or the roster of `epoch`, which has closed.
     pub fn mend(&mut self, pruned: Height, epoch: Option<Epoch>) {
         self.reader.blocks.retain(|height, wanted| wanted.outlasts(*height, pruned));
-        if self.reader.unshelved.map(|(epoch, _)| epoch) != epoch {
-            (self.reader.unshelved, self.rest) = (epoch.map(|epoch| (epoch, Tick::default())), None);
+        if self.reader.unpersisted.map(|(epoch, _)| epoch) != epoch {
+            (self.reader.unpersisted, self.rest) = (epoch.map(|epoch| (epoch, Tick::default())), None);
         }
     }
 
     /// Likewise, for a block from before a recovery.
-    pub fn rebuild_former(&mut self, height: Height) {
+    pub fn rebuild_pre_recovery(&mut self, height: Height) {
         self.rest = None;
         self.reader.former.push_back((height, None));
     }
@@ -198,36 +198,40 @@ impl Archivist {
         self.reader.chunks.insert(shard, (from, cx.chain.tip().height));
     }
 
-    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
+    pub fn receive(&mut self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, answer: Answer) {
         self.rest = None;
         match (
-            self.chores.values_mut().filter_map(|chore| chore.audit.as_mut()).find(|audit| audit.id == id),
+            self.vault_tasks
+                .values_mut()
+                .filter_map(|vault_task| vault_task.audit.as_mut())
+                .find(|audit| audit.id == id),
             answer,
         ) {
-            (Some(audit), Answer::Pieces(pieces)) => audit.hear(from, &pieces),
-            (_, answer) => self.tools.fetcher.hear(cx, from, id, answer),
+            (Some(audit), Answer::Pieces(pieces)) => audit.receive(from, &pieces),
+            (_, answer) => self.tools.fetcher.receive(cx, from, id, answer),
         }
     }
 
-    pub fn hear_parcel(&mut self, cx: &Context<impl Host>, from: PeerKey, parcel: Parcel) {
+    pub fn handle_parcel(&mut self, cx: &Context<impl Host>, from: PeerKey, parcel: Parcel) {
         let room =
             if cx.chain.is_member(&cx.me.key) { PARCELS_BYTES_MAX } else { PARCELS_OFF_DUTY_BYTES_MAX };
         self.rest = None;
         self.tools.parcels.add(cx.now.tick, from, parcel, room);
     }
 
-    pub fn hear_handover(&self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, question: Handover) {
+    pub fn handle_handover(&self, cx: &mut Context<impl Host>, from: PeerKey, id: AskId, query: Handover) {
         let reply = move |answer| Message::Answer { id, advance: None, answer };
-        let (volume, genesis) = (question.volume(), cx.me.genesis.clone());
+        let (volume, genesis) = (query.volume(), cx.me.genesis.clone());
         let held = self.vaults.get(&volume.vault).map(|standing| &standing.held);
         let shards = cx.federation().settings.shards;
         let sought = held.and_then(|held| Some((held.missing(volume, shards)?, held.remnants.clone())));
-        let is_started = sought.filter(|_| !question.is_oversized()).is_some_and(|(missing, remnants)| {
-            let shelf = cx.chain.stored.shelf.clone();
+        let is_started = sought.filter(|_| !query.is_oversized()).is_some_and(|(missing, remnants)| {
+            let block_store = cx.chain.stored.block_store.clone();
             let bytes_max = cx.me.options.archive_bytes_max.unwrap_or(u64::MAX);
             cx.serve(&from, move || {
-                let (genesis, disk, remnants, missing) = (&*genesis, shelf.archive(), &remnants, &missing);
-                vec![(from, reply(Receiver { genesis, disk, remnants, missing, bytes_max }.answer(question)))]
+                let (genesis, disk, remnants, missing) =
+                    (&*genesis, block_store.archive(), &remnants, &missing);
+                vec![(from, reply(Receiver { genesis, disk, remnants, missing, bytes_max }.answer(query)))]
             })
         });
         if !is_started {
@@ -240,10 +244,11 @@ impl Archivist {
         match done {
             Done::Catalogued(bundle, catalog) => self.tools.fetcher.catalogued(cx.now.tick, bundle, catalog),
             Done::Read(inputs) => inputs.into_iter().for_each(|input| cx.out.push(Effect::Keeper(input))),
-            Done::Chore(vault, outcome) => {
-                if let Some((chore, standing)) = self.chores.get_mut(&vault).zip(self.vaults.get_mut(&vault))
+            Done::VaultTask(vault, outcome) => {
+                if let Some((vault_task, standing)) =
+                    self.vault_tasks.get_mut(&vault).zip(self.vaults.get_mut(&vault))
                 {
-                    chore.done(cx, &mut self.tools, &mut standing.held, outcome);
+                    vault_task.done(cx, &mut self.tools, &mut standing.held, outcome);
                 }
             }
         }
@@ -273,7 +278,7 @@ impl Archivist {
         }
         let others_wake_at = std::mem::replace(&mut cx.wake_at, now + STUCK);
         self.reader.advance(cx, &mut self.tools.fetcher, state);
-        while self.do_chores(cx, own, state, fresh) {}
+        while self.run_vault_tasks(cx, own, state, fresh) {}
         self.tools.fetcher.forget_unwanted(now);
         self.tools.parcels.expire(now);
         self.rest = Some((tip, cx.wake_at));
@@ -284,7 +289,7 @@ impl Archivist {
     /// A vault that its entry no longer lists is looked at once more, to free it.
     fn read_duties(&mut self, cx: &Context<impl Host>, Enrolled { entry, .. }: &Enrolled) {
         if self.called.replace(entry.changed).is_none() {
-            let stored = cx.chain.stored.shelf.archive().vaults().into_iter();
+            let stored = cx.chain.stored.block_store.archive().vaults().into_iter();
             self.vaults
                 .extend(stored.map(|vault| (vault, Standing { is_listed: true, ..Standing::default() })));
             entry
@@ -304,15 +309,16 @@ impl Archivist {
     }
 
     /// Returns whether one has ended, which makes room for another.
-    fn do_chores(
+    fn run_vault_tasks(
         &mut self,
         cx: &mut Context<impl Host>,
         own: &Enrolled,
         state: Option<&State>,
         fresh: Height,
     ) -> bool {
-        let mut turns = BACKLOGS_MAX - self.chores.values().filter(|chore| chore.has_turn).count();
-        let waiting = self.vaults.iter().filter(|(vault, _)| !self.chores.contains_key(vault));
+        let mut turns =
+            BACKLOGS_MAX - self.vault_tasks.values().filter(|vault_task| vault_task.has_turn).count();
+        let waiting = self.vaults.iter().filter(|(vault, _)| !self.vault_tasks.contains_key(vault));
         let waiting =
             waiting.filter(|(_, standing)| standing.called.is_some() && cx.is_time(standing.rest_until));
         let mut waiting: Vec<_> = waiting
@@ -321,34 +327,39 @@ impl Archivist {
             })
             .collect();
         waiting.sort_unstable();
-        for (is_put_off, _, called, vault) in waiting.into_iter().take(CHORES_MAX - self.chores.len()) {
+        for (is_put_off, _, called, vault) in
+            waiting.into_iter().take(VAULT_TASKS_MAX - self.vault_tasks.len())
+        {
             if turns > 0 || !is_put_off {
-                self.chores.insert(vault, Chore::new(vault, called, cx.now.tick, turns > 0));
+                self.vault_tasks.insert(vault, VaultTask::new(vault, called, cx.now.tick, turns > 0));
                 turns = turns.saturating_sub(1);
             }
         }
         let extra = EXTRA_MAX.min(EXTRA_BLOCKS_MAX / cx.federation().settings.epoch_blocks) as usize;
-        self.tools.room = extra.saturating_sub(self.chores.values().map(|chore| chore.tasks.extra()).sum());
-        let count = self.chores.len();
-        self.chores.retain(|vault, chore| {
+        self.tools.room =
+            extra.saturating_sub(self.vault_tasks.values().map(|vault_task| vault_task.tasks.extra()).sum());
+        let count = self.vault_tasks.len();
+        self.vault_tasks.retain(|vault, vault_task| {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
-            chore.called = standing.called.unwrap_or(chore.called);
-            let left = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
+            vault_task.called = standing.called.unwrap_or(vault_task.called);
+            let left = vault_task.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
             if let Some(is_kept) =
-                chore.has_kept_its_word(own.id, &standing.held, fresh, cx.federation().settings)
+                vault_task.has_kept_its_word(own.id, &standing.held, fresh, cx.federation().settings)
             {
                 standing.is_in_doubt = !is_kept;
             }
             match left {
-                _ if chore.is_working() => return true,
-                Left::Nothing => (standing.called, standing.answered) = (None, Some(chore.called)),
-                Left::Backlog if !chore.has_turn => standing.put_off = Some(chore.called),
-                _ if cx.is_time(chore.progressed + STUCK) => standing.rest_until = cx.now.tick + STUCK / 4,
+                _ if vault_task.is_working() => return true,
+                Left::Nothing => (standing.called, standing.answered) = (None, Some(vault_task.called)),
+                Left::Backlog if !vault_task.has_turn => standing.put_off = Some(vault_task.called),
+                _ if cx.is_time(vault_task.progressed + STUCK) => {
+                    standing.rest_until = cx.now.tick + STUCK / 4
+                }
                 _ => return true,
             }
             false
         });
         self.vaults.retain(|_, standing| standing.is_listed || standing.called.is_some());
-        self.chores.len() < count
+        self.vault_tasks.len() < count
     }
 }

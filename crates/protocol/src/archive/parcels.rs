@@ -1,4 +1,4 @@
-//! Pieces that couriers have sent, which wait until their bundle has been opened and they can be checked.
+//! Pieces that repairers have sent, which wait until their bundle has been opened and they can be checked.
 //!
 //! Anyone can send them, so when there is no more room, whoever takes up most gives way.
 
@@ -80,8 +80,11 @@ mod tests {
     fn a_flood_of_parcels_keeps_out_no_other_senders() {
         let mut parcels = Parcels::default();
         for (sender, count) in [(1, 2 * PARCELS_MAX), (2, 100), (1, 2 * PARCELS_MAX)] {
-            let volume =
-                Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(sender.into())), post: Height(0) };
+            let volume = Volume {
+                vault: Shard(0),
+                bundle: Bundle::Epoch(Epoch(sender.into())),
+                assignment: Height(0),
+            };
             let parcel = Parcel { volume, first: 0, pieces: Default::default() };
             (0..count)
                 .for_each(|_| parcels.add(Tick::default(), PeerKey([sender; 32]), parcel.clone(), 2 << 20));

@@ -1,17 +1,17 @@
-//! Reading the archive for this peer's keeper or its shelf, when no other keeper or seat has what it lacks.
+//! Reading the archive for this peer's keeper or its block store, when no other keeper or seat has what it lacks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::body::Body;
-use proofs::bundle::{Catalog, Contents};
+use proofs::bundle::{Catalog, Manifest};
 use proofs::codec::decode;
 use proofs::registry::Bundle;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Shard};
 
 use super::fetch::{Fetcher, lately};
-use super::former::{Part, survivors};
+use super::pre_recovery::{Part, survivors};
 use super::snapshot::unpack;
 use super::wanted::Wanted;
 use super::{Done, Host, Unarchived, View};
@@ -20,21 +20,22 @@ use crate::keeper;
 use crate::keeper::Restored;
 use crate::ledger::State;
 use crate::runtime::{Context, Tick, Urgency, ms};
-use crate::storage::Shelved;
+use crate::storage::BlockStoreItem;
 use crate::wire::archive::Bookmark;
 
-/// How many stripes of blocks are gathered at once for the keeper, how many for the shelf, and how many of snapshots.
+/// How many stripes of blocks are gathered at once for the keeper, how many for the block store, and how many of
+/// snapshots.
 const STRIPES_MAX: usize = 4;
 /// How many blocks from before a recovery are, and for how long before others get their turn.
-const FORMER_MAX: usize = 8;
-const FORMER_TURN: Duration = ms(10_000);
-const SHELVE_AGAIN: Duration = ms(2000);
+const PRE_RECOVERY_MAX: usize = 8;
+const PRE_RECOVERY_TURN: Duration = ms(10_000);
+const PERSIST_AGAIN: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Reader {
     pub blocks: BTreeMap<Height, Wanted>,
-    /// An epoch whose headers or roster the shelf lacks, and when they may next be read.
-    pub unshelved: Option<(Epoch, Tick)>,
+    /// An epoch whose headers or roster the block store lacks, and when they may next be read.
+    pub unpersisted: Option<(Epoch, Tick)>,
     /// Those from before a recovery. Each of the first few has the time at which its turn ends.
     pub former: VecDeque<(Height, Option<Tick>)>,
     /// Each with the height at which it was asked for.
@@ -54,24 +55,24 @@ impl Reader {
                 });
             }
         }
-        if let Some((epoch, read_at)) = &mut self.unshelved
+        if let Some((epoch, read_at)) = &mut self.unpersisted
             && cx.is_time(*read_at)
             && let Some((_, catalog)) = open_epoch(cx, fetcher, state, *epoch)
         {
-            *read_at = cx.wake_by(cx.now.tick + SHELVE_AGAIN);
+            *read_at = cx.wake_by(cx.now.tick + PERSIST_AGAIN);
             let stored = cx.chain.stored.clone();
-            cx.out.work(Urgency::Archive, move || Unarchived(unshelved(&stored, &catalog)));
+            cx.out.work(Urgency::Archive, move || Unarchived(unpersisted(&stored, &catalog)));
         }
         for shard in Vec::from_iter(self.chunks.keys().copied().take(STRIPES_MAX)) {
             self.read_chunk(cx, fetcher, state, shard);
         }
-        self.read_former(cx, fetcher);
+        self.read_pre_recovery(cx, fetcher);
     }
 
-    fn read_former(&mut self, cx: &mut Context<impl Host>, fetcher: &mut Fetcher) {
+    fn read_pre_recovery(&mut self, cx: &mut Context<impl Host>, fetcher: &mut Fetcher) {
         let (shards, mut index) = (cx.federation().settings.shards, 0);
-        while let Some((height, until)) = self.former.get_mut(index).filter(|_| index < FORMER_MAX) {
-            let (height, until) = (*height, *until.get_or_insert(cx.now.tick + FORMER_TURN));
+        while let Some((height, until)) = self.former.get_mut(index).filter(|_| index < PRE_RECOVERY_MAX) {
+            let (height, until) = (*height, *until.get_or_insert(cx.now.tick + PRE_RECOVERY_TURN));
             if let Some((header, pieces)) = fetcher.former(cx, height, Part::Transactions) {
                 self.former.remove(index);
                 cx.out.work(Urgency::Archive, move || {
@@ -133,7 +134,7 @@ impl Reader {
         if let Some(former) =
             cx.me.genesis.beginning(shard).snapshot.filter(|_| view.vault.snapshot.is_none())
         {
-            view = view.with_former(former, survivors(&cx.me.genesis, cx.chain.latest_pool())).into();
+            view = view.with_pre_recovery(former, survivors(&cx.me.genesis, cx.chain.latest_pool())).into();
         }
         let newest = view.vault.snapshot.map(|(since, _)| since);
         let Some(since) = newest.filter(|newest| asked.since.is_none_or(|since| since == *newest)) else {
@@ -167,17 +168,18 @@ impl Reader {
     }
 }
 
-/// An epoch's roster, and those of its headers that are not sealed on the shelf. The fetcher has checked their votes.
-fn unshelved(stored: &Stored, catalog: &Catalog) -> Vec<Shelved> {
-    let Contents::Epoch { opening, roster, .. } = catalog.contents() else { return Vec::new() };
+/// An epoch's roster, and those of its headers that are not sealed in the block store. The fetcher has checked their
+/// votes.
+fn unpersisted(stored: &Stored, catalog: &Catalog) -> Vec<BlockStoreItem> {
+    let Manifest::Epoch { opening, roster, .. } = catalog.contents() else { return Vec::new() };
     let opening = CertifiedHeader::vouched((**opening).clone(), opening.id()).ok();
     let opening = opening.filter(|opening| stored.header(opening.height).is_none());
     let is_sealed = |height| stored.header(height).is_some_and(|header| header.is_sealed());
     let headers = catalog.headers().filter(|header| !is_sealed(header.leaf.header.height));
     let headers = opening.map(|opening| opening.sealed().clone()).into_iter().chain(headers);
     headers
-        .map(|header| Shelved::Header(header.into()))
-        .chain([Shelved::Roster(roster.clone().into())])
+        .map(|header| BlockStoreItem::Header(header.into()))
+        .chain([BlockStoreItem::Roster(roster.clone().into())])
         .collect()
 }
 
@@ -195,7 +197,7 @@ fn open_epoch(
     Some((view, catalog))
 }
 
-/// The root of the shard table in a certified header, from this peer's shelf, from a member or from the archive.
+/// The root of the shard table in a certified header, from this peer's block store, from a member or from the archive.
 pub(super) fn table_at(
     cx: &mut Context<impl Host>,
     fetcher: &mut Fetcher,
@@ -208,7 +210,7 @@ pub(super) fn table_at(
     cx.seek_header(height).map(|header| header.table).or_else(|| {
         let epoch = cx.federation().settings.epoch_of(height.min(cx.chain.tip().height));
         let (_, catalog) = open_epoch(cx, fetcher, state, epoch)?;
-        let Contents::Epoch { blocks, .. } = catalog.contents() else { return None };
+        let Manifest::Epoch { blocks, .. } = catalog.contents() else { return None };
         blocks.iter().find(|(header, ..)| header.height == height).map(|(header, ..)| header.table)
     })
 }

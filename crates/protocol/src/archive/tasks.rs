@@ -8,13 +8,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{Bundle, Lacks, Missing, Orders, Post, PostId};
+use proofs::registry::{Assignment, AssignmentId, Bundle, EpochSet, Lacks, Missing};
 use proofs::{Height, PeerId, Shards};
 
 use super::fill::Filling;
-use super::glean::{Gleaning, missing};
 use super::handover::Remnants;
 use super::job::{Outcome, Pass, Step, Work};
+use super::partial_repair::{PartialRepair, missing};
 use super::view::View;
 use super::{Done, Host, STUCK, Tools};
 use crate::runtime::{Context, Tick, Urgency, ms};
@@ -31,65 +31,65 @@ enum Queue {
     /// Epochs that are not safe, oldest first, since they become safe in that order.
     New,
     Renewal,
-    /// Safe epochs that the log says that this peer holds, or has gleaned. Until it has looked, that may be untrue.
+    /// Safe epochs that the log says that this peer holds, or has repaired. Until it has looked, that may be untrue.
     Claimed,
     Snapshot,
-    /// The other safe epochs, newest first, so that all that a post holds stays in one stretch.
+    /// The other safe epochs, newest first, so that all that an assignment holds stays in one stretch.
     Owed,
 }
 
-/// What one post has been seen to have on disk, since this peer started.
+/// What one assignment has been seen to have on disk, since this peer started.
 #[derive(Default)]
 pub struct Held {
-    pub epochs: Orders<{ 1 << 16 }>,
+    pub epochs: EpochSet<{ 1 << 16 }>,
     pub snapshots: Vec<Height>,
-    /// How the last pass of gleaning ended in each former epoch, by its order.
-    gleaned: BTreeMap<u32, Pass>,
+    /// How the last pass of partial repair ended in each pre-recovery epoch, by its order.
+    partly_repaired: BTreeMap<u32, Pass>,
     /// The least that it has been seen to lack of each, whether or not the rest had been sought.
     seen: BTreeMap<u32, Missing>,
 }
 
 impl Held {
-    /// What it lacks of the first `count` epochs, and who has disclaimed all of that, if it has gleaned some of those
+    /// What it lacks of the first `count` epochs, and who has disclaimed all of that, if it has repaired some of those
     /// and holds the others.
-    pub fn lacks(&self, count: u32) -> Option<(Lacks, BTreeSet<PostId>)> {
-        let passes = self.epochs.lacking(0..count).map(|order| self.gleaned.get(&order));
+    pub fn lacks(&self, count: u32) -> Option<(Lacks, BTreeSet<AssignmentId>)> {
+        let passes = self.epochs.lacking(0..count).map(|order| self.partly_repaired.get(&order));
         let passes: Vec<_> = passes.collect::<Option<_>>()?;
         let mut disclaimed = passes.first()?.disclaimed.clone();
         disclaimed.retain(|old| passes.iter().all(|pass| pass.disclaimed.contains(old)));
         Some((Missing::among(passes.iter().map(|pass| &pass.missing)).summary(), disclaimed))
     }
 
-    /// The orders of the former epochs in which `post` may lack what it has said that it gleaned: those that have not been
-    /// looked at, and then all, for as long as it lacks more than it said.
-    pub fn doubted(&self, view: &View, post: &Post) -> Vec<u32> {
+    /// The orders of the pre-recovery epochs in which `assignment` may lack what it has said that it repaired: those that
+    /// have not been looked at, and then all, for as long as it lacks more than it said.
+    pub fn doubted(&self, view: &View, assignment: &Assignment) -> Vec<u32> {
         let former = &view.vault.former;
-        let Some(said) = former.lacked_by(post) else { return Vec::new() };
-        let damaged = post.epochs.lacking(0..former.count).filter(|order| !self.epochs.has(*order));
+        let Some(said) = former.lacked_by(assignment) else { return Vec::new() };
+        let damaged = assignment.epochs.lacking(0..former.count).filter(|order| !self.epochs.has(*order));
         let (seen, unseen): (Vec<_>, Vec<_>) = damaged.partition(|order| self.seen.contains_key(order));
         let has_all = || {
             let lacks = Missing::among(seen.iter().map(|order| &self.seen[order])).summary();
             // An enrolled peer would report this, and the log would take it in place of what was said.
-            let is_revoked = view.vault.revoked.iter().any(|(id, _)| *id == post.peer);
-            lacks.is_within(said) || is_revoked && former.is_news(post, &lacks)
+            let is_revoked = view.vault.revoked.iter().any(|(id, _)| *id == assignment.peer);
+            lacks.is_within(said) || is_revoked && former.is_news(assignment, &lacks)
         };
         if seen.is_empty() || !unseen.is_empty() || has_all() { unseen } else { seen }
     }
 }
 
-/// What is known of one vault from one chore to the next.
+/// What is known of one vault from one task to the next.
 #[derive(Default)]
 pub struct Holdings {
     /// By the height at which each was given.
-    pub posts: BTreeMap<Height, Held>,
+    pub assignments: BTreeMap<Height, Held>,
     /// How long each bundle has been sought since any of it last came.
     wasted: BTreeMap<Bundle, Duration>,
     /// The queues in which a bundle could not be stored, and until when each is left alone.
     resting: BTreeMap<Queue, Tick>,
-    /// The former epochs of which no stripe has come since they were sought in vain, or for a whole turn.
+    /// The pre-recovery epochs of which no stripe has come since they were sought in vain, or for a whole turn.
     damaged: BTreeSet<Bundle>,
-    gleanings: BTreeMap<Bundle, Gleaning>,
-    /// The volumes whose posts are gone that have been compared with their fellows.
+    partial_repairs: BTreeMap<Bundle, PartialRepair>,
+    /// The volumes whose assignments are gone that have been compared with their fellows.
     pub compared: BTreeSet<Volume>,
     pub remnants: Remnants,
 }
@@ -124,24 +124,24 @@ impl Queue {
         self > Self::Renewal
     }
 
-    /// The first `count` bundles in this queue that `post` lacks.
-    fn wants(self, view: &View, post: &Post, held: &Held, count: usize) -> Vec<Bundle> {
+    /// The first `count` bundles in this queue that `assignment` lacks.
+    fn wants(self, view: &View, assignment: &Assignment, held: &Held, count: usize) -> Vec<Bundle> {
         let (vault, epoch) = (&view.vault, |order| view.vault.epoch(view.number, order, view.shards));
         let safe = |are_claimed| {
-            let stretches = post.epochs.stretches(0..vault.safe, are_claimed).into_iter();
+            let stretches = assignment.epochs.stretches(0..vault.safe, are_claimed).into_iter();
             stretches.flat_map(|among| held.epochs.lacking(among)).map(epoch)
         };
         let snapshots = vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
         let snapshots = snapshots.map(|(since, _)| Bundle::Snapshot(view.number, since));
         let new = held.epochs.lacking(vault.safe..vault.epochs()).map(epoch);
-        let is_owed = |bundle: &Bundle| view.owes(post, *bundle);
+        let is_owed = |bundle: &Bundle| view.owes(assignment, *bundle);
         match self {
             Self::New => new.filter(is_owed).take(count).collect(),
             Self::Claimed => safe(true)
                 .take(count)
-                .chain(held.doubted(view, post).into_iter().map(epoch).take(count))
+                .chain(held.doubted(view, assignment).into_iter().map(epoch).take(count))
                 .collect(),
-            Self::Owed if post.is_filling() => safe(false).rev().take(count).collect(),
+            Self::Owed if assignment.is_filling() => safe(false).rev().take(count).collect(),
             Self::Owed => Vec::new(),
             Self::Renewal | Self::Snapshot => snapshots
                 .filter(is_owed)
@@ -160,84 +160,94 @@ impl Holdings {
         self.turns_wasted(bundle) >= TURNS_MISSED
     }
 
-    /// What a post's `volume` of a former epoch lacks, once every block of it has been sought and the rest synced.
+    /// What an assignment's `volume` of a pre-recovery epoch lacks, once every block of it has been sought and the rest
+    /// synced.
     pub fn missing(&self, volume: Volume, shards: Shards) -> Option<Missing> {
-        let Bundle::Former(number) = volume.bundle else { return None };
-        let held = self.posts.get(&volume.post).filter(|_| volume.bundle.vault(shards) == volume.vault)?;
+        let Bundle::PreRecovery(number) = volume.bundle else { return None };
+        let held = self
+            .assignments
+            .get(&volume.assignment)
+            .filter(|_| volume.bundle.vault(shards) == volume.vault)?;
         let order = number / shards.count() as u32;
         let whole = held.epochs.has(order).then(Missing::default);
-        whole.or_else(|| Some(held.gleaned.get(&order)?.missing.clone()))
+        whole.or_else(|| Some(held.partly_repaired.get(&order)?.missing.clone()))
     }
 
-    fn has(&self, view: &View, post: &Post, bundle: Bundle) -> bool {
-        self.posts.get(&post.since).is_some_and(|held| match bundle {
+    fn has(&self, view: &View, assignment: &Assignment, bundle: Bundle) -> bool {
+        self.assignments.get(&assignment.since).is_some_and(|held| match bundle {
             Bundle::Snapshot(_, since) => held.snapshots.contains(&since),
             epoch => view.vault.order(epoch, view.shards).is_some_and(|at| held.epochs.has(at)),
         })
     }
 
-    /// This peer's posts that may lack what they have said that they gleaned of `bundle`, and whether each has been looked at.
-    fn doubting<'a>(&self, view: &'a View, me: PeerId, bundle: Bundle) -> Vec<(&'a Post, bool)> {
-        let (Bundle::Former(_), Some(order)) = (bundle, view.vault.order(bundle, view.shards)) else {
+    /// This peer's assignments that may lack what they have said that they repaired of `bundle`, and whether each has been
+    /// looked at.
+    fn doubting<'a>(&self, view: &'a View, me: PeerId, bundle: Bundle) -> Vec<(&'a Assignment, bool)> {
+        let (Bundle::PreRecovery(_), Some(order)) = (bundle, view.vault.order(bundle, view.shards)) else {
             return Vec::new();
         };
         let nothing = Held::default();
-        let doubt = |post: &'a Post| {
-            let held = self.posts.get(&post.since).unwrap_or(&nothing);
-            held.doubted(view, post).contains(&order).then(|| (post, held.seen.contains_key(&order)))
+        let doubt = |assignment: &'a Assignment| {
+            let held = self.assignments.get(&assignment.since).unwrap_or(&nothing);
+            held.doubted(view, assignment)
+                .contains(&order)
+                .then(|| (assignment, held.seen.contains_key(&order)))
         };
         view.answered_by(me).filter_map(doubt).collect()
     }
 
-    /// The next job towards keeping what is left of `bundle`, if that is a former epoch which cannot be had whole.
-    fn glean(
+    /// The next job towards keeping what is left of `bundle`, if that is a pre-recovery epoch which cannot be had
+    /// whole.
+    fn partial_repair(
         &mut self,
         cx: &mut Context<impl Host>,
         tools: &mut Tools,
         (view, me): (&View, PeerId),
         bundle: Bundle,
     ) -> Option<Work> {
-        let Bundle::Former(number) = bundle else { return None };
+        let Bundle::PreRecovery(number) = bundle else { return None };
         self.damaged.extend(tools.fetcher.is_in_vain(bundle).then_some(bundle));
         let (doubting, is_damaged) = (self.doubting(view, me, bundle), self.damaged.contains(&bundle));
-        // A gleaning has one count for all of its posts. So each is first looked at alone, and not blamed for another's lack.
+        // A partial repair has one count for all of its assignments. So each is first looked at alone, and not blamed for
+        // another's lack.
         let unseen = doubting.iter().find(|(_, is_seen)| !is_seen);
-        let own = view.answered_by(me).filter(|post| match unseen {
-            Some((first, _)) => first.since == post.since,
+        let own = view.answered_by(me).filter(|assignment| match unseen {
+            Some((first, _)) => first.since == assignment.since,
             None => {
-                doubting.iter().any(|(it, _)| it.since == post.since)
-                    || is_damaged && view.owes(post, bundle) && !self.has(view, post, bundle)
+                doubting.iter().any(|(it, _)| it.since == assignment.since)
+                    || is_damaged && view.owes(assignment, bundle) && !self.has(view, assignment, bundle)
             }
         });
-        let own = Vec::from_iter(
-            own.map(|post| (Volume { vault: view.number, bundle, post: post.since }, post.places)),
-        );
+        let own = Vec::from_iter(own.map(|assignment| {
+            (Volume { vault: view.number, bundle, assignment: assignment.since }, assignment.places)
+        }));
         let heights = cx.chain.stored.former.heights(number).filter(|_| !own.is_empty())?;
-        if self.gleanings.get(&bundle).is_none_or(|gleaning| gleaning.own != own) {
-            self.gleanings.insert(bundle, Gleaning::new(own, heights));
+        if self.partial_repairs.get(&bundle).is_none_or(|partial_repair| partial_repair.own != own) {
+            self.partial_repairs.insert(bundle, PartialRepair::new(own, heights));
         }
-        self.gleanings.get_mut(&bundle)?.advance(cx, tools, || view.forerunners(me))
+        self.partial_repairs.get_mut(&bundle)?.advance(cx, tools, || view.forerunners(me))
     }
 
-    /// Notes what is `missing` of `bundle` in the posts that glean it, and the `pass` that showed that, if one did.
+    /// Notes what is `missing` of `bundle` in the assignments that repair it in part, and the `pass` that showed that,
+    /// if one did.
     fn note(&mut self, view: &View, bundle: Bundle, missing: &Missing, pass: Option<&Pass>) -> Option<()> {
         let order = view.vault.order(bundle, view.shards)?;
-        for (volume, _) in &self.gleanings.get(&bundle)?.own {
-            let held = self.posts.entry(volume.post).or_default();
+        for (volume, _) in &self.partial_repairs.get(&bundle)?.own {
+            let held = self.assignments.entry(volume.assignment).or_default();
             if held.seen.get(&order).is_none_or(|least| missing.count() <= least.count()) {
                 held.seen.insert(order, missing.clone());
             }
-            held.gleaned.extend(pass.map(|pass| (order, pass.clone())));
+            held.partly_repaired.extend(pass.map(|pass| (order, pass.clone())));
         }
         Some(())
     }
 
-    fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
-        self.gleanings.remove(&bundle);
+    fn add(&mut self, view: &View, assignment: &Assignment, bundle: Bundle) {
+        self.partial_repairs.remove(&bundle);
         self.damaged.remove(&bundle);
-        let held = self.posts.entry(post.since).or_default();
+        let held = self.assignments.entry(assignment.since).or_default();
         match bundle {
-            Bundle::Epoch(_) | Bundle::Former(_) => {
+            Bundle::Epoch(_) | Bundle::PreRecovery(_) => {
                 let order = view.vault.order(bundle, view.shards).unwrap_or(0);
                 held.epochs.add(order..order + 1);
             }
@@ -262,12 +272,14 @@ impl Tasks {
 
     /// Drops what `view` no longer wants. Returns whether it could, which it cannot while one of those has a job out.
     pub fn drop_unwanted(&mut self, view: &View, me: PeerId, held: &mut Holdings) -> bool {
-        held.posts.retain(|since, _| view.may_have_post(me, *since));
+        held.assignments.retain(|since, _| view.may_have_assignment(me, *since));
         held.wasted.retain(|bundle, _| view.digest(*bundle).is_some());
         let is_wanted = |task: &Task| {
             let mut own = task.filling.iter().flat_map(|filling| &filling.own);
-            let doubting = held.doubting(view, me, task.bundle).into_iter().map(|(post, _)| post);
-            let wanting = Vec::from_iter(view.owing(me, task.bundle).chain(doubting).map(|post| post.since));
+            let doubting = held.doubting(view, me, task.bundle).into_iter().map(|(assignment, _)| assignment);
+            let wanting = Vec::from_iter(
+                view.owing(me, task.bundle).chain(doubting).map(|assignment| assignment.since),
+            );
             view.digest(task.bundle).is_some()
                 && !wanting.is_empty()
                 && own.all(|own| wanting.contains(&own.since))
@@ -298,12 +310,13 @@ impl Tasks {
                 task.queue == queue && !task.is_working && held.turns_wasted(task.bundle) > 0
             };
             let mut stuck = Vec::from_iter(self.0.extract_if(.., is_stuck));
-            held.damaged
-                .extend(stuck.iter().map(|task| task.bundle).filter(|it| matches!(it, Bundle::Former(_))));
+            held.damaged.extend(
+                stuck.iter().map(|task| task.bundle).filter(|it| matches!(it, Bundle::PreRecovery(_))),
+            );
             let (room, most) = (count.max(1) + tools.room - (count - stuck.len()), count + tools.room + 1);
-            let wants = |post| {
-                let own = held.posts.get(&(post as &Post).since).unwrap_or(&nothing);
-                queue.wants(view, post, own, given_way + most)
+            let wants = |assignment| {
+                let own = held.assignments.get(&(assignment as &Assignment).since).unwrap_or(&nothing);
+                queue.wants(view, assignment, own, given_way + most)
             };
             let mut wants = Vec::from_iter(view.answered_by(me).flat_map(wants));
             if count > 0 || !wants.is_empty() {
@@ -319,7 +332,8 @@ impl Tasks {
             wants.dedup();
             // What has been reported comes first, or a full disk might never get round to checking that.
             let is_claimed = |bundle| {
-                view.answered_by(me).any(|post| view.holds(post, bundle) && !held.has(view, post, bundle))
+                view.answered_by(me)
+                    .any(|assignment| view.holds(assignment, bundle) && !held.has(view, assignment, bundle))
             };
             wants.sort_by_cached_key(|bundle| (held.turns_wasted(*bundle), !is_claimed(*bundle)));
             wants.truncate(room);
@@ -344,18 +358,21 @@ impl Tasks {
         for Task { bundle, queue, filling, is_working, .. } in &mut self.0 {
             let bundle = *bundle;
             if filling.is_none() {
-                // A post's report of gleaning leaves out an epoch that it has whole, though it may not have said so.
+                // An assignment's report of partial repair leaves out an epoch that it has whole, though it may not
+                // have said so.
                 let doubting = held.doubting(view, me, bundle);
-                let has_reported = |post: &Post| {
-                    view.holds(post, bundle) || doubting.iter().any(|(it, _)| it.since == post.since)
+                let has_reported = |assignment: &Assignment| {
+                    view.holds(assignment, bundle)
+                        || doubting.iter().any(|(it, _)| it.since == assignment.since)
                 };
-                let own = view.answered_by(me).filter(|post| {
-                    (post.is_filling() || has_reported(post)) && !held.has(view, post, bundle)
+                let own = view.answered_by(me).filter(|assignment| {
+                    (assignment.is_filling() || has_reported(assignment))
+                        && !held.has(view, assignment, bundle)
                 });
                 // Those that have reported it go first and alone, since the disk may have no room for the others.
                 let (claiming, open): (Vec<_>, Vec<_>) = own.cloned().partition(has_reported);
                 let own = if claiming.is_empty() { open } else { claiming };
-                // A look at what has been gleaned comes before even that.
+                // A look at what has been repaired comes before even that.
                 let may_fill = doubting.iter().all(|(_, is_seen)| *is_seen);
                 let catalog = may_fill.then(|| tools.fetcher.catalog(cx, view, bundle)).flatten();
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
@@ -366,12 +383,12 @@ impl Tasks {
                 held.wasted.remove(&bundle);
             } else if !*is_working
                 && let Some(work) = (filling.as_mut().and_then(|filling| filling.advance(cx, tools)))
-                    .or_else(|| held.glean(cx, tools, (view, me), bundle))
+                    .or_else(|| held.partial_repair(cx, tools, (view, me), bundle))
             {
-                let (number, shelf) = (view.number, cx.chain.stored.shelf.clone());
+                let (number, block_store) = (view.number, cx.chain.stored.block_store.clone());
                 *is_working = true;
                 cx.out.work(Urgency::Archive, move || {
-                    Done::Chore(number, Outcome::Filled(bundle, work(shelf.archive())))
+                    Done::VaultTask(number, Outcome::Filled(bundle, work(block_store.archive())))
                 });
             }
         }
@@ -391,7 +408,7 @@ impl Tasks {
             tracing::warn!(
                 "{bundle} cannot be archived here ({error}). No booking is lost: others hold it too"
             );
-            held.gleanings.remove(&bundle);
+            held.partial_repairs.remove(&bundle);
             held.resting.insert(self.0.remove(place).queue, cx.now.tick + STUCK);
         });
         let (step, task) = (step.ok()?, &mut self.0[place]);
@@ -400,8 +417,8 @@ impl Tasks {
         let is_progress = match &step {
             Step::Stored { written, .. } => !written.is_empty(),
             Step::Surveyed { lacking, .. } => lacking.is_empty(),
-            Step::Inspected(_) | Step::Synced | Step::Gleaned => true,
-            Step::Ungleaned(_) | Step::Passed(_) => false,
+            Step::Inspected(_) | Step::Synced | Step::PartlyRepaired => true,
+            Step::Unrepaired(_) | Step::Passed(_) => false,
         };
         if is_progress {
             task.noted = cx.now.tick;
@@ -411,12 +428,12 @@ impl Tasks {
             held.damaged.remove(&bundle);
         }
         let filled = match step {
-            Step::Ungleaned(lacking) => {
+            Step::Unrepaired(lacking) => {
                 held.note(view, bundle, &missing(&lacking), None)?;
-                held.gleanings.get_mut(&bundle)?.surveyed(lacking);
+                held.partial_repairs.get_mut(&bundle)?.surveyed(lacking);
                 None
             }
-            Step::Gleaned => None,
+            Step::PartlyRepaired => None,
             Step::Passed(pass) => {
                 held.note(view, bundle, &pass.missing, Some(&pass))?;
                 None
@@ -424,7 +441,7 @@ impl Tasks {
             step => task.filling.take_if(|filling| filling.done(cx, tools, step)),
         };
         if let Some(filling) = &filled {
-            filling.own.iter().for_each(|post| held.add(view, post, bundle));
+            filling.own.iter().for_each(|assignment| held.add(view, assignment, bundle));
             self.0.remove(place);
         }
         is_progress.then_some(filled.is_some())
@@ -436,22 +453,22 @@ mod tests {
     use fixtures::{found, secret};
     use proofs::codec::List;
     use proofs::registry::Predecessor;
-    use proofs::registry::{Action, Decree, Deed, Order, Report, Resolution};
+    use proofs::registry::{Action, BrokerOp, CommittedAction, GovernanceOp, Report, Resolution};
     use proofs::settings::Settings;
     use proofs::table::Table;
     use proofs::{BrokerId, CertifiedHeader, Shard};
 
-    use super::super::chore::Chore;
+    use super::super::vault_task::VaultTask;
     use super::*;
 
-    /// A post reports that it lacks every other block of the first 24, and is relieved. Returns whether it stays in
-    /// doubt once it has found that it lacks `blocks`, and the log has had all that it has to say.
+    /// An assignment reports that it lacks every other block of the first 24, and is draining. Returns whether it stays
+    /// in doubt once it has found that it lacks `blocks`, and the log has had all that it has to say.
     fn stays_in_doubt(blocks: impl Iterator<Item = u64>) -> bool {
         stays_in_doubt_after(None, blocks)
     }
 
-    /// The same, if its broker gives `order` once the post is relieved.
-    fn stays_in_doubt_after(order: Option<Order>, blocks: impl Iterator<Item = u64>) -> bool {
+    /// The same, if its broker gives `order` once the assignment is draining.
+    fn stays_in_doubt_after(order: Option<BrokerOp>, blocks: impl Iterator<Item = u64>) -> bool {
         let (me, number, shards) = (PeerId(0), Shard(0), Shards::new(1).unwrap());
         let settings = Settings { shards, presence_epochs: u8::MAX, ..fixtures::settings() };
         let genesis = found(&[(1, 1); 4], settings);
@@ -463,8 +480,12 @@ mod tests {
         registry.inherit_archive(genesis.registry(), settings, &old, &BTreeSet::new());
         let mut after = |actions: Vec<Action>| {
             let deed = |action: Action| {
-                let signer = secret(if matches!(action, Action::Order { .. }) { "b0" } else { "b0.0" });
-                Deed { signer: signer.peer_key(), read_height: last.header.height, action: action.into() }
+                let signer = secret(if matches!(action, Action::BrokerOp { .. }) { "b0" } else { "b0.0" });
+                CommittedAction {
+                    signer: signer.peer_key(),
+                    read_height: last.header.height,
+                    action: action.into(),
+                }
             };
             let deeds = Vec::from_iter(actions.into_iter().map(deed));
             for nth in 0..40 {
@@ -484,24 +505,30 @@ mod tests {
         let own = |view: &View| view.answered_by(me).next().unwrap().clone();
         let lacking = |blocks: Vec<u64>| Missing::of(blocks.into_iter().map(|height| (Height(height), true)));
 
-        let (post, lacks) = (own(&after(Vec::new())).since, lacking((0..24).step_by(2).collect()).summary());
-        let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(BrokerId(0), 0)]) };
+        let (assignment, lacks) =
+            (own(&after(Vec::new())).since, lacking((0..24).step_by(2).collect()).summary());
+        let resolution =
+            Resolution { sequence: 0, governance_ops: List::first_of([GovernanceOp::Stake(BrokerId(0), 0)]) };
         let approve = |by| resolution.approve(id, BrokerId(by), &secret(&format!("b{by}")));
         let view = after(vec![
-            Action::Archive(number, Report::Gleaned { post, lacks, disclaimed: List::default() }),
+            Action::Archive(
+                number,
+                Report::PartlyRepaired { assignment, lacks, disclaimed: List::default() },
+            ),
             Action::Resolve(resolution.clone(), List::first_of((0..4).map(approve))),
         ]);
         assert!(!own(&view).is_filling());
-        let order = order.map(|order| Action::Order { broker: BrokerId(0), sequence: 0, order });
+        let order = order.map(|order| Action::BrokerOp { broker: BrokerId(0), sequence: 0, order });
         let view = order.map_or(view, |order| after(vec![order]));
 
         let (missing, mut holdings) = (lacking(blocks.collect()), Holdings::default());
-        let held = holdings.posts.entry(post).or_default();
+        let held = holdings.assignments.entry(assignment).or_default();
         held.seen.insert(0, missing.clone());
-        held.gleaned.insert(0, Pass { missing, disclaimed: BTreeSet::new() });
-        let reports = Chore::new(number, view.height, Tick::default(), true).reports(&view, me, &holdings);
+        held.partly_repaired.insert(0, Pass { missing, disclaimed: BTreeSet::new() });
+        let reports =
+            VaultTask::new(number, view.height, Tick::default(), true).reports(&view, me, &holdings);
         let view = after(reports.into_iter().map(|report| Action::Archive(number, report)).collect());
-        !holdings.posts[&post].doubted(&view, &own(&view)).is_empty()
+        !holdings.assignments[&assignment].doubted(&view, &own(&view)).is_empty()
     }
 
     #[test]
@@ -514,7 +541,7 @@ mod tests {
 
     #[test]
     fn a_revoked_peer_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said() {
-        let stays = |end| stays_in_doubt_after(Some(Order::Revoke(PeerId(0))), (0..end).step_by(2));
+        let stays = |end| stays_in_doubt_after(Some(BrokerOp::Revoke(PeerId(0))), (0..end).step_by(2));
         assert!(!stays(24) && stays(26));
         assert!(!stays(22), "it is never mended");
     }

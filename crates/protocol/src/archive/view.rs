@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use proofs::bundle::{Catalog, Contents};
+use proofs::bundle::{Catalog, Manifest};
 use proofs::pieces::PIECES_NEEDED;
-use proofs::registry::{Bundle, Post, PostId, Registry, Topic, Vault};
+use proofs::registry::{Assignment, AssignmentId, Bundle, Registry, Topic, Vault};
 use proofs::seats::{SEATS, Seats};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
-use super::former::has_former_volumes;
+use super::pre_recovery::has_pre_recovery_volumes;
 use crate::Stored;
 use crate::storage::archive::Volume;
 use crate::wire::Answer;
@@ -29,9 +29,9 @@ pub struct View {
 /// A peer that may have pieces of a stripe, and how many.
 pub type Source = (Contact, usize);
 
-/// A relieved post whose word the log awaits from this peer.
+/// A draining assignment whose word the log awaits from this peer.
 pub struct Forerunner {
-    pub id: PostId,
+    pub id: AssignmentId,
     pub places: Seats,
     /// Its pieces may be with any of these.
     pub keys: Vec<PeerKey>,
@@ -52,7 +52,7 @@ impl View {
     }
 
     /// This vault as if all that it had were `snapshot`, which is from before a recovery.
-    pub(super) fn with_former(&self, snapshot: (Height, Hash), members: Vec<Contact>) -> Self {
+    pub(super) fn with_pre_recovery(&self, snapshot: (Height, Hash), members: Vec<Contact>) -> Self {
         let mut vault = Vault::default();
         vault.snapshot = Some(snapshot);
         let others =
@@ -74,8 +74,8 @@ impl View {
 
     /// The whole of the vault that has `epoch`, on the same terms.
     pub fn unproved(epoch: Epoch, shards: Shards, answer: Answer) -> Option<Self> {
-        let Answer::Registry(height, excerpt) = answer else { return None };
-        Self::of(&excerpt.into_registry(), height, Bundle::Epoch(epoch).vault(shards), shards)
+        let Answer::Registry(height, registry_proof) = answer else { return None };
+        Self::of(&registry_proof.into_registry(), height, Bundle::Epoch(epoch).vault(shards), shards)
     }
 
     /// The digest of `epoch` and its archivists.
@@ -100,57 +100,74 @@ impl View {
         self.vault.is_safe(bundle, self.shards)
     }
 
-    pub(super) fn holds(&self, post: &Post, bundle: Bundle) -> bool {
-        self.vault.holds(post, bundle, self.shards)
+    pub(super) fn holds(&self, assignment: &Assignment, bundle: Bundle) -> bool {
+        self.vault.holds(assignment, bundle, self.shards)
     }
 
     pub(super) fn present(&self, id: PeerId) -> Option<&Contact> {
         self.contacts.get(&id).filter(|(_, is_present)| *is_present).map(|(contact, _)| contact)
     }
 
-    /// The posts that `id` is to fill.
-    pub(super) fn posts_of(&self, id: PeerId) -> impl Iterator<Item = &Post> {
-        self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
+    /// The assignments that `id` is to fill.
+    pub(super) fn assignments_of(&self, id: PeerId) -> impl Iterator<Item = &Assignment> {
+        self.vault
+            .assignments
+            .iter()
+            .filter(move |assignment| assignment.peer == id && assignment.is_filling())
     }
 
-    /// The relieved posts whose word the log awaits from `id`.
+    /// The draining assignments whose word the log awaits from `id`.
     pub(super) fn forerunners(&self, id: PeerId) -> Vec<Forerunner> {
-        let is_awaited =
-            |old: &&Post| self.posts_of(id).any(|own| self.vault.former.unheard(own, old).count() > 0);
-        let forerunner = |old: &Post| {
+        let is_awaited = |old: &&Assignment| {
+            self.assignments_of(id).any(|own| self.vault.former.unheard(own, old).count() > 0)
+        };
+        let forerunner = |old: &Assignment| {
             let contacts =
                 self.contacts.get(&old.peer).map(|(contact, _)| contact).into_iter().chain(&old.former);
             let keys = Vec::from_iter(contacts.map(|contact| contact.key));
             (!keys.is_empty()).then_some(Forerunner { id: old.id(), places: old.places, keys })
         };
-        self.vault.posts.iter().filter(is_awaited).filter_map(forerunner).collect()
+        self.vault.assignments.iter().filter(is_awaited).filter_map(forerunner).collect()
     }
 
-    /// The posts whose word `id` must make good. The log still counts on one that has been relieved, and it may
+    /// The assignments whose word `id` must make good. The log still counts on one that has begun draining, and it may
     /// return. One that was left with former keys is another disk's.
-    pub(super) fn answered_by(&self, id: PeerId) -> impl Iterator<Item = &Post> {
-        self.vault.posts.iter().filter(move |post| post.peer == id && post.former.is_none())
+    pub(super) fn answered_by(&self, id: PeerId) -> impl Iterator<Item = &Assignment> {
+        self.vault
+            .assignments
+            .iter()
+            .filter(move |assignment| assignment.peer == id && assignment.former.is_none())
     }
 
     /// Those of them that should have `bundle`. One that is not filling needs only what it has reported.
-    pub(super) fn owing(&self, id: PeerId, bundle: Bundle) -> impl Iterator<Item = &Post> {
-        self.answered_by(id).filter(move |post| self.owes(post, bundle))
+    pub(super) fn owing(&self, id: PeerId, bundle: Bundle) -> impl Iterator<Item = &Assignment> {
+        self.answered_by(id).filter(move |assignment| self.owes(assignment, bundle))
     }
 
-    pub(super) fn owes(&self, post: &Post, bundle: Bundle) -> bool {
-        post.is_filling() || self.holds(post, bundle)
+    pub(super) fn owes(&self, assignment: &Assignment, bundle: Bundle) -> bool {
+        assignment.is_filling() || self.holds(assignment, bundle)
     }
 
-    /// Whether `id` has the post that was given at `since`, or this record is too old to say.
-    pub(super) fn may_have_post(&self, id: PeerId, since: Height) -> bool {
-        since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))
+    /// Whether `id` has the assignment that was given at `since`, or this record is too old to say.
+    pub(super) fn may_have_assignment(&self, id: PeerId, since: Height) -> bool {
+        since > self.height
+            || self
+                .vault
+                .assignments
+                .iter()
+                .any(|assignment| (assignment.peer, assignment.since) == (id, since))
     }
 
-    /// The numbers under which `key` has posts here. A key that was revoked or replaced gets a new one if it is enrolled again.
+    /// The numbers under which `key` has assignments here. A key that was revoked or replaced gets a new one if it is enrolled
+    /// again.
     pub(super) fn ids_of(&self, key: PeerKey) -> impl Iterator<Item = PeerId> {
         let known = self.contacts.iter().map(|(id, (contact, _))| (id, contact));
         let revoked = self.vault.revoked.iter().map(|(id, contact)| (id, contact));
-        let replaced = self.vault.posts.iter().filter_map(|post| Some((&post.peer, post.former.as_ref()?)));
+        let replaced = self
+            .vault
+            .assignments
+            .iter()
+            .filter_map(|assignment| Some((&assignment.peer, assignment.former.as_ref()?)));
         known.chain(revoked).chain(replaced).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
     }
 
@@ -161,36 +178,43 @@ impl View {
         match volume.bundle {
             Bundle::Snapshot(_, since) if since > self.height || Some(since) == renewal => true,
             bundle @ Bundle::Snapshot(..) if self.digest(bundle).is_none() => false,
-            _ => !volume.has_remnants() && self.may_have_post(id, volume.post),
+            _ => !volume.has_remnants() && self.may_have_assignment(id, volume.assignment),
         }
     }
 
-    /// Whether `volume` may have what no post does, and so is kept though its own post is gone.
+    /// Whether `volume` may have what no assignment does, and so is kept though its own assignment is gone.
     pub(super) fn is_scarce(&self, volume: &Volume) -> bool {
         self.vault.is_scarce(volume.bundle, self.shards)
     }
 
-    /// The posts whose word counts, with their holders.
-    pub fn serving(&self) -> impl Iterator<Item = (&Contact, &Post)> {
-        let counted = self.vault.posts.iter().filter(|post| !post.is_relieved && post.counted.count() > 0);
-        counted.filter_map(|post| Some((self.present(post.peer)?, post)))
+    /// The assignments whose word counts, with their holders.
+    pub fn serving(&self) -> impl Iterator<Item = (&Contact, &Assignment)> {
+        let counted = self
+            .vault
+            .assignments
+            .iter()
+            .filter(|assignment| !assignment.is_draining && assignment.counted.count() > 0);
+        counted.filter_map(|assignment| Some((self.present(assignment.peer)?, assignment)))
     }
 
-    /// The posts that were given to `key`, though it may have been revoked or replaced since.
-    fn given_to(&self, key: PeerKey) -> impl Iterator<Item = &Post> {
-        self.vault.posts.iter().filter(move |post| {
-            let holder = post.former.as_ref().or_else(|| Some(&self.contacts.get(&post.peer)?.0));
+    /// The assignments that were given to `key`, though it may have been revoked or replaced since.
+    fn given_to(&self, key: PeerKey) -> impl Iterator<Item = &Assignment> {
+        self.vault.assignments.iter().filter(move |assignment| {
+            let holder = assignment.former.as_ref().or_else(|| Some(&self.contacts.get(&assignment.peer)?.0));
             holder.is_some_and(|holder| holder.key == key)
         })
     }
 
-    /// The scarce former epochs of which the peer with `key` may have something, newest first.
+    /// The scarce pre-recovery epochs of which the peer with `key` may have something, newest first.
     pub fn to_hand_over(&self, stored: &Stored, key: PeerKey) -> Vec<(Bundle, RangeInclusive<Height>)> {
-        let has_old_disk = stored.shelf.has_unopened() || !stored.shelf.retired().is_empty();
-        let may_have_some =
-            has_old_disk || has_former_volumes(stored, self.number) || self.given_to(key).next().is_some();
+        let has_old_disk = stored.block_store.has_unopened() || !stored.block_store.retired().is_empty();
+        let may_have_some = has_old_disk
+            || has_pre_recovery_volumes(stored, self.number)
+            || self.given_to(key).next().is_some();
         let scarce = |order| match self.vault.epoch(self.number, order, self.shards) {
-            bundle @ Bundle::Former(number) if may_have_some && self.vault.is_scarce(bundle, self.shards) => {
+            bundle @ Bundle::PreRecovery(number)
+                if may_have_some && self.vault.is_scarce(bundle, self.shards) =>
+            {
                 Some((bundle, stored.former.heights(number)?))
             }
             _ => None,
@@ -198,20 +222,22 @@ impl View {
         (0..self.vault.former.count).rev().filter_map(scarce).collect()
     }
 
-    /// Whether the log shows that a post of `key`'s has gleaned the block at `height`.
+    /// Whether the log shows that an assignment of `key`'s has repaired the block at `height`.
     pub fn has_reported(&self, stored: &Stored, key: PeerKey, height: Height) -> bool {
-        let Some(bundle) = stored.former.with(height).map(Bundle::Former) else { return false };
-        let mut gleaners = self.given_to(key).filter(|post| !self.holds(post, bundle));
-        gleaners.any(|post| self.vault.former.lacked_by(post).is_some_and(|lacks| lacks.excludes(height)))
+        let Some(bundle) = stored.former.with(height).map(Bundle::PreRecovery) else { return false };
+        let mut partial_repairers = self.given_to(key).filter(|assignment| !self.holds(assignment, bundle));
+        partial_repairers.any(|assignment| {
+            self.vault.former.lacked_by(assignment).is_some_and(|lacks| lacks.excludes(height))
+        })
     }
 
     /// The vault's archivists, starting anywhere, with the likeliest first. Each has this many pieces of an item.
     pub fn archivists(&self, bundle: Bundle, start: usize) -> Vec<Source> {
         let mut peers = BTreeMap::<PeerId, (bool, usize)>::new();
-        for post in &self.vault.posts {
-            let (holds, places) = peers.entry(post.peer).or_default();
-            *holds |= self.holds(post, bundle);
-            *places += post.places.count();
+        for assignment in &self.vault.assignments {
+            let (holds, places) = peers.entry(assignment.peer).or_default();
+            *holds |= self.holds(assignment, bundle);
+            *places += assignment.places.count();
         }
         let mut peers = Vec::from_iter(peers);
         let first = start % peers.len().max(1);
@@ -220,13 +246,16 @@ impl View {
         let source = |(id, (_, places)): (_, (_, usize))| {
             Some((self.contacts.get(&id)?.0.clone(), places.min(PIECES_NEEDED)))
         };
-        let former = |post: &Post| Some((post.former.clone()?, post.places.count().min(PIECES_NEEDED)));
-        let is_from_before = matches!(bundle, Bundle::Former(_)) || self.vault.posts.is_empty();
+        let former = |assignment: &Assignment| {
+            Some((assignment.former.clone()?, assignment.places.count().min(PIECES_NEEDED)))
+        };
+        let is_from_before = matches!(bundle, Bundle::PreRecovery(_)) || self.vault.assignments.is_empty();
         let count = if is_from_before { self.survivors.len() } else { 0 };
         let survivor = |nth: usize| {
             (self.survivors[(start % count + nth) % count].clone(), SEATS.div_ceil(count).min(PIECES_NEEDED))
         };
-        let posted = peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former));
+        let posted =
+            peers.into_iter().filter_map(source).chain(self.vault.assignments.iter().filter_map(former));
         // Most of these have stopped, so they come last.
         let departed = self.vault.former.departed.iter().filter(|_| is_from_before);
         posted.chain((0..count).map(survivor)).chain(departed.map(|(_, peer)| (peer.clone(), 1))).collect()
@@ -262,7 +291,7 @@ impl View {
 
 /// Those who held the seats for some blocks, crew by crew, so that any first few have as much of one block as of another.
 fn seats(catalog: &Catalog, items: &Range<u32>, start: usize) -> Vec<Source> {
-    let (Some(pool), Contents::Epoch { blocks, .. }) = (catalog.pool(), catalog.contents()) else {
+    let (Some(pool), Manifest::Epoch { blocks, .. }) = (catalog.pool(), catalog.contents()) else {
         return Vec::new();
     };
     let blocks = &blocks[items.start as usize..items.end as usize];
@@ -288,7 +317,7 @@ mod tests {
     #[test]
     fn a_snapshot_is_kept_by_every_record_up_to_the_one_that_replaces_it() {
         let (me, number, since) = (PeerId(0), Shard(0), Height(100));
-        let volume = Volume { vault: number, bundle: Bundle::Snapshot(number, since), post: Height(5) };
+        let volume = Volume { vault: number, bundle: Bundle::Snapshot(number, since), assignment: Height(5) };
         let is_kept = |height, renewal, snapshot| {
             let mut vault = Vault::default();
             (vault.renewal, vault.snapshot) = (renewal, snapshot);

@@ -30,7 +30,7 @@ impl Wanted {
         Rebuilt { height, runs, share }
     }
 
-    /// Nothing is owed of a block that the shelf may drop. Returns whether the block is still wanted.
+    /// Nothing is owed of a block that the block store may drop. Returns whether the block is still wanted.
     pub fn outlasts(&mut self, height: Height, pruned: Height) -> bool {
         self.to_mend.take_if(|_| height <= pruned);
         self.by_keeper || self.to_mend.is_some()

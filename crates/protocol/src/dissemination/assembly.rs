@@ -102,7 +102,7 @@ impl Assembly {
     }
 
     /// `relay` asks us to pass the shred on. `present` is the round that we are in.
-    pub fn hear(
+    pub fn receive(
         &mut self,
         cx: &mut Context<impl Host>,
         present: Round,

@@ -89,7 +89,7 @@ impl Carrier {
         }
     }
 
-    pub fn hear_attestation(&mut self, from: MemberId, round: Round, shard: Shard, signature: Signature) {
+    pub fn handle_attestation(&mut self, from: MemberId, round: Round, shard: Shard, signature: Signature) {
         if let Some(carried) = self.carried.get_mut(&shard).filter(|each| each.committee.round() == round)
             && carried.sign(from, signature)
         {

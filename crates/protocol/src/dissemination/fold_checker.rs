@@ -68,7 +68,7 @@ fn is_pending(tip: &State, fold: &Fold) -> bool {
 }
 
 impl FoldChecker {
-    pub fn hear(&mut self, tip: &State, from: PeerKey, purpose: Purpose, fold: Arc<Fold>) {
+    pub fn receive(&mut self, tip: &State, from: PeerKey, purpose: Purpose, fold: Arc<Fold>) {
         let bytes_of = |own: bool| {
             self.waiting
                 .iter()
@@ -156,7 +156,7 @@ mod tests {
     /// Offers a witness from `sender`, and says whether it was let in.
     fn is_heard(checker: &mut FoldChecker, log: &Log, sender: u8) -> bool {
         let (from, fold) = (PeerKey([sender; 32]), Arc::new(log.fold("dock/1", 7)));
-        checker.hear(&State::genesis(&log.genesis), from, Purpose::Carry, fold.clone());
+        checker.receive(&State::genesis(&log.genesis), from, Purpose::Carry, fold.clone());
         checker.waiting.contains_key(&(from, fold.shard))
     }
 

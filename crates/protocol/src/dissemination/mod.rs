@@ -91,7 +91,7 @@ impl Payloads {
         self.spreads.get(&round).map(Spread::id)
     }
 
-    pub fn hear_shred(
+    pub fn handle_shred(
         &mut self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
@@ -100,13 +100,13 @@ impl Payloads {
         relay: bool,
     ) {
         if let Some(assembly) = self.assembly(schedule, shred.round()) {
-            assembly.hear(cx, schedule.round(), from, shred, relay);
+            assembly.receive(cx, schedule.round(), from, shred, relay);
         }
     }
 
-    pub fn hear_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, round: Round, held: Seats) {
+    pub fn handle_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, round: Round, held: Seats) {
         if let Some(spread) = self.spreads.get_mut(&round) {
-            spread.hear_want(cx, from, held);
+            spread.handle_want(cx, from, held);
         }
     }
 

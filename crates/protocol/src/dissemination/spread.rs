@@ -77,7 +77,7 @@ impl Spread {
         self.waves += 1;
     }
 
-    pub fn hear_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, held: Seats) {
+    pub fn handle_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, held: Seats) {
         if self.proposals == 0 || !self.committee.has(from) || self.askers.contains_key(&from) {
             return;
         }

@@ -22,7 +22,7 @@ struct Open {
 }
 
 impl Gathered {
-    pub fn hear(&mut self, schedule: &Schedule, from: MemberId, sent: NonceRoots) {
+    pub fn receive(&mut self, schedule: &Schedule, from: MemberId, sent: NonceRoots) {
         let pool = schedule.pool();
         self.0.retain(|round, _| *round >= schedule.round());
         if pool.protocol() >= Protocol::V2

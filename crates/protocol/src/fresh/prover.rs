@@ -17,7 +17,7 @@ use crate::consensus::{BLOCK_GAP, Schedule};
 use crate::mempool::{BEHIND_BLOCKS_MAX, Host, Mempool, draw_batcher};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::{
-    Advance, Answer, AskId, Cannot, Message, NONCE_ROOTS_MAX, NonceRoots, Question, RootsTaken, SeatMessage,
+    Advance, Answer, AskId, Cannot, Message, NONCE_ROOTS_MAX, NonceRoots, Query, RootsTaken, SeatMessage,
 };
 
 /// One for each link that a peer takes. So many are sealed in under a second.
@@ -42,16 +42,16 @@ pub struct Prover {
     leaders: BTreeMap<(Epoch, Round), MemberId>,
     /// Whom we hand roots to otherwise, until it fails us.
     batcher: Option<(Epoch, PeerKey)>,
-    questions: u32,
+    queries: u32,
     /// The batches have been compared with the headers up to this height.
     settled: Height,
 }
 
 impl Default for Prover {
     fn default() -> Self {
-        let (is_urgent, sealed_at, batches, leaders, batcher, questions, settled) = Default::default();
+        let (is_urgent, sealed_at, batches, leaders, batcher, queries, settled) = Default::default();
         let queue = fair::Queue::new(QUEUED_MAX);
-        Self { queue, is_urgent, sealed_at, batches, leaders, batcher, questions, settled }
+        Self { queue, is_urgent, sealed_at, batches, leaders, batcher, queries, settled }
     }
 }
 
@@ -61,7 +61,7 @@ impl Prover {
         self.queue.is_empty() && self.batches.is_empty()
     }
 
-    pub fn hear_request(&mut self, cx: &mut Context<impl Host>, payer: Payer, request: Request) {
+    pub fn handle_request(&mut self, cx: &mut Context<impl Host>, payer: Payer, request: Request) {
         let (chain, client) = (&*cx.chain, request.client);
         // Only a batcher takes another member's root, so roots do not go round in circles.
         let is_ours = match chain.is_member(&client.key) {
@@ -78,7 +78,7 @@ impl Prover {
         }
     }
 
-    pub fn hear_taken(&mut self, from: MemberId, taken: RootsTaken) -> Option<()> {
+    pub fn handle_taken(&mut self, from: MemberId, taken: RootsTaken) -> Option<()> {
         let round = (taken.epoch, taken.round);
         self.leaders.get(&round).filter(|leader| **leader == from)?;
         let (tree, above) = (NonceTree::new(taken.roots.to_vec()), NoncePath::default().above(taken.branch)?);
@@ -95,7 +95,7 @@ impl Prover {
     }
 
     /// A batcher's answer to a root of ours.
-    pub fn hear_answer(
+    pub fn handle_answer(
         &mut self,
         cx: &mut Context<impl Host>,
         (from, id): (PeerKey, AskId),
@@ -108,7 +108,7 @@ impl Prover {
         };
         let mut forwarded = self.batches.iter_mut().flat_map(|batch| &mut batch.forwarded);
         if let Some(forwarded) = forwarded.find(|each| is_asked(each)) {
-            cx.chain.hear_header(cx.now.tick, from, advance.header.clone(), cx.out);
+            cx.chain.handle_header(cx.now.tick, from, advance.header.clone(), cx.out);
             forwarded.answer = Some((advance.header, path));
         }
     }
@@ -206,10 +206,10 @@ impl Prover {
             if to == cx.me.key {
                 return;
             }
-            self.questions = self.questions.wrapping_add(1);
-            let id = AskId::of_root(self.questions);
-            let question = Question::Fresh { nonce: batch.root, is_urgent: batch.is_urgent };
-            cx.out.send(to, Message::Ask { id, known: since, question });
+            self.queries = self.queries.wrapping_add(1);
+            let id = AskId::of_root(self.queries);
+            let query = Query::Fresh { nonce: batch.root, is_urgent: batch.is_urgent };
+            cx.out.send(to, Message::Ask { id, known: since, query });
             batch.forwarded = Some(Forwarded { to, id, since, answer: None });
         }
     }

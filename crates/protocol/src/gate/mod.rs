@@ -96,7 +96,7 @@ fn median(mut values: Vec<f64>) -> Option<f64> {
 
 impl Gate {
     /// Says how long it is since the log's last block, and how long a block usually takes. Waits that are given to
-    /// [`Self::hear`] must leave out the time that work has spent waiting for a stalled log.
+    /// [`Self::receive`] must leave out the time that work has spent waiting for a stalled log.
     pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
         self.is_overdue = silence > (usual * 5 / 2).max(OVERDUE_MIN);
         (self.stall, self.usual_gap) = (silence.saturating_sub(STALL), usual);
@@ -110,7 +110,7 @@ impl Gate {
 
     /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
     /// its allowance, if that is of another kind than the link was last told.
-    pub fn hear(
+    pub fn receive(
         &mut self,
         now: Tick,
         (key, (class, broker, _)): (PeerKey, Payer),

@@ -4,7 +4,7 @@ use super::*;
 const LATE: Duration = ms(1000);
 
 /// A link's number, its broker's, and how long its work waits.
-type Heard = (u8, u32, Duration);
+type Received = (u8, u32, Duration);
 
 #[derive(Default)]
 struct Run {
@@ -14,19 +14,19 @@ struct Run {
 
 impl Run {
     /// Each link brings ten operations a second. Returns their allowances afterwards.
-    fn spend(&mut self, time: Duration, links: &[Heard]) -> Vec<Allowance> {
+    fn spend(&mut self, time: Duration, links: &[Received]) -> Vec<Allowance> {
         for _ in 0..time.as_millis() / 100 {
             self.now = self.now + ms(100);
             for &(link, broker, wait) in links {
                 let link = PeerKey([link; 32]);
-                self.gate.hear(self.now, (link, (Class::Enrolled, Some(BrokerId(broker)), link)), 1, wait);
+                self.gate.receive(self.now, (link, (Class::Enrolled, Some(BrokerId(broker)), link)), 1, wait);
             }
         }
         links.iter().map(|(link, ..)| self.gate.when_asked(self.now, &PeerKey([*link; 32]))).collect()
     }
 }
 
-fn brokers(count: u8, wait: Duration) -> Vec<Heard> {
+fn brokers(count: u8, wait: Duration) -> Vec<Received> {
     (0..count).map(|number| (number, number.into(), wait)).collect()
 }
 
@@ -92,6 +92,9 @@ fn beside_a_flood_only_the_flood_is_shed() {
 fn root_keys_and_members_are_never_limited() {
     let (mut gate, link) = (Gate::default(), PeerKey([0; 32]));
     for (tenth, class) in (0..100).zip([Class::Root, Class::Member].into_iter().cycle()) {
-        assert_eq!(gate.hear(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, LATE), None);
+        assert_eq!(
+            gate.receive(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, LATE),
+            None
+        );
     }
 }

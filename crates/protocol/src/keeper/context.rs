@@ -17,7 +17,7 @@ use super::{Effect, Lane};
 use crate::recent::Recent;
 use crate::runtime::{Origin, Tick};
 use crate::wire;
-use crate::wire::keeper::{Answer, Question};
+use crate::wire::keeper::{Answer, Query};
 use crate::wire::{AskId, Cannot, Message};
 
 const REBUILDS_MAX: usize = 16;
@@ -38,7 +38,7 @@ pub struct Request {
     pub from: Origin,
     pub id: AskId,
     pub known: Height,
-    pub question: Question,
+    pub query: Query,
 }
 
 pub struct Context {
@@ -52,7 +52,7 @@ pub struct Context {
     pub origin: Height,
     pub rebuilding: BTreeSet<Height>,
     pub feeds: Feeds,
-    /// Numbers spells and questions.
+    /// Numbers spells and queries.
     pub serial: u64,
     pub now: Tick,
     pub wake_at: Option<Tick>,
@@ -73,10 +73,10 @@ impl Context {
         Spell { shard, number: self.serial }
     }
 
-    pub fn question(&mut self, question: wire::Question) -> (AskId, Message) {
+    pub fn query(&mut self, query: wire::Query) -> (AskId, Message) {
         self.serial += 1;
         let id = self.lane.ask_id(self.serial);
-        (id, Message::Ask { id, known: self.tip(), question })
+        (id, Message::Ask { id, known: self.tip(), query })
     }
 
     fn send(&mut self, to: Contact, message: Message) {
@@ -84,8 +84,8 @@ impl Context {
         self.effects.extend([Effect::Learn(to), Effect::Send(key, message)]);
     }
 
-    pub fn ask(&mut self, fellow: &Contact, question: Question) -> AskId {
-        let (id, message) = self.question(wire::Question::Keeper(question));
+    pub fn ask(&mut self, fellow: &Contact, query: Query) -> AskId {
+        let (id, message) = self.query(wire::Query::Keeper(query));
         self.send(fellow.clone(), message);
         id
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::row::{Kept, Lent, Packed, Path};
+use proofs::row::{Borrowed, Kept, Packed, Path};
 use proofs::run::{Link, Run};
 use proofs::tree::{Damaged, Rows};
 use proofs::{Height, Key, Shard};
@@ -128,7 +128,7 @@ impl Disk for MemoryDisk {
                 Change::Save(save) => {
                     let Save { shard, rows, runs, forgotten, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();
-                    let rows = rows.iter().flat_map(|rows| rows.iter()).filter_map(Lent::to_kept);
+                    let rows = rows.iter().flat_map(|rows| rows.iter()).filter_map(Borrowed::to_kept);
                     Arc::make_mut(&mut stored.rows).extend(rows.map(|kept| (kept.path.clone(), kept)));
                     stored.runs.extend(runs.iter().map(|run| (run.height(), run.clone())));
                     stored.runs.retain(|height, _| height > forgotten);

@@ -5,7 +5,7 @@ use proofs::{Shard, Shards};
 use crate::wire;
 use crate::wire::{AskId, Message};
 
-/// Every lane needs every input but `Heard` and `Done`.
+/// Every lane needs every input but `Received` and `Done`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lane {
     pub index: usize,
@@ -14,14 +14,14 @@ pub struct Lane {
 
 impl Lane {
     pub const ONLY: Self = Self { index: 0, count: 1 };
-    /// Tells a keeper's questions from those of the peer's other roles.
+    /// Tells a keeper's queries from those of the peer's other roles.
     const ASKER: u64 = 1 << 63;
 
     /// Which of `count` lanes `message` is for, if it is for a keeper.
     pub fn of(message: &Message, shards: Shards, count: usize) -> Option<usize> {
         match message {
-            Message::Ask { question: wire::Question::Keeper(question), .. } => {
-                Some(question.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
+            Message::Ask { query: wire::Query::Keeper(query), .. } => {
+                Some(query.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
             }
             Message::WantAllowance(Some(shard)) => Some(usize::from(shard.0) % count),
             Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),

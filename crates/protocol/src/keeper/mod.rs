@@ -40,7 +40,7 @@ use crate::gate::Gate;
 use crate::recent::Recent;
 use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
-use crate::wire::keeper::{Feed, Question, Segment};
+use crate::wire::keeper::{Feed, Query, Segment};
 use crate::wire::{Cannot, Message};
 
 /// How far below the tip a read may be.
@@ -97,7 +97,7 @@ pub enum Input {
     /// The archive wants a snapshot. A keeper that cannot make one now ignores this.
     Snapshot(Arc<Commission>),
     /// A message that [`Lane::of`] gives to this keeper.
-    Heard(Origin, Message),
+    Received(Origin, Message),
     LinkDown(PeerKey),
     Done(Done),
     Woke,
@@ -130,7 +130,7 @@ pub struct Keeper {
     /// `None` until the first assignment.
     holdings: Option<BTreeMap<Shard, Holding>>,
     early_feeds: BTreeMap<(Height, PeerKey), Feed>,
-    /// The questions that wait for the node to check those feeds' headers.
+    /// The queries that wait for the node to check those feeds' headers.
     put_off: Vec<Request>,
     /// When to ask for the tip's feed, and how often that has been tried.
     unfed: Option<(Tick, usize)>,
@@ -201,15 +201,13 @@ impl Keeper {
 
     pub fn handle(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         self.context.now = now.tick;
-        if let Input::Heard(origin, message) = &input
+        if let Input::Received(origin, message) = &input
             && let Some(allowance) = self.allowance_for(origin, message)
         {
             effects.push(Effect::Send(origin.link(), Message::Allowance(wire::Service::Reads, allowance)));
         }
-        if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
-            input
-        {
-            self.hear(Request { from, id, known, question });
+        if let Input::Received(from, Message::Ask { id, known, query: wire::Query::Keeper(query) }) = input {
+            self.receive(Request { from, id, known, query });
             self.context.hurry(self.holdings.iter().flatten().map(|(shard, _)| *shard));
         } else {
             // A header without checked votes is always followed by a later one, so nothing is done at its height.
@@ -225,16 +223,17 @@ impl Keeper {
     /// Notes how long a client's message has waited, and says what is to go with its answer.
     fn allowance_for(&mut self, origin: &Origin, message: &Message) -> Option<wire::Allowance> {
         let (now, link) = (self.context.now, origin.link());
-        let mut hear = |reads| self.gate.hear(now, (link, origin.caller.payer()), reads, origin.waited(now));
+        let mut receive =
+            |reads| self.gate.receive(now, (link, origin.caller.payer()), reads, origin.waited(now));
         match message {
-            Message::Ask { .. } => hear(1).or_else(|| self.gate.with_answer(now, &link)),
-            Message::WantAllowance(_) => hear(0).or_else(|| Some(self.gate.when_asked(now, &link))),
+            Message::Ask { .. } => receive(1).or_else(|| self.gate.with_answer(now, &link)),
+            Message::WantAllowance(_) => receive(0).or_else(|| Some(self.gate.when_asked(now, &link))),
             _ => None,
         }
     }
 
-    fn hear(&mut self, request: Request) {
-        let is_read = !matches!(request.question, Question::Chunk { .. } | Question::Runs { .. });
+    fn receive(&mut self, request: Request) {
+        let is_read = !matches!(request.query, Query::Chunk { .. } | Query::Runs { .. });
         let is_behind = if self.context.feeds.is_resting { is_read } else { self.has_early_feed() };
         if !is_behind || self.put_off.len() >= PUT_OFF_MAX {
             if is_read {
@@ -253,7 +252,7 @@ impl Keeper {
     }
 
     fn asked(&mut self, request: Request) {
-        let shard = request.question.shard(self.context.shards);
+        let shard = request.query.shard(self.context.shards);
         match shard.and_then(|shard| self.holdings.as_mut()?.get_mut(&shard)) {
             Some(holding) => holding.asked(request, &mut self.context),
             None => self.context.refuse(&request, Cannot::NotHeld),
@@ -297,17 +296,17 @@ impl Keeper {
                 }
             }
             // Only a feed whose header is here is ever asked for, so strangers' answers cannot crowd out an early one.
-            Input::Heard(_, Message::Answer { answer: wire::Answer::Feed { height, .. }, .. })
+            Input::Received(_, Message::Answer { answer: wire::Answer::Feed { height, .. }, .. })
                 if height > context.tip() => {}
             Input::Fed { from, height, feed } => self.take_feed(from, height, feed, true),
-            Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
+            Input::Received(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
                 self.take_feed(from.link(), height, feed, false)
             }
             Input::Rebuilt { height, runs } => {
                 context.rebuilding.remove(&height);
                 holdings.for_each(|(shard, holding)| holding.chain.rebuilt(height, runs.get(shard).cloned()));
             }
-            Input::Heard(from, Message::Answer { id, answer, .. }) => {
+            Input::Received(from, Message::Answer { id, answer, .. }) => {
                 if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from.link(), id)) {
                     holding.answered(
                         if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None },
@@ -326,7 +325,7 @@ impl Keeper {
             }
             Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
             Input::Done(Done(outcome)) => self.done(outcome),
-            Input::Heard(..) | Input::Woke => {}
+            Input::Received(..) | Input::Woke => {}
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
 use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
@@ -12,7 +12,7 @@ use proofs::table::EntryProof;
 use proofs::tree::{Damaged, Rows, Tree};
 use proofs::{Federation, Height, Shard};
 
-use crate::storage::Shelf;
+use crate::storage::BlockStore;
 use crate::storage::archive::{Page, Pieces, Volume};
 use crate::wire::archive::Bookmark;
 
@@ -26,14 +26,14 @@ pub struct Commission {
     pub shard: Shard,
     pub(crate) since: Height,
     pub(crate) federation: Federation,
-    pub(crate) shelf: Arc<dyn Shelf>,
+    pub(crate) block_store: Arc<dyn BlockStore>,
 }
 
 impl Commission {
     /// Writes out `entry`'s tree, a chunk at a time. The contents come last, and mark the work done.
     /// If the fault is in the rows, the error holds [`Damaged`].
     pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
-        let (disk, volume) = (self.shelf.archive(), Volume::own_snapshot(self.shard, self.since));
+        let (disk, volume) = (self.block_store.archive(), Volume::own_snapshot(self.shard, self.since));
         disk.remove(volume)?;
         let (mut chunks, mut after) = (Vec::new(), None);
         while chunks.is_empty() || after.is_some() {
@@ -50,10 +50,10 @@ impl Commission {
             }
         }
         let contents =
-            Contents::Snapshot { entry: entry.into(), chunks: List::new(chunks).map_err(io::Error::other)? };
+            Manifest::Snapshot { entry: entry.into(), chunks: List::new(chunks).map_err(io::Error::other)? };
         let digest = contents.digest();
         let catalog = contents.check(self.federation, volume.bundle, digest).map_err(io::Error::other)?;
-        disk.write(volume, Page::Contents, encode(catalog.contents()))?;
+        disk.write(volume, Page::Manifest, encode(catalog.contents()))?;
         disk.sync(volume)
     }
 }

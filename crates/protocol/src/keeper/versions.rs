@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use proofs::row::{Lent, Packed};
+use proofs::row::{Borrowed, Packed};
 use proofs::run::Link;
 use proofs::table::Entry;
 use proofs::tree::{Damaged, Rows, Tree};
@@ -43,8 +43,8 @@ impl<'a> Layered<'a> {
 }
 
 impl Rows for Layered<'_> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
-        let mut visit = |lent: Lent| lent.row.position.height > self.height || visit(lent);
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
+        let mut visit = |lent: Borrowed| lent.row.position.height > self.height || visit(lent);
         let (own, later) =
             self.layers.split_at(self.layers.partition_point(|layer| layer.height <= self.height));
         let layers =

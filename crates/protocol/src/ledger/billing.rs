@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, Registry};
-use proofs::transaction::{LentPart, Transaction};
+use proofs::transaction::{BorrowedPart, Transaction};
 use proofs::{Key, PeerId, Time, Writer};
 
 use super::budgets::{Budgets, Charges, Fund, Tab};
@@ -48,13 +48,13 @@ fn may_use_reserve(transaction: &Transaction) -> bool {
         let adds = !claims.takes.is_empty() || !claims.plans.is_empty() || !claims.deeds.is_empty();
         return !adds && !claims.amendments.is_empty();
     }
-    let mut writes = transaction.parts().flat_map(LentPart::writes);
+    let mut writes = transaction.parts().flat_map(BorrowedPart::writes);
     transaction.action().is_some() || writes.all(|write| write.value.is_none() || Key::is_marker(write.key))
 }
 
 /// Whether a peer sends `action` unasked, to keep its seats, shards and vaults.
 fn is_duty(action: &Action) -> bool {
-    !matches!(action, Action::Order { .. } | Action::Join(..) | Action::Resolve(..) | Action::Bar { .. })
+    !matches!(action, Action::BrokerOp { .. } | Action::Join(..) | Action::Resolve(..) | Action::Bar { .. })
 }
 
 /// Whether a block may hold transactions of these `unpaid` weights. Bytes of its batch that no weight explains count too.

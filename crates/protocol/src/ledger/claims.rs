@@ -11,11 +11,11 @@ use proofs::claims::{
     Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
 };
 use proofs::outcome::Verdict;
-use proofs::registry::{Action, Decree, Deed, Registry};
+use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
 use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Time};
 use smallvec::SmallVec;
 
-use super::marks::Mark;
+use super::fingerprints::Fingerprint;
 use super::pages::{self, Event, Footprint};
 use super::window::Window;
 
@@ -28,9 +28,9 @@ const BLOCK_SPARE_LOOK_UPS: usize = 1 << 15;
 pub struct Draft<'a> {
     window: &'a Window,
     limits: Limits,
-    pages: HashMap<Mark, BTreeSet<Event>>,
+    pages: HashMap<Fingerprint, BTreeSet<Event>>,
     /// Of the claims that were amended, and of the plans and deeds that were written.
-    marks: HashSet<Mark>,
+    fingerprints: HashSet<Fingerprint>,
     /// What the transaction in hand has put into `pages` or taken out, to be reversed if it does not commit.
     pending: Vec<Footprint>,
     spare_look_ups: usize,
@@ -43,27 +43,29 @@ struct Since<'a> {
     block: Option<&'a BTreeSet<Event>>,
 }
 
-fn page_mark(resource: &Resource, page: Page) -> Mark {
+fn page_fingerprint(resource: &Resource, page: Page) -> Fingerprint {
     let Resource { name: Name { kind, label }, owner } = resource;
     let numbers = [*kind as u32, owner.0, page.day()].map(u32::to_le_bytes);
-    Mark::of_id(&Hash::of_bytes("page", &[numbers.as_flattened(), label.as_str().as_bytes()]).0)
+    Fingerprint::of_id(&Hash::of_bytes("page", &[numbers.as_flattened(), label.as_str().as_bytes()]).0)
 }
 
-fn target_mark(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Mark {
-    Mark::of_id(&Hash::of("amended", &(resource, page, holder, target)).0)
+fn target_fingerprint(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Fingerprint {
+    Fingerprint::of_id(&Hash::of("amended", &(resource, page, holder, target)).0)
 }
 
-fn expulsion_mark() -> Mark {
-    Mark::of_id(&Hash::of("expulsion", &()).0)
+fn expulsion_fingerprint() -> Fingerprint {
+    Fingerprint::of_id(&Hash::of("expulsion", &()).0)
 }
 
 /// The mark of a block whose `deeds` expel a broker. That frees the broker's claims in every page, and writes no row.
-pub fn expulsion(protocol: Protocol, deeds: &[Deed]) -> Option<Mark> {
-    let expels = |deed: &Deed| match &*deed.action {
-        Action::Resolve(resolution, _) => resolution.decrees.iter().any(|it| matches!(it, Decree::Remove(_))),
+pub fn expulsion(protocol: Protocol, deeds: &[CommittedAction]) -> Option<Fingerprint> {
+    let expels = |deed: &CommittedAction| match &*deed.action {
+        Action::Resolve(resolution, _) => {
+            resolution.governance_ops.iter().any(|it| matches!(it, GovernanceOp::Remove(_)))
+        }
         _ => false,
     };
-    (protocol >= Protocol::V2 && deeds.iter().any(expels)).then(expulsion_mark)
+    (protocol >= Protocol::V2 && deeds.iter().any(expels)).then(expulsion_fingerprint)
 }
 
 /// A holder is a broker in the registry, and those have 16-bit numbers.
@@ -72,7 +74,7 @@ fn rows(holder: BrokerId, section: Section, count: u16) -> Event {
 }
 
 /// The plans and deeds that `commit` writes. Each counts as read.
-fn published(Commit { claims, signer, .. }: Commit) -> impl Iterator<Item = (Cause, Mark)> {
+fn published(Commit { claims, signer, .. }: Commit) -> impl Iterator<Item = (Cause, Fingerprint)> {
     let plans = claims
         .plans
         .iter()
@@ -81,7 +83,7 @@ fn published(Commit { claims, signer, .. }: Commit) -> impl Iterator<Item = (Cau
     plans
         .zip((0..).map(Cause::Plan))
         .chain(deeds)
-        .map(|(key, cause)| (cause, Mark::of(key.as_str().as_bytes())))
+        .map(|(key, cause)| (cause, Fingerprint::of(key.as_str().as_bytes())))
 }
 
 /// `claims` with the grants that would write the most.
@@ -161,8 +163,8 @@ impl Since<'_> {
 
 impl<'a> Draft<'a> {
     pub fn new(window: &'a Window, limits: Limits) -> Self {
-        let (pages, marks, pending) = Default::default();
-        Self { window, limits, pages, marks, pending, spare_look_ups: BLOCK_SPARE_LOOK_UPS }
+        let (pages, fingerprints, pending) = Default::default();
+        Self { window, limits, pages, fingerprints, pending, spare_look_ups: BLOCK_SPARE_LOOK_UPS }
     }
 
     /// Decides the claims of a transaction that nothing else stands in the way of, and that has no [`refusal`]. The grants
@@ -180,11 +182,11 @@ impl<'a> Draft<'a> {
             {
                 let amended = commit.claims.amendments.iter().filter_map(|each| match each.change {
                     Change::Of(target, _) => {
-                        Some(target_mark(&each.resource, each.page, each.holder, target))
+                        Some(target_fingerprint(&each.resource, each.page, each.holder, target))
                     }
                     Change::Evict => None,
                 });
-                self.marks.extend(amended.chain(published(commit).map(|(_, mark)| mark)));
+                self.fingerprints.extend(amended.chain(published(commit).map(|(_, mark)| mark)));
                 return Verdict::Claimed(commit.grants);
             }
             Ok(_) => Verdict::Full,
@@ -198,25 +200,25 @@ impl<'a> Draft<'a> {
     }
 
     /// The block's marks that none of its rows' keys give, and its footprints.
-    pub fn finish(self) -> (impl Iterator<Item = Mark> + use<>, Vec<Footprint>) {
+    pub fn finish(self) -> (impl Iterator<Item = Fingerprint> + use<>, Vec<Footprint>) {
         let mut pages = Vec::from_iter(self.pages);
         pages.sort_unstable_by_key(|(page, _)| *page);
         let footprints =
             |(page, events): (_, BTreeSet<_>)| events.into_iter().map(move |event| Footprint { page, event });
-        (self.marks.into_iter(), pages.into_iter().flat_map(footprints).collect())
+        (self.fingerprints.into_iter(), pages.into_iter().flat_map(footprints).collect())
     }
 
-    fn since(&self, height: Height, page: Mark) -> Since<'_> {
+    fn since(&self, height: Height, page: Fingerprint) -> Since<'_> {
         let window =
             if self.window.has_blocks_after(height) { self.window.page(page) } else { Default::default() };
         Since { height, window, block: self.pages.get(&page) }
     }
 
-    fn is_marked(&self, mark: Mark, since: Height) -> bool {
-        self.marks.contains(&mark) || self.window.touched(mark, since).is_some()
+    fn is_marked(&self, mark: Fingerprint, since: Height) -> bool {
+        self.fingerprints.contains(&mark) || self.window.touched(mark, since).is_some()
     }
 
-    fn note(&mut self, page: Mark, events: impl Iterator<Item = Event>) {
+    fn note(&mut self, page: Fingerprint, events: impl Iterator<Item = Event>) {
         let noted = self.pages.entry(page).or_default();
         self.pending
             .extend(events.filter(|event| noted.insert(*event)).map(|event| Footprint { page, event }));
@@ -237,9 +239,10 @@ impl<'a> Draft<'a> {
         let grants = won.collect::<Result<Grants, _>>()?;
 
         let is_tripped = |Guard { resource, page, against }: &Guard| {
-            let since = self.since(read_height, page_mark(resource, *page));
+            let since = self.since(read_height, page_fingerprint(resource, *page));
             let has_freed = |until| {
-                since.has_freed(until, asked.stamp.time) || self.is_marked(expulsion_mark(), read_height)
+                since.has_freed(until, asked.stamp.time)
+                    || self.is_marked(expulsion_fingerprint(), read_height)
             };
             match *against {
                 Against::AnyRow => since.has_rows(BrokerId(0), BrokerId(u16::MAX.into())),
@@ -262,15 +265,15 @@ impl<'a> Draft<'a> {
         Amendment { resource, page, holder, change, .. }: &Amendment,
         since: Height,
     ) -> bool {
-        self.since(since, page_mark(resource, *page)).count_rows(*holder, Section::Evictions) > 0
-            || matches!(change, Change::Of(target, _) if self.is_marked(target_mark(resource, *page, *holder, *target), since))
+        self.since(since, page_fingerprint(resource, *page)).count_rows(*holder, Section::Evictions) > 0
+            || matches!(change, Change::Of(target, _) if self.is_marked(target_fingerprint(resource, *page, *holder, *target), since))
     }
 
     fn take(&mut self, take: &Take, read_height: Height) -> Option<Grant> {
         let mut last = None;
         let mut mark = |page| {
             last = last.filter(|(same, _)| *same == page);
-            last.get_or_insert_with(|| (page, page_mark(&take.resource, page))).1
+            last.get_or_insert_with(|| (page, page_fingerprint(&take.resource, page))).1
         };
         let needed = take.wishes.iter().map(|wish| wish.count() * wish.span().pages().count()).max()?;
         let mut look_ups = Some(needed + TAKE_SPARE_LOOK_UPS + self.spare_look_ups);
@@ -302,7 +305,7 @@ impl<'a> Draft<'a> {
 
     /// Notes a row, and returns whether its signer is still within the window's cap.
     fn add(&mut self, resource: &Resource, entry: &Entry) -> bool {
-        let (page, holder, section) = (page_mark(resource, entry.page), entry.holder, entry.section());
+        let (page, holder, section) = (page_fingerprint(resource, entry.page), entry.holder, entry.section());
         let (noted, mut count) = (self.pages.entry(page).or_default(), 1);
         if let Some(&event @ Event::Rows { count: before, .. }) =
             noted.range(rows(holder, section, 0)..=rows(holder, section, u16::MAX)).next()

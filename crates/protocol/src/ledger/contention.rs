@@ -10,7 +10,7 @@ use foldhash::quality::RandomState;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::Key;
 use proofs::claims::{Commit, is_reserved, may_hold_entries};
-use proofs::transaction::{LentPart, Transaction};
+use proofs::transaction::{BorrowedPart, Transaction};
 
 /// Takes in a payload's transactions, each with its place there.
 pub struct Contention<'a> {
@@ -92,6 +92,6 @@ impl<'a> Contention<'a> {
         let is_listed = |key| self.listed.contains(Key::split_bytes(key).0);
         self.contended[usize::from(place)]
             || !self.listed.is_empty()
-                && transaction.parts().flat_map(LentPart::writes).any(|write| is_listed(write.key))
+                && transaction.parts().flat_map(BorrowedPart::writes).any(|write| is_listed(write.key))
     }
 }

@@ -20,10 +20,10 @@ use proofs::codec::List;
 use proofs::outcome::{Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
-use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
+use proofs::registry::{Action, CommittedAction, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::table::Table;
-use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
+use proofs::transaction::{Admissible, Basis, BorrowedPart, BorrowedWrite, Transaction};
 use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
@@ -31,7 +31,7 @@ use smallvec::SmallVec;
 use super::billing::{self, Bill, Billed, Item};
 use super::budgets::Charges;
 use super::contention::{Contention, Reserved};
-use super::marks::{Mark, Marker, Marks};
+use super::fingerprints::{Fingerprint, Fingerprints, Marker};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
 use super::{Payload, claims, weight};
@@ -253,8 +253,11 @@ impl State {
         let deeds = List::first_of(body.deeds());
         let amended = amended.chain(claims::expulsion(pool.protocol(), &deeds));
         let changes = Changes {
-            marks: Marks::new(
-                ids.map(|id| Mark::of_id(&id.0)).chain(written_marks(&runs)).chain(amended).collect(),
+            fingerprints: Fingerprints::new(
+                ids.map(|id| Fingerprint::of_id(&id.0))
+                    .chain(written_fingerprints(&runs))
+                    .chain(amended)
+                    .collect(),
             )
             .with(footprints),
             outcomes: Outcomes::new(outcomes),
@@ -338,7 +341,7 @@ impl State {
         for (index, each) in (0..).zip(&docket.transactions) {
             let Some(Writer { broker, .. }) = each.writer else { continue };
             let mut ask = |key: &[u8]| asked.push((broker, Cost::of(&self.table, key)));
-            each.transaction.parts().flat_map(LentPart::writes).for_each(|write| ask(write.key));
+            each.transaction.parts().flat_map(BorrowedPart::writes).for_each(|write| ask(write.key));
             if let Some(claims) = self.asked(docket, index, each) {
                 claims.rows(|key, _| ask(key));
             }
@@ -353,7 +356,7 @@ impl State {
         if deeds.is_empty() {
             return Vec::new();
         }
-        let is_in_time = |deed: &Deed| self.is_in_window(deed.read_height);
+        let is_in_time = |deed: &CommittedAction| self.is_in_window(deed.read_height);
         let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
         let mut draft = self.registry.draft(federation.settings, &self.leaf, opening.time);
         let forged = draft.forged_cosignatures(federation.id, &timely);
@@ -386,7 +389,7 @@ impl State {
         let (mut candidates, mut answers) = (Vec::with_capacity(count), Vec::with_capacity(3 * count));
         let (mut places, mut contention) = (0.., Contention::new(count));
         for some in payload.transactions.chunks(JUDGED_TOGETHER) {
-            let ids = some.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
+            let ids = some.iter().map(|each| (Fingerprint::of_id(&each.id().0.0), each.read_height()));
             let placed = some.iter().zip(self.window.touched_all(ids)).zip(places.by_ref());
             let new =
                 placed.filter(|((each, repeat), _)| repeat.is_none() && each.read_height() <= self.id.height);
@@ -394,7 +397,7 @@ impl State {
             let ask = |((transaction, _), place): ((&'a Admissible, _), u16)| {
                 let first = answers.len() + read_heights.len();
                 if self.window.has_blocks_after(transaction.read_height()) {
-                    likely_parts(transaction).flat_map(LentPart::names).for_each(|name| {
+                    likely_parts(transaction).flat_map(BorrowedPart::names).for_each(|name| {
                         marker.push(name);
                         read_heights.push(transaction.read_height());
                     });
@@ -459,12 +462,12 @@ impl State {
 }
 
 /// The common part and the first choice. Only a transaction that loses a race needs its other choices looked at.
-fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>> {
+fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = BorrowedPart<'_>> {
     transaction.parts().take(2)
 }
 
 /// The mark of each key that `runs` write, and of each such key's folder.
-fn written_marks(runs: &Runs) -> impl Iterator<Item = Mark> {
+fn written_fingerprints(runs: &Runs) -> impl Iterator<Item = Fingerprint> {
     let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
     for (key, is_deleted) in runs.values().flat_map(Run::keys) {
         let folder = Key::split_bytes(key).0;
@@ -497,7 +500,7 @@ impl<'a> Draft<'a> {
         &mut self,
         table: &Table,
         broker: BrokerId,
-        writes: impl Iterator<Item = LentWrite<'a>> + Clone,
+        writes: impl Iterator<Item = BorrowedWrite<'a>> + Clone,
         besides: &[Cost],
     ) -> bool {
         let new: SmallVec<[_; 4]> =
@@ -515,7 +518,7 @@ impl<'a> Draft<'a> {
                 self.written.remove(key);
             }
         }
-        for LentWrite { key, value, basis } in writes.filter(|_| fits) {
+        for BorrowedWrite { key, value, basis } in writes.filter(|_| fits) {
             self.overwritten.extend((basis == Basis::Overwrite).then_some(key));
             _ = if value.is_none() { self.deleted.insert(key) } else { self.deleted.remove(key) };
         }
@@ -526,7 +529,7 @@ impl<'a> Draft<'a> {
     fn write_with(
         &mut self,
         table: &Table,
-        writes: impl Iterator<Item = LentWrite<'a>> + Clone,
+        writes: impl Iterator<Item = BorrowedWrite<'a>> + Clone,
         commit: Commit,
         read: &Reserved<'a>,
     ) -> bool {
@@ -549,7 +552,7 @@ impl<'a> Draft<'a> {
 
 impl Judge<'_> {
     /// Each part, with the place of its first name among all of the offer's.
-    fn parts(&self) -> impl Iterator<Item = (u16, LentPart<'_>)> {
+    fn parts(&self) -> impl Iterator<Item = (u16, BorrowedPart<'_>)> {
         self.transaction.parts().scan(0, |next, part| {
             let first = std::mem::replace(next, *next + part.name_count());
             Some((first, part))
@@ -604,7 +607,7 @@ impl Judge<'_> {
                 self.parent
                     .window
                     .touched_by(
-                        Mark::of(key.as_str().as_bytes()),
+                        Fingerprint::of(key.as_str().as_bytes()),
                         proof.as_of(),
                         self.transaction.read_height(),
                     )
@@ -640,7 +643,7 @@ impl Judge<'_> {
         parts.next() == Some(true) || parts.reduce(|all, each| all && each) == Some(true)
     }
 
-    fn obstacles<'a>(&'a self, first: u16, part: LentPart<'a>) -> impl Iterator<Item = Obstacle<'a>> {
+    fn obstacles<'a>(&'a self, first: u16, part: BorrowedPart<'a>) -> impl Iterator<Item = Obstacle<'a>> {
         let reads = (first..).zip(part.reads()).filter_map(|(place, name)| {
             Some(Obstacle { name, place, changed_at: self.changed_at(place, name)? })
         });
@@ -654,12 +657,12 @@ impl Judge<'_> {
     fn was_deleted_at(&self, name: &[u8], height: Height) -> bool {
         match self.draft.filter(|_| height > self.parent.id.height) {
             Some(draft) => draft.deleted.contains(name),
-            None => self.parent.window.was_deleted_at(Mark::of(name), height),
+            None => self.parent.window.was_deleted_at(Fingerprint::of(name), height),
         }
     }
 
     /// The height of another write to the key that stops `write` from committing.
-    fn spoiled_at(&self, place: u16, write: LentWrite) -> Option<Height> {
+    fn spoiled_at(&self, place: u16, write: BorrowedWrite) -> Option<Height> {
         let sharing = self.parent.registry.sharing(write.key);
         if write.basis.counts_as_read(sharing) {
             return self.changed_at(place, write.key);
@@ -680,7 +683,8 @@ impl Judge<'_> {
             return Some(self.parent.id.height.next());
         }
         let (window, since) = (&self.parent.window, self.transaction.read_height());
-        let look_up = || window.has_blocks_after(since).then(|| window.touched(Mark::of(name), since))?;
+        let look_up =
+            || window.has_blocks_after(since).then(|| window.touched(Fingerprint::of(name), since))?;
         self.looked_up.get(usize::from(place)).copied().unwrap_or_else(look_up)
     }
 }

@@ -1,4 +1,4 @@
-//! What an epoch gathers towards drawing the next pool: its leaders' lots, and whose leaders failed.
+//! What an epoch gathers towards drawing the next pool: its leaders' VRF outputs, and whose leaders failed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

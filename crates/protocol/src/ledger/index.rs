@@ -10,7 +10,7 @@ use std::sync::RwLock;
 use foldhash::quality::RandomState;
 use proofs::Height;
 
-use super::marks::Mark;
+use super::fingerprints::Fingerprint;
 
 const SLOTS: usize = 16;
 /// The most live marks that a bucket has on average. Fewer than one bucket in a hundred then overflows.
@@ -57,12 +57,12 @@ pub struct Index {
 
 impl Index {
     /// The size of an index that is made for this many marks.
-    pub const fn bytes_for(marks: usize) -> usize {
-        marks.div_ceil(LOAD_MAX).next_power_of_two() * size_of::<Bucket>()
+    pub const fn bytes_for(fingerprints: usize) -> usize {
+        fingerprints.div_ceil(LOAD_MAX).next_power_of_two() * size_of::<Bucket>()
     }
 
-    pub fn new(marks: usize, base: Height) -> Self {
-        let count = Self::bytes_for(marks) / size_of::<Bucket>();
+    pub fn new(fingerprints: usize, base: Height) -> Self {
+        let count = Self::bytes_for(fingerprints) / size_of::<Bucket>();
         Self {
             buckets: RwLock::new(vec![Bucket::default(); count].into()),
             count,
@@ -75,44 +75,49 @@ impl Index {
         self.count * size_of::<Bucket>()
     }
 
-    /// Whether it can take the block at `height`, and is still of a good size for a window that has `marks` and may
-    /// grow to `expected`.
-    pub fn suits(&self, height: Height, marks: usize, expected: usize) -> bool {
-        let sizes = Self::bytes_for(marks)..=8 * Self::bytes_for(expected);
+    /// Whether it can take the block at `height`, and is still of a good size for a window that has `fingerprints` and
+    /// may grow to `expected`.
+    pub fn suits(&self, height: Height, fingerprints: usize, expected: usize) -> bool {
+        let sizes = Self::bytes_for(fingerprints)..=8 * Self::bytes_for(expected);
         height.since(self.base) <= u16::MAX.into() && sizes.contains(&self.bytes())
     }
 
-    pub fn insert(&self, height: Height, marks: &[Mark]) {
+    pub fn insert(&self, height: Height, fingerprints: &[Fingerprint]) {
         assert!(height > self.base, "a block is older than its window's index");
         let height = height.since(self.base).try_into().expect("the index suits this height");
         let mut buckets = self.buckets.write().expect("nothing panics under this lock");
-        for marks in marks.chunks(PREFETCHED) {
-            for (bucket, tag) in self.prefetch(&buckets, marks) {
+        for fingerprints in fingerprints.chunks(PREFETCHED) {
+            for (bucket, tag) in self.prefetch(&buckets, fingerprints) {
                 buckets[bucket].raise(tag, height);
             }
         }
     }
 
-    /// Calls `found` with each of `marks` in turn, and a height above which no block has it.
-    pub fn bounds(&self, marks: &[Mark], mut found: impl FnMut(Mark, Height)) {
-        for marks in marks.chunks(PREFETCHED) {
+    /// Calls `found` with each of `fingerprints` in turn, and a height above which no block has it.
+    pub fn bounds(&self, fingerprints: &[Fingerprint], mut found: impl FnMut(Fingerprint, Height)) {
+        for fingerprints in fingerprints.chunks(PREFETCHED) {
             let buckets = self.buckets.read().expect("nothing panics under this lock");
-            for (mark, (bucket, tag)) in marks.iter().zip(self.prefetch(&buckets, marks)) {
+            for (mark, (bucket, tag)) in fingerprints.iter().zip(self.prefetch(&buckets, fingerprints)) {
                 found(*mark, self.base.plus(buckets[bucket].bound(tag).into()));
             }
         }
     }
 
     /// Each mark's bucket and tag. The buckets are loaded in a loop with no branches, so their cache misses overlap.
-    fn prefetch(&self, buckets: &[Bucket], marks: &[Mark]) -> impl Iterator<Item = (usize, u16)> + use<> {
+    fn prefetch(
+        &self,
+        buckets: &[Bucket],
+        fingerprints: &[Fingerprint],
+    ) -> impl Iterator<Item = (usize, u16)> + use<> {
         let mut places = [(0, 0); PREFETCHED];
-        for (place, mark) in places.iter_mut().zip(marks) {
+        for (place, mark) in places.iter_mut().zip(fingerprints) {
             let hash = self.key.hash_one(mark.with_deletion(false));
             *place = ((hash >> 16) as usize & (self.count - 1), hash as u16);
         }
-        let loaded = places[..marks.len()].iter().fold(0, |sum, (bucket, _)| sum ^ buckets[*bucket].tags[0]);
+        let loaded =
+            places[..fingerprints.len()].iter().fold(0, |sum, (bucket, _)| sum ^ buckets[*bucket].tags[0]);
         std::hint::black_box(loaded);
-        places.into_iter().take(marks.len())
+        places.into_iter().take(fingerprints.len())
     }
 }
 

@@ -15,7 +15,7 @@ use proofs::claims::{PAGE_MINUTES, Section};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, Time};
 
-use super::marks::Mark;
+use super::fingerprints::Fingerprint;
 
 /// Something that a block did in a page, in eight bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ pub enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Footprint {
-    pub page: Mark,
+    pub page: Fingerprint,
     pub event: Event,
 }
 
@@ -71,7 +71,7 @@ type Level<T> = [Option<Arc<T>>; FAN_OUT];
 #[derive(Debug, Default)]
 struct Bucket {
     /// Each page, and where its events end.
-    ends: Vec<(Mark, u32)>,
+    ends: Vec<(Fingerprint, u32)>,
     events: Vec<Dated>,
 }
 
@@ -173,7 +173,7 @@ fn link_to_later(events: &mut [Dated]) {
     }
 }
 
-fn bucket_of(page: Mark) -> usize {
+fn bucket_of(page: Fingerprint) -> usize {
     page.place_among(FAN_OUT * FAN_OUT)
 }
 
@@ -183,7 +183,7 @@ type Turnover<'a> = [&'a [Footprint]; 2];
 /// Splits both lists by `key`, which must keep the pages' order.
 fn group_by<K: Copy + Ord>(
     mut lists: Turnover<'_>,
-    key: fn(Mark) -> K,
+    key: fn(Fingerprint) -> K,
 ) -> impl Iterator<Item = (K, Turnover<'_>)> {
     std::iter::from_fn(move || {
         let least = lists.iter().filter_map(|list| Some(key(list.first()?.page))).min()?;
@@ -202,7 +202,7 @@ impl Bucket {
     }
 
     /// The page's place in `ends`, which is empty if the page has no events.
-    fn find(&self, page: Mark) -> Range<usize> {
+    fn find(&self, page: Fingerprint) -> Range<usize> {
         self.ends.binary_search_by_key(&page, |each| each.0).map_or_else(|nth| nth..nth, |nth| nth..nth + 1)
     }
 
@@ -239,14 +239,14 @@ impl Bucket {
     }
 
     fn bytes(&self) -> usize {
-        let arrays =
-            self.ends.capacity() * size_of::<(Mark, u32)>() + self.events.capacity() * size_of::<Dated>();
+        let arrays = self.ends.capacity() * size_of::<(Fingerprint, u32)>()
+            + self.events.capacity() * size_of::<Dated>();
         size_of::<Self>() + BUCKET_OVERHEAD_BYTES + arrays
     }
 }
 
 impl Pages {
-    pub fn get(&self, page: Mark) -> Page<'_> {
+    pub fn get(&self, page: Fingerprint) -> Page<'_> {
         let number = bucket_of(page);
         let bucket =
             self.root.as_ref().and_then(|root| root[number / FAN_OUT].as_ref()?[number % FAN_OUT].as_ref());
@@ -295,7 +295,7 @@ mod tests {
 
     #[test]
     fn the_index_answers_as_a_scan_of_the_window_does_and_grows_no_larger_than_its_page() {
-        let (page, mut pages, mut blocks) = (Mark::of(b"page"), Pages::default(), VecDeque::new());
+        let (page, mut pages, mut blocks) = (Fingerprint::of(b"page"), Pages::default(), VecDeque::new());
         let mut draws = (0u64..).map(|turn| Hash::of("draw", &turn).number());
         let mut below = |bound: u16| (draws.next().unwrap() % u64::from(bound)) as u16;
         // The heights' low bits wrap on the way.
@@ -335,9 +335,9 @@ mod tests {
 
     #[test]
     fn pages_that_share_a_bucket_keep_their_own_events_and_a_parent_keeps_all_of_its_own() {
-        let marks = (0u32..).map(|nth| Mark::of(&nth.to_le_bytes()));
+        let fingerprints = (0u32..).map(|nth| Fingerprint::of(&nth.to_le_bytes()));
         let mut all =
-            Vec::from_iter(marks.filter(|page| [0, 1, FAN_OUT].contains(&bucket_of(*page))).take(24));
+            Vec::from_iter(fingerprints.filter(|page| [0, 1, FAN_OUT].contains(&bucket_of(*page))).take(24));
         all.sort();
         let (mut pages, mut blocks) = (Pages::default(), VecDeque::new());
         for height in (1..400).map(Height) {

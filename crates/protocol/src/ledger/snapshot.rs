@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::List;
 use proofs::pool::{Pool, Roster};
-use proofs::registry::{self, Excerpt};
+use proofs::registry::{self, RegistryProof};
 use proofs::table::Table;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Federation, Hash, Header, Height};
@@ -17,15 +17,15 @@ use proofs::{BadProof, CertifiedHeader, Federation, Hash, Header, Height};
 use super::State;
 use super::budgets::{Budgets, Debts, digest_with};
 use super::draw::Draw;
-use super::marks::Marks;
+use super::fingerprints::Fingerprints;
 use super::window::Summary;
 
 /// A part holds whole blocks of the window, until it has this many bytes of them.
-const MARKS_BYTES: usize = 2 << 20;
+const FINGERPRINTS_BYTES: usize = 2 << 20;
 /// Versions of the registry share nearly all their rows, so one that is being sent can be kept for a minute.
 const REGISTRIES_KEPT: usize = 256;
 /// The window is sent first, from its oldest block on. Each block's marks are kept this long after they have left it.
-const MARKS_SPARE_BLOCKS: u64 = 32;
+const FINGERPRINTS_SPARE_BLOCKS: u64 = 32;
 
 type ForWindow<T> = List<T, { WINDOW_BLOCKS as usize }>;
 
@@ -33,12 +33,12 @@ type ForWindow<T> = List<T, { WINDOW_BLOCKS as usize }>;
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     table: Table,
-    window: ForWindow<(Summary, Option<Marks>)>,
-    registry: Excerpt,
+    window: ForWindow<(Summary, Option<Fingerprints>)>,
+    registry: RegistryProof,
     next_pool: Option<Roster>,
     draw: Draw,
     /// The registry that the next pool will be drawn from. It hides the rows that have not changed since.
-    frozen: Option<Excerpt>,
+    frozen: Option<RegistryProof>,
     debts: Debts,
 }
 
@@ -56,31 +56,31 @@ pub enum Gap {
 /// A claim to fill a [`Gap`]. Only what has the right hash is taken from it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Patch {
-    Marks(ForWindow<Marks>),
-    Rows(Box<Excerpt>),
+    Fingerprints(ForWindow<Fingerprints>),
+    Rows(Box<RegistryProof>),
 }
 
 /// What a member keeps of its recent states, to serve the rest of snapshots that it or another member has begun.
 #[derive(Default)]
 pub struct Sources {
     /// Each height's registry, and its frozen one.
-    registries: BTreeMap<Height, (Excerpt, Option<Excerpt>)>,
-    marks: BTreeMap<Height, Marks>,
+    registries: BTreeMap<Height, (RegistryProof, Option<RegistryProof>)>,
+    fingerprints: BTreeMap<Height, Fingerprints>,
 }
 
 /// Whether marks still fit in a part that has `taken` bytes already.
-fn fits(taken: &mut usize, marks: &Marks) -> bool {
-    std::mem::replace(taken, *taken + marks.bytes()) < MARKS_BYTES
+fn fits(taken: &mut usize, fingerprints: &Fingerprints) -> bool {
+    std::mem::replace(taken, *taken + fingerprints.bytes()) < FINGERPRINTS_BYTES
 }
 
 impl State {
     /// With nothing left out, and so of any size.
     pub fn snapshot(&self) -> Snapshot {
-        let (registry, marks) =
-            (self.registry.all_rows(), self.window.iter().map(|it| Some(it.marks.clone())));
+        let (registry, fingerprints) =
+            (self.registry.all_rows(), self.window.iter().map(|it| Some(it.fingerprints.clone())));
         Snapshot {
             table: self.table.clone(),
-            window: List::first_of(self.window.summaries().into_iter().zip(marks)),
+            window: List::first_of(self.window.summaries().into_iter().zip(fingerprints)),
             next_pool: self.next_pool.as_ref().map(|pool| pool.roster().clone()),
             draw: self.draw.clone(),
             frozen: self.frozen.as_ref().map(|frozen| frozen.all_rows().without(&registry)),
@@ -98,16 +98,19 @@ impl Sources {
         if self.registries.len() > REGISTRIES_KEPT {
             self.registries.pop_first();
         }
-        self.marks.extend(state.window.iter().map(|block| (block.height, block.marks.clone())));
-        self.marks.retain(|at, _| height.since(*at) < WINDOW_BLOCKS + MARKS_SPARE_BLOCKS);
+        self.fingerprints.extend(state.window.iter().map(|block| (block.height, block.fingerprints.clone())));
+        self.fingerprints.retain(|at, _| height.since(*at) < WINDOW_BLOCKS + FINGERPRINTS_SPARE_BLOCKS);
     }
 
     /// The first message of `state`, for a member whose own state is at height `known`. One that fell behind while
     /// it fetched a large state is so sent only what has changed since.
     pub fn first_part(&self, state: &State, known: Height) -> Snapshot {
         let (mut snapshot, mut taken) = (state.snapshot(), 0);
-        let shown = |(summary, marks): (Summary, Option<Marks>)| {
-            (summary, marks.filter(|marks| summary.height > known && fits(&mut taken, marks)))
+        let shown = |(summary, fingerprints): (Summary, Option<Fingerprints>)| {
+            (
+                summary,
+                fingerprints.filter(|fingerprints| summary.height > known && fits(&mut taken, fingerprints)),
+            )
         };
         snapshot.window = List::first_of(snapshot.window.into_iter().map(shown));
         if let Some((known, _)) = self.registries.get(&known) {
@@ -122,10 +125,13 @@ impl Sources {
     pub fn part(&self, height: Height, gap: Gap) -> Option<Box<dyn FnOnce() -> Patch + Send>> {
         match gap {
             Gap::Window(first) => {
-                let wanted = self.marks.range(first..).take_while(|(at, _)| **at <= height);
-                let (wanted, mut taken) = (wanted.map(|(_, marks)| marks.clone()), 0);
-                let marks = List::first_of(wanted.take_while(|marks| fits(&mut taken, marks)));
-                self.marks.contains_key(&first).then(|| Box::new(|| Patch::Marks(marks)) as _)
+                let wanted = self.fingerprints.range(first..).take_while(|(at, _)| **at <= height);
+                let (wanted, mut taken) = (wanted.map(|(_, fingerprints)| fingerprints.clone()), 0);
+                let fingerprints =
+                    List::first_of(wanted.take_while(|fingerprints| fits(&mut taken, fingerprints)));
+                self.fingerprints
+                    .contains_key(&first)
+                    .then(|| Box::new(|| Patch::Fingerprints(fingerprints)) as _)
             }
             Gap::Registry(gap) => {
                 let (registry, _) = self.registries.get(&height)?.clone();
@@ -150,19 +156,18 @@ impl Snapshot {
     pub fn is_of(&self, header: &Header) -> bool {
         let Self { table, window, registry, next_pool, draw, frozen, debts } = self;
         let summaries = Vec::from_iter(window.iter().map(|(summary, _)| *summary));
-        window
-            .iter()
-            .all(|(summary, marks)| marks.as_ref().is_none_or(|marks| marks.digest() == summary.marks))
-            && digest_with(Summary::digest_all(&summaries), debts) == header.window
+        window.iter().all(|(summary, fingerprints)| {
+            fingerprints.as_ref().is_none_or(|fingerprints| fingerprints.digest() == summary.fingerprints)
+        }) && digest_with(Summary::digest_all(&summaries), debts) == header.window
             && table.root() == header.table
             && next_pool.as_ref().map(Roster::digest) == header.next_pool
             && registry.root() == header.registry
-            && draw.digest(frozen.as_ref().map(Excerpt::root)) == header.draw
+            && draw.digest(frozen.as_ref().map(RegistryProof::root)) == header.draw
     }
 
     /// Takes whatever it lacks and `state` has.
     pub fn fill_from(&mut self, state: &State) {
-        self.fill_marks(state.window.iter().map(|block| &block.marks));
+        self.fill_fingerprints(state.window.iter().map(|block| &block.fingerprints));
         for registry in state.frozen.iter().chain([&state.registry]) {
             self.fill_rows(&registry.all_rows());
         }
@@ -170,7 +175,7 @@ impl Snapshot {
 
     /// Takes whatever it lacks and has come of an `earlier` snapshot.
     pub fn carry_over(&mut self, earlier: &Self) {
-        self.fill_marks(earlier.window.iter().filter_map(|(_, marks)| marks.as_ref()));
+        self.fill_fingerprints(earlier.window.iter().filter_map(|(_, fingerprints)| fingerprints.as_ref()));
         for rows in earlier.frozen.iter().chain([&earlier.registry]) {
             self.fill_rows(rows);
         }
@@ -179,27 +184,28 @@ impl Snapshot {
     /// Takes whatever it lacks and `part` has.
     pub fn fill(&mut self, part: &Patch) {
         match part {
-            Patch::Marks(marks) => self.fill_marks(marks.iter()),
+            Patch::Fingerprints(fingerprints) => self.fill_fingerprints(fingerprints.iter()),
             Patch::Rows(rows) => self.fill_rows(rows),
         }
     }
 
-    fn fill_marks<'a>(&mut self, offered: impl Iterator<Item = &'a Marks>) {
-        let offered: BTreeMap<Hash, _> = offered.map(|marks| (marks.digest(), marks)).collect();
-        let filled = |(summary, marks): (Summary, Option<Marks>)| {
-            (summary, marks.or_else(|| offered.get(&summary.marks).copied().cloned()))
+    fn fill_fingerprints<'a>(&mut self, offered: impl Iterator<Item = &'a Fingerprints>) {
+        let offered: BTreeMap<Hash, _> =
+            offered.map(|fingerprints| (fingerprints.digest(), fingerprints)).collect();
+        let filled = |(summary, fingerprints): (Summary, Option<Fingerprints>)| {
+            (summary, fingerprints.or_else(|| offered.get(&summary.fingerprints).copied().cloned()))
         };
         self.window = List::first_of(std::mem::take(&mut self.window).into_iter().map(filled));
     }
 
-    fn fill_rows(&mut self, rows: &Excerpt) {
+    fn fill_rows(&mut self, rows: &RegistryProof) {
         self.registry.fill(rows);
         if let Some(frozen) = &mut self.frozen {
             frozen.fill(rows);
         }
     }
 
-    fn frozen_rows(&self) -> Option<Excerpt> {
+    fn frozen_rows(&self) -> Option<RegistryProof> {
         let mut frozen = self.frozen.clone()?;
         frozen.fill(&self.registry);
         Some(frozen)
@@ -207,7 +213,7 @@ impl Snapshot {
 
     /// What to ask for next, unless nothing is left out.
     pub fn gap(&self) -> Option<Gap> {
-        let block = self.window.iter().find(|(_, marks)| marks.is_none());
+        let block = self.window.iter().find(|(_, fingerprints)| fingerprints.is_none());
         (block.map(|(summary, _)| Gap::Window(summary.height)))
             .or_else(|| self.registry.gap().map(Gap::Registry))
             .or_else(|| self.frozen_rows()?.gap().map(Gap::Frozen))
@@ -219,7 +225,8 @@ impl Snapshot {
         let frozen = self.frozen_rows().map(|frozen| Arc::new(frozen.into_registry()));
         let Self { table, window, registry, next_pool, draw, debts, .. } = self;
         let next_pool = next_pool.map(|roster| Pool::verify(federation, roster, header)).transpose()?;
-        let window = window.into_iter().filter_map(|(summary, marks)| summary.with(marks?)).collect();
+        let window =
+            window.into_iter().filter_map(|(summary, fingerprints)| summary.with(fingerprints?)).collect();
         let (leaf, registry) = (header.leaf().clone(), Arc::new(registry.into_registry()));
         let budgets = Budgets::new(&registry, debts);
         Ok(State { leaf, id: header.id(), table, window, budgets, registry, next_pool, draw, frozen })

@@ -11,7 +11,7 @@ use proofs::fold::FoldResult;
 use proofs::outcome::{OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{MemberId, Pool};
-use proofs::registry::{Action, Decree, Deed, Registry};
+use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
@@ -20,7 +20,7 @@ use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Ro
 use super::Opening;
 use super::budgets::{Budgets, Charges, Debts, digest_with};
 use super::draw::Draw;
-use super::marks::Marks;
+use super::fingerprints::Fingerprints;
 use super::window::{Marked, Window};
 
 #[derive(Debug)]
@@ -40,36 +40,40 @@ pub struct State {
 /// What a block did to the state. It is about a third the size of the block, and needs no signature checked.
 #[derive(Clone, Debug)]
 pub struct Changes {
-    pub(super) marks: Marks,
+    pub(super) fingerprints: Fingerprints,
     /// Only batchers need these, so a step may leave them out. The header has their own root.
     pub outcomes: Outcomes,
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
-    pub(super) deeds: List<Deed, BLOCK_TRANSACTIONS_MAX>,
+    pub(super) deeds: List<CommittedAction, BLOCK_TRANSACTIONS_MAX>,
     pub(super) charges: Charges,
 }
 
-proofs::extended!(Changes { marks, outcomes, runs, folds, deeds } + { charges }, marked EXTENDED_OUTER);
+proofs::extended!(Changes { fingerprints, outcomes, runs, folds, deeds } + { charges }, marked EXTENDED_OUTER);
 
 impl Changes {
     fn digest(&self) -> Hash {
-        let Self { marks, outcomes: _, runs, folds, deeds, charges } = self;
-        digest_with(Hash::of("delta", &(marks.digest(), runs, folds, deeds)), charges)
+        let Self { fingerprints, outcomes: _, runs, folds, deeds, charges } = self;
+        digest_with(Hash::of("delta", &(fingerprints.digest(), runs, folds, deeds)), charges)
     }
 }
 
 /// A claim that these changes, applied to the leaf's parent, give this leaf.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Step {
+pub struct StateDelta {
     pub leaf: Leaf,
     pub changes: Changes,
 }
 
-impl Step {
+impl StateDelta {
     /// Whether these are the block's true changes, and none of them enrols or revokes a key.
     pub(crate) fn keeps_enrolments(&self) -> bool {
-        use proofs::registry::Action::{Join, Order, Resolve};
-        !self.changes.deeds.iter().any(|deed| matches!(*deed.action, Order { .. } | Join(..) | Resolve(..)))
+        use proofs::registry::Action::{BrokerOp, Join, Resolve};
+        !self
+            .changes
+            .deeds
+            .iter()
+            .any(|deed| matches!(*deed.action, BrokerOp { .. } | Join(..) | Resolve(..)))
             && self.changes.digest() == self.leaf.header.delta
     }
 
@@ -80,17 +84,20 @@ impl Step {
 
     /// About how much memory it takes, which for a liar's actions is many times their encoding.
     pub fn bytes(&self) -> usize {
-        let Changes { marks, outcomes, runs, folds, deeds, charges } = &self.changes;
-        let action = |Deed { action, .. }: &Deed| {
-            let decrees =
-                if let Action::Resolve(resolution, _) = &**action { &resolution.decrees[..] } else { &[] };
-            size_of::<Action>() + encoded_len(action) + size_of_val::<[Decree]>(decrees)
+        let Changes { fingerprints, outcomes, runs, folds, deeds, charges } = &self.changes;
+        let action = |CommittedAction { action, .. }: &CommittedAction| {
+            let governance_ops = if let Action::Resolve(resolution, _) = &**action {
+                &resolution.governance_ops[..]
+            } else {
+                &[]
+            };
+            size_of::<Action>() + encoded_len(action) + size_of_val::<[GovernanceOp]>(governance_ops)
         };
         let lists = size_of_val(outcomes.all())
             + size_of_val(&**runs)
             + size_of_val(&**folds)
             + size_of_val(&**charges);
-        marks.bytes() + lists + size_of_val(&**deeds) + deeds.iter().map(action).sum::<usize>()
+        fingerprints.bytes() + lists + size_of_val(&**deeds) + deeds.iter().map(action).sum::<usize>()
     }
 
     /// The same step for a member that sends no receipts. That saves two fifths of the bytes.
@@ -113,7 +120,7 @@ pub(super) struct Contents {
 /// A block that this peer decided or applied.
 pub struct Block {
     pub state: Arc<State>,
-    pub step: Arc<Step>,
+    pub step: Arc<StateDelta>,
     pub outcomes: Arc<OutcomeTree>,
     /// Only a seat that decided the block has its rows.
     pub runs: Option<Arc<Runs>>,
@@ -178,8 +185,11 @@ impl State {
             budgets = Budgets::new(&registry, budgets.debts);
         }
         let table = self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
-        let window =
-            self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
+        let window = self.window.with(Marked {
+            height,
+            table_before: parent.table,
+            fingerprints: changes.fingerprints.clone(),
+        });
         let outcomes = Arc::new(changes.outcomes.tree());
         let (outcomes_root, transactions) =
             claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
@@ -215,7 +225,7 @@ impl State {
             nonces,
         };
         let leaf = Leaf { header, before: self.leaf.after() };
-        let step = Arc::new(Step { leaf: leaf.clone(), changes });
+        let step = Arc::new(StateDelta { leaf: leaf.clone(), changes });
         let state = Self { id: leaf.id(), leaf, table, window, budgets, registry, next_pool, draw, frozen };
         Block { state: Arc::new(state), step, outcomes, runs: None }
     }
@@ -223,7 +233,7 @@ impl State {
     /// Follows a step that someone else decided. The result is right if its id is one that was notarized.
     ///
     /// The actions in a delta carry no signatures, so none is carried out unless the header commits to the delta.
-    pub fn apply(&self, pool: &Arc<Pool>, step: &Step) -> Result<Block, BadProof> {
+    pub fn apply(&self, pool: &Arc<Pool>, step: &StateDelta) -> Result<Block, BadProof> {
         let Header { round, time, lot, body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;

@@ -3,11 +3,11 @@
 use proofs::claims::{Claims, Guard, Take};
 use proofs::transaction::{BLOCK_TRANSACTIONS_MAX, Transaction};
 
-use super::marks::BLOCK_MARKS_MAX;
+use super::fingerprints::BLOCK_FINGERPRINTS_MAX;
 
 /// One cap on a block that bounds its bytes, its transactions, its part of the window and the work of checking it.
 pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
-const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX);
+const FINGERPRINT_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_FINGERPRINTS_MAX);
 /// A key with a whole proof of its holder is looked for in each of its shard's unfolded runs.
 const HOLDER_WEIGHT: usize = 1024;
 /// Each lane of each wish may have to be looked up. A claim's own weight covers as many as a plan has doors.
@@ -16,13 +16,13 @@ const LANES_COVERED: usize = 256;
 
 pub fn weight(transaction: &Transaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
-    let marks = 1 + transaction.writes_max() + transaction.name_count();
-    let key_weight = |is_whole| if is_whole { HOLDER_WEIGHT } else { MARK_WEIGHT };
+    let fingerprints = 1 + transaction.writes_max() + transaction.name_count();
+    let key_weight = |is_whole| if is_whole { HOLDER_WEIGHT } else { FINGERPRINT_WEIGHT };
     let holders: usize = transaction.holders().map(|each| each.key_count * key_weight(each.is_whole)).sum();
-    let plain = marks * MARK_WEIGHT + holders;
+    let plain = fingerprints * FINGERPRINT_WEIGHT + holders;
     let with_claims = |claims| {
         (plain + deciding_weight(claims))
-            .max((1 + 2 * transaction.writes_max() + window_marks(claims)) * MARK_WEIGHT)
+            .max((1 + 2 * transaction.writes_max() + window_fingerprints(claims)) * FINGERPRINT_WEIGHT)
     };
     transaction
         .encoded_len()
@@ -56,7 +56,7 @@ fn deciding_weight(claims: &Claims) -> usize {
             .any(|wish| wish.span().pages().any(|(page, _)| page == guard.page))
     };
     let guards = 2 * claims.guards.len() - usize::from(claims.guards.first().is_some_and(is_wished_for));
-    (2 * rows + namings + wishes.count() + guards) * MARK_WEIGHT
+    (2 * rows + namings + wishes.count() + guards) * FINGERPRINT_WEIGHT
         + lanes.saturating_sub(LANES_COVERED) * LANE_WEIGHT
 }
 
@@ -66,7 +66,7 @@ fn other_rows(claims: &Claims) -> usize {
 
 /// What the claims may leave in the window, at 32 bytes for each mark's weight. A footprint and its place in the index
 /// count as two. A row counts as five, for its marks, its copy's, and a page of its own in the index.
-fn window_marks(claims: &Claims) -> usize {
+fn window_fingerprints(claims: &Claims) -> usize {
     let row = |footprints| 5 + 2 * footprints;
     let takes = granted(claims, |take, lanes| row(1 + lanes + usize::from(take.hold.is_some())));
     takes + claims.amendments.len() * (1 + row(2)) + 2 * other_rows(claims)

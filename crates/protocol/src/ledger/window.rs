@@ -10,15 +10,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height};
 
+use super::fingerprints::{BLOCK_FINGERPRINTS_MAX, Fingerprint, Fingerprints};
 use super::index::Index;
-use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
 use super::pages::{Page, Pages};
 
 /// The most that [`Window::bytes`] can be without claims. Their weight keeps it under 256 MB.
 pub const WINDOW_BYTES_MAX: usize = {
     let blocks = WINDOW_BLOCKS as usize;
-    blocks * (BLOCK_MARKS_MAX * size_of::<Mark>() + size_of::<Marked>())
-        + Index::bytes_for(blocks * BLOCK_MARKS_MAX)
+    blocks * (BLOCK_FINGERPRINTS_MAX * size_of::<Fingerprint>() + size_of::<Marked>())
+        + Index::bytes_for(blocks * BLOCK_FINGERPRINTS_MAX)
 };
 
 /// One block of the window.
@@ -27,7 +27,7 @@ pub struct Marked {
     pub height: Height,
     /// The root of the shard table before this block, which is what a read at the height before is proved by.
     pub table_before: Hash,
-    pub marks: Marks,
+    pub fingerprints: Fingerprints,
 }
 
 /// What the header commits to of one block of the window.
@@ -35,7 +35,7 @@ pub struct Marked {
 pub struct Summary {
     pub height: Height,
     table_before: Hash,
-    pub marks: Hash,
+    pub fingerprints: Hash,
 }
 
 impl Summary {
@@ -44,9 +44,9 @@ impl Summary {
     }
 
     /// The block itself, if these are its marks.
-    pub fn with(self, marks: Marks) -> Option<Marked> {
+    pub fn with(self, fingerprints: Fingerprints) -> Option<Marked> {
         let Self { height, table_before, .. } = self;
-        (marks.digest() == self.marks).then_some(Marked { height, table_before, marks })
+        (fingerprints.digest() == self.fingerprints).then_some(Marked { height, table_before, fingerprints })
     }
 }
 
@@ -59,17 +59,17 @@ pub struct Window {
     pages: Pages,
 }
 
-fn count_marks(blocks: &VecDeque<Marked>) -> usize {
-    blocks.iter().map(|block| block.marks.all().len()).sum()
+fn count_fingerprints(blocks: &VecDeque<Marked>) -> usize {
+    blocks.iter().map(|block| block.fingerprints.all().len()).sum()
 }
 
 /// How many marks the window will have if the load of its last few blocks goes on.
 ///
 /// A round waits while a new index is filled. So one is made for the whole of a rise in load as that begins, while there
 /// is little to fill it with. The least of the blocks counts, so that one leader's padding sets no memory aside.
-fn expected_marks(blocks: &VecDeque<Marked>) -> usize {
-    let lately = blocks.iter().rev().take(3).map(|block| block.marks.all().len()).min().unwrap_or(0);
-    count_marks(blocks).max(WINDOW_BLOCKS as usize * lately)
+fn expected_fingerprints(blocks: &VecDeque<Marked>) -> usize {
+    let lately = blocks.iter().rev().take(3).map(|block| block.fingerprints.all().len()).min().unwrap_or(0);
+    count_fingerprints(blocks).max(WINDOW_BLOCKS as usize * lately)
 }
 
 impl Window {
@@ -77,11 +77,13 @@ impl Window {
         let dropped = (self.blocks.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
         let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
         let mut pages = self.pages.clone();
-        let leaving = self.blocks.front().filter(|_| dropped > 0).map(|old| old.marks.footprints());
-        pages.advance(block.height, leaving.unwrap_or_default(), block.marks.footprints());
+        let leaving = self.blocks.front().filter(|_| dropped > 0).map(|old| old.fingerprints.footprints());
+        pages.advance(block.height, leaving.unwrap_or_default(), block.fingerprints.footprints());
         match &self.index {
-            Some(index) if index.suits(block.height, count_marks(&blocks), expected_marks(&blocks)) => {
-                index.insert(block.height, block.marks.all());
+            Some(index)
+                if index.suits(block.height, count_fingerprints(&blocks), expected_fingerprints(&blocks)) =>
+            {
+                index.insert(block.height, block.fingerprints.all());
                 Self { blocks, index: Some(index.clone()), pages }
             }
             _ => Self::indexed(blocks, pages),
@@ -90,13 +92,13 @@ impl Window {
 
     fn indexed(blocks: VecDeque<Marked>, pages: Pages) -> Self {
         let Some(oldest) = blocks.front() else { return Self::default() };
-        let index = Index::new(expected_marks(&blocks), oldest.height.previous());
-        blocks.iter().for_each(|block| index.insert(block.height, block.marks.all()));
+        let index = Index::new(expected_fingerprints(&blocks), oldest.height.previous());
+        blocks.iter().for_each(|block| index.insert(block.height, block.fingerprints.all()));
         Self { blocks, index: Some(Arc::new(index)), pages }
     }
 
     /// What its blocks did in one page of a resource.
-    pub(super) fn page(&self, page: Mark) -> Page<'_> {
+    pub(super) fn page(&self, page: Fingerprint) -> Page<'_> {
         self.pages.get(page)
     }
 
@@ -107,35 +109,38 @@ impl Window {
 
     /// The last block after `since` that had the transaction with this id.
     pub fn marked(&self, id: &[u8; 32], since: Height) -> Option<Height> {
-        self.touched(Mark::of_id(id), since)
+        self.touched(Fingerprint::of_id(id), since)
     }
 
     /// The last block after `since` that has `mark`.
-    pub(super) fn touched(&self, mark: Mark, since: Height) -> Option<Height> {
+    pub(super) fn touched(&self, mark: Fingerprint, since: Height) -> Option<Height> {
         self.touched_by(mark, since, Height(u64::MAX))
     }
 
     /// The same, among the blocks up to `until`.
-    pub(super) fn touched_by(&self, mark: Mark, since: Height, until: Height) -> Option<Height> {
+    pub(super) fn touched_by(&self, mark: Fingerprint, since: Height, until: Height) -> Option<Height> {
         let (mut last, index) = (None, self.index.as_ref().filter(|_| self.has_blocks_after(since))?);
         index.bounds(&[mark], |_, bound| last = self.search(mark, since, bound.min(until)));
         last
     }
 
     /// The same for many marks, each with its own height, and several times faster than one at a time.
-    pub(super) fn touched_all(&self, asked: impl Iterator<Item = (Mark, Height)>) -> Vec<Option<Height>> {
+    pub(super) fn touched_all(
+        &self,
+        asked: impl Iterator<Item = (Fingerprint, Height)>,
+    ) -> Vec<Option<Height>> {
         let count = asked.size_hint().0;
-        let (mut lasts, mut marks, mut wanted) =
+        let (mut lasts, mut fingerprints, mut wanted) =
             (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
         for (place, (mark, since)) in asked.enumerate() {
             lasts.push(None);
             if self.has_blocks_after(since) {
-                marks.push(mark);
+                fingerprints.push(mark);
                 wanted.push((place, since));
             }
         }
         let (Some(index), mut wanted) = (&self.index, wanted.into_iter()) else { return lasts };
-        index.bounds(&marks, |mark, bound| {
+        index.bounds(&fingerprints, |mark, bound| {
             let (place, since) = wanted.next().expect("one for each mark");
             lasts[place] = self.search(mark, since, bound);
         });
@@ -143,18 +148,21 @@ impl Window {
     }
 
     /// Whether the block at `height` ended by deleting the key that has `mark`.
-    pub(super) fn was_deleted_at(&self, mark: Mark, height: Height) -> bool {
-        self.blocks.iter().rfind(|block| block.height == height).is_some_and(|it| it.marks.has_deleted(mark))
+    pub(super) fn was_deleted_at(&self, mark: Fingerprint, height: Height) -> bool {
+        self.blocks
+            .iter()
+            .rfind(|block| block.height == height)
+            .is_some_and(|it| it.fingerprints.has_deleted(mark))
     }
 
     /// Nearly always there is no block to look in, or the first has the mark.
-    fn search(&self, mark: Mark, since: Height, bound: Height) -> Option<Height> {
+    fn search(&self, mark: Fingerprint, since: Height, bound: Height) -> Option<Height> {
         if bound <= since {
             return None;
         }
         let candidates = self.blocks.range(..self.blocks.partition_point(|block| block.height <= bound));
         let mut later = candidates.rev().take_while(|block| block.height > since);
-        later.find(|block| block.marks.contains(mark)).map(|block| block.height)
+        later.find(|block| block.fingerprints.contains(mark)).map(|block| block.height)
     }
 
     /// The shard table's root at `height`, which must be before the newest block.
@@ -168,10 +176,10 @@ impl Window {
     }
 
     pub(super) fn summaries(&self) -> Vec<Summary> {
-        let summary = |&Marked { height, table_before, ref marks }| Summary {
+        let summary = |&Marked { height, table_before, ref fingerprints }| Summary {
             height,
             table_before,
-            marks: marks.digest(),
+            fingerprints: fingerprints.digest(),
         };
         self.iter().map(summary).collect()
     }
@@ -186,8 +194,9 @@ impl Window {
 
     /// The memory that its marks and its indexes take.
     pub fn bytes(&self) -> usize {
-        let marks: usize = self.iter().map(|block| size_of::<Marked>() + block.marks.bytes()).sum();
-        marks + self.pages.bytes() + self.index.as_ref().map_or(0, |index| index.bytes())
+        let fingerprints: usize =
+            self.iter().map(|block| size_of::<Marked>() + block.fingerprints.bytes()).sum();
+        fingerprints + self.pages.bytes() + self.index.as_ref().map_or(0, |index| index.bytes())
     }
 }
 
@@ -195,7 +204,7 @@ impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
         let blocks = VecDeque::from_iter(blocks);
         let mut pages = Pages::default();
-        blocks.iter().for_each(|block| pages.advance(block.height, &[], block.marks.footprints()));
+        blocks.iter().for_each(|block| pages.advance(block.height, &[], block.fingerprints.footprints()));
         Self::indexed(blocks, pages)
     }
 }
@@ -205,27 +214,34 @@ mod tests {
     use super::*;
 
     /// The last 64 blocks, as plain arrays.
-    type Plain = Vec<(Height, Vec<Mark>)>;
+    type Plain = Vec<(Height, Vec<Fingerprint>)>;
 
     fn random(purpose: &'static str, turn: u64, below: u64) -> u64 {
         Hash::of(purpose, &turn).number() % below
     }
 
-    fn name(number: u64) -> Mark {
-        Mark::of(&number.to_le_bytes())
+    fn name(number: u64) -> Fingerprint {
+        Fingerprint::of(&number.to_le_bytes())
     }
 
-    fn extend((window, plain): &(Window, Plain), marks: Vec<Mark>) -> (Window, Plain) {
+    fn extend((window, plain): &(Window, Plain), fingerprints: Vec<Fingerprint>) -> (Window, Plain) {
         let height = plain.last().map_or(Height(1), |(height, _)| height.next());
-        let block = Marked { height, table_before: Hash::ZERO, marks: Marks::new(marks.clone()) };
+        let block = Marked {
+            height,
+            table_before: Hash::ZERO,
+            fingerprints: Fingerprints::new(fingerprints.clone()),
+        };
         let kept = plain.iter().skip(plain.len().saturating_sub(63)).cloned();
-        (window.with(block), kept.chain([(height, marks)]).collect())
+        (window.with(block), kept.chain([(height, fingerprints)]).collect())
     }
 
     /// Returns how many of the names had been touched.
-    fn compare((window, plain): &(Window, Plain), asked: &[(Mark, Height)]) -> usize {
-        let last = |(mark, since): &(Mark, Height)| {
-            plain.iter().rfind(|(height, marks)| height > since && marks.contains(mark)).map(|block| block.0)
+    fn compare((window, plain): &(Window, Plain), asked: &[(Fingerprint, Height)]) -> usize {
+        let last = |(mark, since): &(Fingerprint, Height)| {
+            plain
+                .iter()
+                .rfind(|(height, fingerprints)| height > since && fingerprints.contains(mark))
+                .map(|block| block.0)
         };
         let expected = Vec::from_iter(asked.iter().map(last));
         assert_eq!(window.touched_all(asked.iter().copied()), expected);
@@ -243,8 +259,8 @@ mod tests {
             let parent = states.len().saturating_sub(1 + back as usize);
             // The load comes and goes, so that indexes grow, shrink and overflow.
             let count = random("count", turn, [3, 120, 20][turn as usize / 250 % 3]);
-            let marks = (0..count).map(|nth| name(random("name", turn << 16 | nth, NAMES))).collect();
-            let child = extend(&states[parent], marks);
+            let fingerprints = (0..count).map(|nth| name(random("name", turn << 16 | nth, NAMES))).collect();
+            let child = extend(&states[parent], fingerprints);
             // Most of the deep forks are abandoned at once.
             states.insert(if back > 1 && turn % 8 != 0 { parent } else { states.len() }, child);
 

@@ -5,7 +5,7 @@ use proofs::codec::List;
 
 use super::{Liar, Lie, remember};
 use crate::node::Effects;
-use crate::wire::{Allowance, Message, Service, Submission, TurnedBack, Window};
+use crate::wire::{Allowance, Message, Rejection, Service, Submission, Window};
 
 impl Liar {
     /// Whether the node is to be kept from hearing of these.
@@ -18,11 +18,11 @@ impl Liar {
         self.tally(lie);
         if lie == Lie::FalseRefusal {
             let why = match self.below(2) {
-                0 => TurnedBack::Busy { retry_after_ms: u32::MAX },
-                _ => TurnedBack::Doomed { by: self.height().next() },
+                0 => Rejection::Busy { retry_after_ms: u32::MAX },
+                _ => Rejection::Doomed { by: self.height().next() },
             };
             let refusals = submitted.iter().map(|each| (each.transaction.id(self.federation), why));
-            out.send(client, Message::TurnedBack(List::first_of(refusals)));
+            out.send(client, Message::Rejection(List::first_of(refusals)));
             out.send(client, Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.0))));
         }
         lie == Lie::Swallow

@@ -1,4 +1,4 @@
-//! Lies of keepers. Some are true answers to a question that was not asked. The rest are true proofs with one
+//! Lies of keepers. Some are true answers to a query that was not asked. The rest are true proofs with one
 //! part changed, taken apart through their encoding as any outsider could.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +14,7 @@ use super::{Delayed, Liar, Lie, remember};
 use crate::keeper::Input;
 use crate::runtime::{Tick, ms};
 use crate::wire;
-use crate::wire::keeper::{Answer, At, Question};
+use crate::wire::keeper::{Answer, At, Query};
 use crate::wire::{Advance, Message, SeatMessage};
 
 const DRIP_MS_MAX: usize = 5000;
@@ -39,44 +39,40 @@ where
 }
 
 impl Liar {
-    /// Now and then has the honest keeper answer another question.
+    /// Now and then has the honest keeper answer another query.
     pub(super) fn mishear(&mut self, mut input: Input) -> Input {
-        let Input::Heard(_, Message::Ask { question: wire::Question::Keeper(question), .. }) = &mut input
-        else {
+        let Input::Received(_, Message::Ask { query: wire::Query::Keeper(query), .. }) = &mut input else {
             return input;
         };
-        if matches!(question, Question::Chunk { after: Some(_), .. })
+        if matches!(query, Query::Chunk { after: Some(_), .. })
             && self.choose(&[Lie::FirstChunkOnly]).is_some()
         {
             self.tally(Lie::FirstChunkOnly);
             return Input::Woke;
         }
-        let among: &[Lie] = match question {
-            Question::Read { .. } => &[Lie::OldValue, Lie::FalseAbsence],
-            Question::List { .. } | Question::Scan { .. } => &[Lie::OldValue, Lie::MissingRows],
-            Question::Changes { .. } => &[Lie::OmittedChanges],
+        let among: &[Lie] = match query {
+            Query::Read { .. } => &[Lie::OldValue, Lie::FalseAbsence],
+            Query::List { .. } | Query::Scan { .. } => &[Lie::OldValue, Lie::MissingRows],
+            Query::Changes { .. } => &[Lie::OmittedChanges],
             _ => &[],
         };
         let Some(lie) = self.choose(among).filter(|_| self.below(2) == 0) else { return input };
         let beside = |folder: &str| Key::new(&format!("{folder}2z")).ok();
-        match (lie, question) {
-            (
-                Lie::OldValue,
-                Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. },
-            ) => {
+        match (lie, query) {
+            (Lie::OldValue, Query::Read { at, .. } | Query::List { at, .. } | Query::Scan { at, .. }) => {
                 *at = At::Exactly(self.height().minus(1 + self.below(16) as u64));
             }
-            (_, Question::Read { keys, .. }) => {
+            (_, Query::Read { keys, .. }) => {
                 *keys = List::first_of(keys.iter().filter_map(|key| beside(key.split().0)));
             }
-            (_, Question::List { folder, after, .. }) => *after = beside(folder.as_str()),
+            (_, Query::List { folder, after, .. }) => *after = beside(folder.as_str()),
             // It pretends that the reader has all of the rows already.
-            (_, Question::Scan { scan, .. }) => {
+            (_, Query::Scan { scan, .. }) => {
                 let known =
                     scan.ranges().iter().map(|(range, _)| (range.clone(), Some(self.height().minus(1))));
                 *scan = Scan::new(known.collect()).expect("the ranges are the same");
             }
-            (_, Question::Changes { from, .. }) => *from = self.height().max(from.next()),
+            (_, Query::Changes { from, .. }) => *from = self.height().max(from.next()),
             _ => {}
         }
         self.tally(lie);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::VotingSecret;
-use proofs::certificate::{Aggregate, Motion};
+use proofs::certificate::{Aggregate, VoteKind};
 use proofs::codec::{decode, encode};
 use proofs::pool::Pool;
 use proofs::table::Table;
@@ -26,10 +26,10 @@ use proofs::{
 
 use crate::consensus::BLOCK_GAP;
 use crate::keeper::{Input as KeeperInput, Keeper};
-use crate::ledger::{FoldCertificate, State, Step};
+use crate::ledger::{FoldCertificate, State, StateDelta};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
 use crate::runtime::{Now, Tick, ms};
-use crate::wire::{Advance, Message, Question, SeatMessage};
+use crate::wire::{Advance, Message, Query, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
 const MEMORY_MAX: usize = 64;
@@ -39,7 +39,7 @@ const LATE_SEAL_MS_MAX: usize = 500;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lie {
     TwoBlocks,
-    BadLot,
+    BadVrfOutput,
     BadTime,
     BadParent,
     /// A proposal that names a payload that was never sealed.
@@ -50,7 +50,8 @@ pub enum Lie {
     WrongRoot,
     SpoiledVote,
     NoVote,
-    /// A step, a snapshot, a feed, pieces, a shred, a landmark, a roster or rows of the registry, with one bit changed.
+    /// A step, a snapshot, a feed, pieces, a shred, a checkpoint, a roster or rows of the registry, with one bit
+    /// changed.
     Garbled,
     /// A leader says that it took the batchers' parts, and seals an empty payload. Likewise with their nonces.
     Censor,
@@ -126,7 +127,7 @@ impl Lie {
         use Lie::*;
         [
             TwoBlocks,
-            BadLot,
+            BadVrfOutput,
             BadTime,
             BadParent,
             BadPayload,
@@ -199,7 +200,7 @@ pub struct NotForTests;
 /// A block that this peer decided, and that is not known to be in the log.
 struct Fork {
     state: Arc<State>,
-    step: Arc<Step>,
+    step: Arc<StateDelta>,
     notarized: Option<Aggregate>,
 }
 
@@ -270,26 +271,28 @@ impl Liar {
     /// Stands in for [`Node::handle`].
     pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
         match &mut input {
-            Input::Heard(client, Message::Submit { transactions, .. })
+            Input::Received(client, Message::Submit { transactions, .. })
                 if self.swallows(client.link(), transactions, out) =>
             {
                 input = Input::Woke;
             }
-            Input::Heard(client, Message::Ask { id, question: Question::Fresh { nonce, .. }, .. })
+            Input::Received(client, Message::Ask { id, query: Query::Fresh { nonce, .. }, .. })
                 if self.mishandles_nonce(client.link(), *id, *nonce, out).is_some() =>
             {
                 input = Input::Woke;
             }
-            Input::Heard(_, Message::Seat(SeatMessage::RootsTaken(taken))) => self.proofs.note_taken(taken),
-            Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
+            Input::Received(_, Message::Seat(SeatMessage::RootsTaken(taken))) => {
+                self.proofs.note_taken(taken)
+            }
+            Input::Received(_, Message::Seat(SeatMessage::Certificates(all))) => {
                 self.note_certificates(all, out)
             }
-            Input::Heard(from, Message::Seat(SeatMessage::Part(part))) => {
+            Input::Received(from, Message::Seat(SeatMessage::Part(part))) => {
                 if let Some(last) = part.transactions.last() {
                     remember(&mut self.submitted, (from.link(), last.clone()));
                 }
             }
-            Input::Heard(_, Message::Seat(SeatMessage::FoldCertificate { epoch, certificate })) => {
+            Input::Received(_, Message::Seat(SeatMessage::FoldCertificate { epoch, certificate })) => {
                 remember(&mut self.fold_certificates, (*epoch, (**certificate).clone()))
             }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Sealed(sealed)))) => {
@@ -302,7 +305,9 @@ impl Liar {
                     );
                 }
             }
-            Input::Heard(_, Message::Seat(SeatMessage::Fold(_))) if self.drops_fold() => input = Input::Woke,
+            Input::Received(_, Message::Seat(SeatMessage::Fold(_))) if self.drops_fold() => {
+                input = Input::Woke
+            }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
                 if let Some((block, _)) = &decided.block {
                     let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
@@ -359,7 +364,7 @@ impl Liar {
 
     fn note_certificates(&mut self, all: &[Aggregate], out: &mut Effects) {
         for votes in all {
-            let is_its = |fork: &Fork| Motion::Notarize(fork.state.id) == votes.statement.motion;
+            let is_its = |fork: &Fork| VoteKind::Notarize(fork.state.id) == votes.statement.vote_kind;
             if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
                 self.forks[place].notarized = Some(*votes);
                 self.send_early_receipts(place, out);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use proofs::certificate::{Motion, Statement, Vote};
+use proofs::certificate::{Statement, Vote, VoteKind};
 use proofs::codec::List;
 use proofs::{BlockId, Hash, Leaf, PeerKey, Time};
 
@@ -21,9 +21,16 @@ impl Liar {
         use Lie::*;
         let message = self.censor_nonces(&message).unwrap_or(message);
         let among: &[Lie] = match &message {
-            Message::Seat(SeatMessage::Proposal(_)) => {
-                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadPayload, NoBlock, PayloadForEachSeat]
-            }
+            Message::Seat(SeatMessage::Proposal(_)) => &[
+                TwoBlocks,
+                TwoBlocks,
+                BadVrfOutput,
+                BadTime,
+                BadParent,
+                BadPayload,
+                NoBlock,
+                PayloadForEachSeat,
+            ],
             Message::Seat(SeatMessage::Vote { .. }) => &[TwoVotes, TwoVotes, WrongRoot, SpoiledVote, NoVote],
             Message::Seat(SeatMessage::Certificates(all)) => {
                 self.note_certificates(all, out);
@@ -47,7 +54,7 @@ impl Liar {
                 &[NoFoldCertificate, ForgedFoldCertificate, Garbled]
             }
             Message::Seat(SeatMessage::Part(_)) => &[JunkPart],
-            Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
+            Message::Seat(SeatMessage::StateDelta(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
             | Message::Seat(SeatMessage::Recalled { .. } | SeatMessage::WantShreds { .. })
             | Message::Feed { .. }
             | Message::Backlog { .. }
@@ -112,9 +119,9 @@ impl Liar {
             }
             (_, Message::Seat(SeatMessage::Certificates(all))) => {
                 let mut forged = *all.last()?;
-                forged.statement.motion = match forged.statement.motion {
-                    Motion::Notarize(block) => Motion::Certify(block),
-                    _ => Motion::Skip,
+                forged.statement.vote_kind = match forged.statement.vote_kind {
+                    VoteKind::Notarize(block) => VoteKind::Certify(block),
+                    _ => VoteKind::Skip,
                 };
                 forged.statement.round = forged.statement.round.plus(self.below(2) as u32);
                 SeatMessage::Certificates(List::first_of([forged])).into()
@@ -148,7 +155,7 @@ impl Liar {
         let (content, variant) = (proposal.content.as_mut()?, self.below(3));
         let tip = &self.tip.as_ref()?.leaf;
         match (lie, variant) {
-            (Lie::BadLot, _) => content.lot = self.voting.as_ref()?.sign(&self.entropy),
+            (Lie::BadVrfOutput, _) => content.lot = self.voting.as_ref()?.sign(&self.entropy),
             (Lie::BadTime, 0) => content.time = tip.header.time,
             // Some seats will take this and some will not. If enough do, the next leader must date its block later still.
             (Lie::BadTime, 1) => content.time = content.time + CLOCK_SKEW_MAX,
@@ -176,24 +183,24 @@ impl Liar {
             return Some(Vote { statement, signature: self.voting.as_ref()?.sign(&self.entropy) });
         }
         let of_pieces = self.below(2) == 0;
-        let wrong = self.altered(statement.motion.block()?, |leaf| {
+        let wrong = self.altered(statement.vote_kind.block()?, |leaf| {
             let part = if of_pieces { &mut leaf.header.body.root } else { &mut leaf.header.outcomes };
             *part = Hash::of("wrong", part);
         })?;
-        self.sign(Statement { motion: Motion::Notarize(wrong), ..statement })
+        self.sign(Statement { vote_kind: VoteKind::Notarize(wrong), ..statement })
     }
 
     /// Votes for both of a leader's blocks, to certify and to skip. Each collector hears another vote first.
     fn vote_for_all(&mut self, honest: Statement, to: &[PeerKey], out: &mut Effects) -> Option<()> {
-        let mut motions = vec![honest.motion, Motion::Skip];
-        if let Some(block) = honest.motion.block() {
+        let mut vote_kinds = vec![honest.vote_kind, VoteKind::Skip];
+        if let Some(block) = honest.vote_kind.block() {
             let blocks = [Some(block), self.altered(block, |leaf| leaf.header.time.0 ^= 1)];
-            let both = |block| [Motion::Notarize(block), Motion::Certify(block)];
-            motions.extend(blocks.into_iter().flatten().flat_map(both));
+            let both = |block| [VoteKind::Notarize(block), VoteKind::Certify(block)];
+            vote_kinds.extend(blocks.into_iter().flatten().flat_map(both));
         }
-        motions.sort_unstable();
-        motions.dedup();
-        let votes = motions.into_iter().map(|motion| self.sign(Statement { motion, ..honest }));
+        vote_kinds.sort_unstable();
+        vote_kinds.dedup();
+        let votes = vote_kinds.into_iter().map(|vote_kind| self.sign(Statement { vote_kind, ..honest }));
         let mut votes = votes.collect::<Option<Vec<_>>>().filter(|votes| votes.len() > 1)?;
         for collector in to {
             let first = self.below(votes.len());

@@ -55,7 +55,7 @@ impl Account {
                 let hash = PeerKey(Hash::of("resolution as author", resolution).0);
                 return Self { broker: None, author: (hash, Purpose::Governance) };
             }
-            Some(Action::Order { .. }) if broker.is_some() => Purpose::Governance,
+            Some(Action::BrokerOp { .. }) if broker.is_some() => Purpose::Governance,
             Some(Action::Present(_)) => Purpose::Heartbeat,
             None if transaction.claims().is_none() && transaction.name_count() == 0 => {
                 Purpose::ProofOfFreshness

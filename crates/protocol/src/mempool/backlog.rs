@@ -15,7 +15,7 @@ use crate::runtime::Tick;
 
 /// A class has room for this many quotas, and a heavy transaction is offered to this many leaders.
 pub const QUEUED_PAYLOADS: u64 = 3;
-/// A transaction that has missed this many payloads is turned back.
+/// A transaction that has missed this many payloads is rejected.
 pub const MISSES_MAX: u64 = 8;
 /// A broker stays throttled for this many payloads that do not name it, or a flood would pass whole after each pause.
 const THROTTLED_PAYLOADS: u64 = 8;

@@ -20,7 +20,7 @@ use super::{BEHIND_BLOCKS_MAX, Host, LIGHT_WEIGHT_MAX, PART_WEIGHT};
 use crate::consensus::Schedule;
 use crate::ledger::{Block, State, weight};
 use crate::runtime::{Context, Tick};
-use crate::wire::{PARTS_MAX, Part, SeatMessage, Taken, TurnedBack};
+use crate::wire::{PARTS_MAX, Part, Rejection, SeatMessage, Taken};
 
 /// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that has a queue,
 /// or whose rounds are long, sends half as much again as was taken, or this much, and not its whole queue to one
@@ -80,7 +80,7 @@ impl Batcher {
             || self.backlog.has_room(self.roots.account(tip, transaction), weight(transaction), unchecked)
     }
 
-    fn busy(&self, now: Tick) -> TurnedBack {
+    fn busy(&self, now: Tick) -> Rejection {
         busy(now.since(self.oldest().unwrap_or(now)))
     }
 
@@ -91,14 +91,14 @@ impl Batcher {
         client: Client,
         transaction: SignedTransaction,
         insist: bool,
-    ) -> Result<(), TurnedBack> {
+    ) -> Result<(), Rejection> {
         let (id, now) = (transaction.id(), cx.now.tick);
         if !self.waiting.has(&id) {
             if transaction.read_height() > tip.id.height.plus(BEHIND_BLOCKS_MAX) {
-                return Err(TurnedBack::NotGathering);
+                return Err(Rejection::NotGathering);
             }
             if !insist && tip.dooms(&transaction) {
-                return Err(TurnedBack::Doomed { by: tip.id.height });
+                return Err(Rejection::Doomed { by: tip.id.height });
             }
             let account = self.roots.account(tip, &transaction);
             let evicted = self.backlog.push(now, account, transaction).ok_or_else(|| self.busy(now))?;
@@ -109,7 +109,7 @@ impl Batcher {
     }
 
     /// Lets go of transactions, and tells their clients why.
-    fn give_back(&mut self, cx: &mut Context<impl Host>, all: &[Pending], why: TurnedBack) {
+    fn give_back(&mut self, cx: &mut Context<impl Host>, all: &[Pending], why: Rejection) {
         self.waiting.turn_back(cx, all.iter().map(|each| (each.transaction.id(), why)));
     }
 
@@ -125,7 +125,7 @@ impl Batcher {
         self.give_back(cx, &expired, why);
     }
 
-    pub fn hear_taken(
+    pub fn handle_taken(
         &mut self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
@@ -266,7 +266,7 @@ impl Batcher {
         let (decided, lacking): (Vec<_>, Vec<_>) =
             awaited.partition(|each| tip.has_decided(&each.transaction));
         // Such a one is in a block whose outcomes we lack, so its client must ask another batcher.
-        self.give_back(cx, &decided, TurnedBack::NotGathering);
+        self.give_back(cx, &decided, Rejection::NotGathering);
         self.requeue(lacking);
         self.suspects.retain(|_, (until, _)| last < *until);
     }
@@ -281,7 +281,7 @@ impl Batcher {
     pub fn close(&mut self, cx: &mut Context<impl Host>) {
         if !self.waiting.is_empty() || !self.sent.is_empty() {
             let ids = self.waiting.ids();
-            self.waiting.turn_back(cx, ids.into_iter().map(|id| (id, TurnedBack::NotGathering)));
+            self.waiting.turn_back(cx, ids.into_iter().map(|id| (id, Rejection::NotGathering)));
             (self.backlog, self.sent) = Default::default();
         }
     }

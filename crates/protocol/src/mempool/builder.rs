@@ -118,7 +118,7 @@ impl Builder {
         is_open.then(|| self.open.entry(round).or_default())
     }
 
-    pub fn hear_part(
+    pub fn handle_part(
         &mut self,
         (schedule, tip): (&Schedule, &State),
         cap: usize,
@@ -167,7 +167,7 @@ impl Builder {
     }
 
     /// Takes a certificate for our next payload. One for a shard is enough.
-    pub fn hear_certificate(
+    pub fn handle_certificate(
         &mut self,
         schedule: &Schedule,
         tip: &State,
@@ -357,7 +357,7 @@ mod tests {
         let (log, mut builder) = (Log::default(), Builder::default());
         let (schedule, all, batchers) = (leading(&log), padded(&log, 15), [0, 1, 2, 3].map(MemberId));
         for (batcher, count) in batchers.into_iter().zip([12, 12, 15, 12]) {
-            builder.hear_part(
+            builder.handle_part(
                 (&schedule, &State::genesis(&log.genesis)),
                 BLOCK_WEIGHT_MAX,
                 batcher,
@@ -379,7 +379,7 @@ mod tests {
         bad[0] =
             Transaction::new(log.genesis.id(), bad[0].signer(), &bad[0].offer(), bad[1].signature()).unwrap();
         for (batcher, transactions) in batchers.into_iter().zip([&bad, &good, &good, &good]) {
-            builder.hear_part(
+            builder.handle_part(
                 (&schedule, &State::genesis(&log.genesis)),
                 BLOCK_WEIGHT_MAX,
                 batcher,
@@ -394,9 +394,9 @@ mod tests {
     fn a_light_part_does_not_wait_for_all_that_another_batcher_sent_before_it() {
         let (log, mut builder) = (Log::default(), Builder::default());
         let (schedule, booking) = (leading(&log), log.sign(0, "dock/a=1"));
-        let mut hear = |batcher, number, count| {
+        let mut receive = |batcher, number, count| {
             let part = part(number, vec![booking.transaction().clone(); count]);
-            builder.hear_part(
+            builder.handle_part(
                 (&schedule, &State::genesis(&log.genesis)),
                 BLOCK_WEIGHT_MAX,
                 MemberId(batcher),
@@ -404,8 +404,8 @@ mod tests {
             );
         };
         // Empty parts cost their sender nothing, and full ones cost the leader most.
-        (0..=u8::MAX).for_each(|number| hear(0, number, usize::from(number % 2) * 200));
-        hear(1, 0, 1);
+        (0..=u8::MAX).for_each(|number| receive(0, number, usize::from(number % 2) * 200));
+        receive(1, 0, 1);
         let first_job = builder.take_unchecked();
         assert!(first_job.contains_key(&MemberId(1)));
         assert!(
@@ -419,7 +419,7 @@ mod tests {
         let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
         let quiet = log.sign(1, "dock/a=1").transaction().clone();
         for (number, all) in (0..).zip([padded(&log, 60), vec![quiet.clone()]]) {
-            builder.hear_part((&schedule, &tip), BLOCK_WEIGHT_MAX, MemberId(0), part(number, all));
+            builder.handle_part((&schedule, &tip), BLOCK_WEIGHT_MAX, MemberId(0), part(number, all));
         }
         assert!(builder.take_unchecked()[&MemberId(0)].iter().any(|(.., it)| it.signer() == quiet.signer()));
     }

@@ -3,7 +3,7 @@
 //! Every member times the blocks as they are certified, by its own clock. Each block gives an estimate: its weight,
 //! scaled to the time that a round should take. The cap follows the median of the last nine, which have nine
 //! different terms' leaders, so liars who pad or dawdle cannot drive it. It is never much over what payloads have
-//! lately weighed, so a surge waits at the batchers, who can turn it back, and not in one long round.
+//! lately weighed, so a surge waits at the batchers, who can reject it, and not in one long round.
 //!
 //! Every broker waits for long rounds, so they are not made long for one broker's sake. One that has more of a payload
 //! than all the others together has a second cap, which aims at rounds that are hardly longer than empty ones.

@@ -12,7 +12,7 @@ use super::Host;
 use crate::consensus::BLOCK_GAP;
 use crate::recent;
 use crate::runtime::Context;
-use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, TurnedBack};
+use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Rejection};
 
 /// How many links are sent one transaction's receipt.
 const CLIENTS_MAX: usize = 4;
@@ -24,11 +24,11 @@ pub struct Client {
     pub known: Height,
 }
 
-pub type Refusal = (PeerKey, TransactionId, TurnedBack);
+pub type Refusal = (PeerKey, TransactionId, Rejection);
 
 /// Tells a client to come back once a queue with this `wait` may have drained.
-pub fn busy(wait: Duration) -> TurnedBack {
-    TurnedBack::Busy { retry_after_ms: wait.clamp(BLOCK_GAP, 10 * BLOCK_GAP).as_millis() as u32 }
+pub fn busy(wait: Duration) -> Rejection {
+    Rejection::Busy { retry_after_ms: wait.clamp(BLOCK_GAP, 10 * BLOCK_GAP).as_millis() as u32 }
 }
 
 /// Sends each client the refusals that are its own.
@@ -37,7 +37,7 @@ pub fn turn_back(cx: &mut Context<impl Host>, refusals: impl IntoIterator<Item =
     refusals.into_iter().for_each(|(client, id, why)| by_client.entry(client).or_default().push((id, why)));
     for (client, refusals) in by_client {
         for some in refusals.chunks(MESSAGE_TRANSACTIONS_MAX) {
-            cx.out.send(client, Message::TurnedBack(List::first_of(some.iter().copied())));
+            cx.out.send(client, Message::Rejection(List::first_of(some.iter().copied())));
         }
     }
 }
@@ -67,14 +67,14 @@ impl Waiting {
         let clients = self.0.entry(id).or_default();
         clients.retain(|other| other.key != client.key);
         let displaced = clients.drain(clients.len().min(CLIENTS_MAX - 1)..);
-        turn_back(cx, displaced.map(|other| (other.key, id, TurnedBack::Crowded)));
+        turn_back(cx, displaced.map(|other| (other.key, id, Rejection::Crowded)));
         clients.push(client);
     }
 
     pub fn turn_back(
         &mut self,
         cx: &mut Context<impl Host>,
-        refused: impl IntoIterator<Item = (TransactionId, TurnedBack)>,
+        refused: impl IntoIterator<Item = (TransactionId, Rejection)>,
     ) {
         let clients = |(id, why)| self.0.remove(&id).into_iter().flatten().map(move |it| (it.key, id, why));
         turn_back(cx, refused.into_iter().flat_map(clients));

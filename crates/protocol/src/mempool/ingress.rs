@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use proofs::caller::{Class, Payer};
-use proofs::registry::{Action, Order};
+use proofs::registry::{Action, BrokerOp};
 use proofs::transaction::{Rejected, SignedTransaction, Transaction};
 use proofs::{BrokerId, PeerKey};
 
@@ -73,7 +73,9 @@ impl Default for Ingress {
 pub fn carrying_weight(transaction: &Transaction) -> usize {
     match transaction.action().map(AsRef::as_ref) {
         // It is heavy only to carry out, and must fit the smallest share, since it may be what ends a flood.
-        Some(Action::Order { order: Order::Revoke(_) | Order::Retire(_), .. }) => transaction.encoded_len(),
+        Some(Action::BrokerOp { order: BrokerOp::Revoke(_) | BrokerOp::Retire(_), .. }) => {
+            transaction.encoded_len()
+        }
         _ => transaction.encoded_len().max(checking_weight(transaction)),
     }
 }
@@ -199,7 +201,7 @@ mod tests {
             (0..600).for_each(|_| _ = admit(&mut ingress, link, &light));
         }
         assert!(!admit(&mut ingress, stranger(1), &heavy) && admit(&mut ingress, stranger(1), &light));
-        assert!(admit(&mut ingress, stranger(0), &log.order(0, Order::Revoke(proofs::PeerId(0)))));
+        assert!(admit(&mut ingress, stranger(0), &log.order(0, BrokerOp::Revoke(proofs::PeerId(0)))));
         assert!(admit(&mut ingress, enrolled(&log, 2, "b1.0"), &heavy));
         assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [2]);
     }
@@ -212,7 +214,7 @@ mod tests {
             [&heavy, &heavy, &light].into_iter().for_each(|each| _ = admit(&mut ingress, link, each));
         }
         assert!(admit(&mut ingress, stranger(1), &light));
-        assert!(admit(&mut ingress, stranger(0), &log.order(0, Order::Revoke(proofs::PeerId(0)))));
+        assert!(admit(&mut ingress, stranger(0), &log.order(0, BrokerOp::Revoke(proofs::PeerId(0)))));
         assert!(admit(&mut ingress, enrolled(&log, 2, "b1.0"), &heavy));
         (3..=255).for_each(|link| _ = admit(&mut ingress, stranger(link), &heavy));
         assert!(ingress.queue.weight() <= UNCHECKED_WEIGHT_MAX);

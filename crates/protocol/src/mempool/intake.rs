@@ -15,7 +15,7 @@ use super::{Host, PART_WEIGHT, RecentOutcomes};
 use crate::consensus::Schedule;
 use crate::ledger::{State, weight};
 use crate::runtime::{Context, Effect, Origin, Tick, ms};
-use crate::wire::{Submission, TurnedBack};
+use crate::wire::{Rejection, Submission};
 
 /// A batcher starts checks at most this often for each batcher that the pool has. Each check makes one part, so a
 /// leader hears from all the batchers together 2,000 times a second at most, and as often again for strangers.
@@ -53,8 +53,8 @@ fn role_for(cx: &Context<impl Host>, link: &PeerKey) -> Option<Role> {
 }
 
 /// Strangers can fill their own share at will, so that says nothing of the federation's load.
-fn no_room_for(class: Class) -> TurnedBack {
-    if Lane::of(class) == Lane::Strangers { TurnedBack::Crowded } else { busy(Duration::ZERO) }
+fn no_room_for(class: Class) -> Rejection {
+    if Lane::of(class) == Lane::Strangers { Rejection::Crowded } else { busy(Duration::ZERO) }
 }
 
 /// A member's link is not held back, since it carries votes, and the transactions of honest clients beside a flood.
@@ -91,7 +91,7 @@ impl Mempool {
         unchecked.unwrap_or_default() + queued.unwrap_or_default().max(self.proxy.wait_of(&caller.payer()))
     }
 
-    pub fn hear_submit(
+    pub fn handle_submit(
         &mut self,
         cx: &mut Context<impl Host>,
         (tip, outcomes): (&State, &RecentOutcomes),
@@ -129,16 +129,16 @@ impl Mempool {
         turn_back(cx, refused);
     }
 
-    /// What there will be no room for is not worth a signature check. A forger only gets its own turned back.
+    /// What there will be no room for is not worth a signature check. A forger only gets its own rejected.
     fn check_room(
         &mut self,
         (now, tip): (Tick, &State),
         role: Option<Role>,
         payer: &Payer,
         transaction: &Transaction,
-    ) -> Result<(), TurnedBack> {
+    ) -> Result<(), Rejection> {
         match role {
-            None => Err(TurnedBack::NotGathering),
+            None => Err(Rejection::NotGathering),
             Some(Role::Proxy) if !self.proxy.has_room(payer, transaction) => Err(no_room_for(payer.0)),
             Some(Role::Batcher)
                 if !self.batcher.has_room(tip, transaction, self.ingress.weight_of(payer)) =>
@@ -163,13 +163,13 @@ impl Mempool {
             let transaction = match transaction {
                 Ok(transaction) => transaction,
                 Err((id, why)) => {
-                    refused.push((client.key, id, TurnedBack::Invalid(why)));
+                    refused.push((client.key, id, Rejection::Invalid(why)));
                     continue;
                 }
             };
             let id = transaction.id();
             let taken = match role_for(cx, &client.key) {
-                None => Err(TurnedBack::NotGathering),
+                None => Err(Rejection::NotGathering),
                 Some(Role::Proxy) => self.proxy.take(cx, (payer, client), &transaction, no_room_for),
                 Some(Role::Batcher) => match outcomes.find(&id, transaction.read_height()) {
                     Some(height) => {
@@ -196,13 +196,13 @@ impl Mempool {
     }
 }
 
-fn check_version(tip: &State, client: Client, transaction: &Transaction) -> Result<(), TurnedBack> {
+fn check_version(tip: &State, client: Client, transaction: &Transaction) -> Result<(), Rejection> {
     if transaction.protocol() <= tip.header().protocol {
         Ok(())
     } else if client.known.max(transaction.read_height()) > tip.id.height {
         // A client that is ahead of us may have seen the switch.
-        Err(TurnedBack::NotGathering)
+        Err(Rejection::NotGathering)
     } else {
-        Err(TurnedBack::Invalid(BadTransaction::NotUpgraded))
+        Err(Rejection::Invalid(BadTransaction::NotUpgraded))
     }
 }

@@ -13,9 +13,9 @@ use proofs::{BlockId, Height, PeerKey};
 
 use super::Host;
 use super::clients::{Client, turn_back};
-use crate::ledger::{Block, Step};
+use crate::ledger::{Block, StateDelta};
 use crate::runtime::{Context, Tick, ms};
-use crate::wire::{Answer, AskId, Cannot, Message, SeatMessage, TurnedBack};
+use crate::wire::{Answer, AskId, Cannot, Message, Rejection, SeatMessage};
 
 const BLOCKS_MAX: usize = 256;
 /// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
@@ -85,12 +85,12 @@ impl RecentOutcomes {
             Vec::from_iter(voters.into_iter().map(|id| pool.key(id)).filter(|key| *key != cx.me.key));
         let voter = *cx.pick(&voters)?;
         self.asked = Some((voter, to));
-        cx.out.send(voter, SeatMessage::WantSteps { after: height.previous(), to });
+        cx.out.send(voter, SeatMessage::WantDeltas { after: height.previous(), to });
         Some(())
     }
 
     /// Takes the outcomes from a delta, if they are the ones that [`Self::seek`] has asked for.
-    pub fn hear_step(&mut self, from: PeerKey, step: &Step) -> Option<()> {
+    pub fn handle_delta(&mut self, from: PeerKey, step: &StateDelta) -> Option<()> {
         let is_answer = |(asked, id): &mut (_, BlockId)| {
             *asked == from && step.leaf.is_well_formed() && step.leaf.id() == *id
         };
@@ -132,7 +132,7 @@ impl RecentOutcomes {
             let refusals = Vec::from_iter(
                 clients
                     .iter()
-                    .flat_map(|(client, (_, ids))| ids.iter().map(|id| (*client, *id, TurnedBack::Crowded))),
+                    .flat_map(|(client, (_, ids))| ids.iter().map(|id| (*client, *id, Rejection::Crowded))),
             );
             let Some((header, (_, outcomes))) = cx
                 .chain
@@ -161,7 +161,7 @@ impl RecentOutcomes {
         }
     }
 
-    /// Answers [`crate::wire::Question::Outcome`].
+    /// Answers [`crate::wire::Query::Outcome`].
     pub fn search(
         &self,
         cx: &mut Context<impl Host>,

@@ -25,7 +25,7 @@ use super::ingress::carrying_weight;
 use super::{BEHIND_BLOCKS_MAX, Host, PART_WEIGHT, QUEUE_WEIGHT};
 use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Chain, Context};
-use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Submission, TurnedBack};
+use crate::wire::{MESSAGE_TRANSACTIONS_MAX, Message, Rejection, Submission};
 
 /// From its submission, a transaction is usually certified within this many blocks.
 const PIPELINE_BLOCKS: u64 = 4;
@@ -134,11 +134,11 @@ impl Proxy {
         cx: &mut Context<impl Host>,
         (payer, client): (Payer, Client),
         signed: &SignedTransaction,
-        no_room_for: fn(Class) -> TurnedBack,
-    ) -> Result<(), TurnedBack> {
+        no_room_for: fn(Class) -> Rejection,
+    ) -> Result<(), Rejection> {
         let (id, tip) = (signed.id(), cx.chain.tip().height);
         if signed.read_height() > tip.plus(BEHIND_BLOCKS_MAX) {
-            return Err(TurnedBack::NotGathering);
+            return Err(Rejection::NotGathering);
         }
         let earlier = self.forwarded.get(&id);
         // One copy in each block is enough, however often a client repeats itself.
@@ -201,7 +201,7 @@ impl Proxy {
         Some(forwarded)
     }
 
-    pub fn hear_receipts(
+    pub fn handle_receipts(
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
@@ -211,7 +211,7 @@ impl Proxy {
         let is_owed = |id| self.forwarded.get(id).is_some_and(|each| each.holders.contains(&from));
         if proof.found.iter().any(|outcome| is_owed(&outcome.id)) && encoded_len(proof) <= RECEIPTS_BYTES_MAX
         {
-            cx.chain.hear_header(cx.now.tick, from, sealed.clone(), cx.out);
+            cx.chain.handle_header(cx.now.tick, from, sealed.clone(), cx.out);
             _ = self.early.push(((), (), from), (sealed.clone(), proof.clone()), 1);
         }
     }
@@ -227,7 +227,7 @@ impl Proxy {
         let decided = proof.found.iter().map(|outcome| outcome.id);
         let Some((Ok(outcomes), header)) = header.map(|header| (proof.open(&header), header)) else {
             self.leave(&from);
-            return self.hear_refusals(cx, from, decided.map(|id| (id, TurnedBack::NotGathering)));
+            return self.handle_refusals(cx, from, decided.map(|id| (id, Rejection::NotGathering)));
         };
         for id in decided.clone() {
             if let Some(Forwarded { sender: ((), broker, key), since, .. }) = self.forget(&id) {
@@ -241,13 +241,13 @@ impl Proxy {
         self.waiting.send_receipts(cx, &header, decided, |ids| outcomes.prove(ids));
     }
 
-    pub fn hear_refusals(
+    pub fn handle_refusals(
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
-        refusals: impl IntoIterator<Item = (TransactionId, TurnedBack)>,
+        refusals: impl IntoIterator<Item = (TransactionId, Rejection)>,
     ) {
-        use TurnedBack::{Busy, Crowded, Doomed, Invalid, NotGathering};
+        use Rejection::{Busy, Crowded, Doomed, Invalid, NotGathering};
         let mut passed_on = Vec::new();
         for (id, why) in refusals {
             let Some(forwarded) = self.forwarded.get_mut(&id).filter(|each| each.holders.contains(&from))
@@ -275,8 +275,8 @@ impl Proxy {
     pub fn link_down(&mut self, cx: &mut Context<impl Host>, peer: PeerKey) {
         self.leave(&peer);
         if !self.is_idle() && cx.chain.is_batcher(&peer) {
-            let all = Vec::from_iter(self.forwarded.keys().map(|id| (*id, TurnedBack::NotGathering)));
-            self.hear_refusals(cx, peer, all);
+            let all = Vec::from_iter(self.forwarded.keys().map(|id| (*id, Rejection::NotGathering)));
+            self.handle_refusals(cx, peer, all);
         }
     }
 
@@ -299,7 +299,7 @@ impl Proxy {
         // An idle log's blocks are slow, and its leaders are waiting for work.
         let blocks = if quiet >= PIPELINE_BLOCKS { PIPELINE_BLOCKS } else { ANSWER_BLOCKS };
         let overdue = self.forwarded.iter().filter(|(_, each)| tip.since(each.since) >= blocks);
-        let overdue = Vec::from_iter(overdue.map(|(id, _)| (*id, TurnedBack::NotGathering)));
+        let overdue = Vec::from_iter(overdue.map(|(id, _)| (*id, Rejection::NotGathering)));
         for (id, _) in &overdue {
             self.forget(id).iter().flat_map(|each| &each.holders).for_each(|silent| self.leave(silent));
         }

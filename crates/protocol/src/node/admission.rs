@@ -22,7 +22,7 @@ pub struct Admission {
 
 impl Admission {
     /// Call this before `message` is handled.
-    pub fn hear(&mut self, cx: &mut Context<impl Host>, seat: &Seat, origin: &Origin, message: &Message) {
+    pub fn receive(&mut self, cx: &mut Context<impl Host>, seat: &Seat, origin: &Origin, message: &Message) {
         let submitted = match message {
             Message::Submit { transactions, .. } => &transactions[..],
             Message::Ask { .. } | Message::WantAllowance(_) => &[],
@@ -36,7 +36,7 @@ impl Admission {
             let wait = origin.waited(now) + seat.expected_wait(now, &origin.caller, transaction, age);
             let (class, broker, key) = origin.caller.payer();
             let class = if cx.chain.is_member(&link) { Class::Member } else { class };
-            allowance = self.gate.hear(now, (link, (class, broker, key)), submitted.len(), wait);
+            allowance = self.gate.receive(now, (link, (class, broker, key)), submitted.len(), wait);
         }
         if matches!(message, Message::WantAllowance(_)) {
             allowance = Some(self.gate.when_asked(now, &link));
@@ -66,7 +66,7 @@ impl Admission {
             if cx.chain.tip().quiet > 0 || seat.may_lag() { STALL / 2 } else { self.usual_gap },
         );
         let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
-            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::TurnedBack(_)) => {
+            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::Rejection(_)) => {
                 Some((to[0], self.gate.with_answer(now, &to[0])?))
             }
             _ => None,

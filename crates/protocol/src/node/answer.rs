@@ -1,4 +1,4 @@
-//! Answering the questions that anyone may ask of any peer. Whatever may need the disk is done in a job.
+//! Answering the queries that anyone may ask of any peer. Whatever may need the disk is done in a job.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::mempool::Client;
 use crate::recent::{Recent, advance};
 use crate::seat::Seat;
 use crate::wire::keeper::Feed;
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
 use crate::{Stored, VoteChecker};
 
 /// Further behind than this, it is cheaper to skip ahead than to check every header.
@@ -27,28 +27,26 @@ fn message(id: AskId, reply: Reply) -> Message {
     Message::Answer { id, advance, answer }
 }
 
-pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question: Question) {
+pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, query: Query) {
     let tip = cx.chain.tip().height;
-    let question = match question {
-        Question::Next if tip.since(asker.known) <= FAR_BLOCKS => {
-            Question::Headers { from: asker.known.next() }
-        }
-        question => question,
+    let query = match query {
+        Query::Next if tip.since(asker.known) <= FAR_BLOCKS => Query::Headers { from: asker.known.next() },
+        query => query,
     };
-    let reply = match question {
-        Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
-        Question::Feed { .. } if seat.feeder().registry(seat.state()).find(&asker.key).is_none() => {
+    let reply = match query {
+        Query::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
+        Query::Feed { .. } if seat.feeder().registry(seat.state()).find(&asker.key).is_none() => {
             Some(Err(Cannot::NotHeld))
         }
         // An answer would go to the asker's keeper, which can do nothing with it until its node has the header.
-        Question::Feed { height, .. } if height > asker.known => {
+        Query::Feed { height, .. } if height > asker.known => {
             seat.feeder().feed_again(cx, &asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
         }
-        Question::Segments { after, height, shards } => {
+        Query::Segments { after, height, shards } => {
             let feed = seat.feeder().blocks(&asker.key, (after, height), &shards, height >= asker.known);
             Some(feed.map(|feed| (None, Answer::Feed { height, feed })).ok_or(Cannot::NotHeld))
         }
-        question => from_memory(cx, seat, asker.known, &question).or_else(|| {
+        query => from_memory(cx, seat, asker.known, &query).or_else(|| {
             let pool = cx.chain.latest_pool().clone();
             let log = Log {
                 recent: cx.chain.recent.clone(),
@@ -61,9 +59,9 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
                     Some(cx.pick(&pool.roster().members)?.contact.clone())
                 })),
             };
-            let is_started = cx.serve_and_shelve(&asker.key, move || {
+            let is_started = cx.serve_and_persist(&asker.key, move || {
                 let mut checker = VoteChecker::new(&log.stored, pool);
-                let reply = log.answer(&mut checker, asker.known, question);
+                let reply = log.answer(&mut checker, asker.known, query);
                 (vec![(asker.key, message(id, reply))], checker.checked)
             });
             (!is_started).then_some(Err(Cannot::Busy))
@@ -72,37 +70,35 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
     reply.into_iter().for_each(|reply| cx.out.send(asker.key, message(id, reply)));
 }
 
-fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) -> Option<Reply> {
+fn from_memory(cx: &Context, seat: &Seat, known: Height, query: &Query) -> Option<Reply> {
     let (recent, tip) = (&cx.chain.recent, cx.chain.tip().height);
     let sealed = |height| recent.get(height).filter(|header| header.is_sealed());
     let header = |height| {
         let header = sealed(height).filter(|_| known > tip || recent.get(known).is_some())?;
         Some(Ok((Some(recent.advance(known, header)), Answer::Header)))
     };
-    let answer = match *question {
-        Question::Header(height)
-        | Question::Headers { from: height }
-        | Question::Consistency { new: height, .. }
+    let answer = match *query {
+        Query::Header(height) | Query::Headers { from: height } | Query::Consistency { new: height, .. }
             if height > tip =>
         {
             return Some(Err(Cannot::Behind(tip)));
         }
-        Question::Tip => return header(tip),
-        Question::Header(height) => return header(height),
-        Question::Headers { from } => {
+        Query::Tip => return header(tip),
+        Query::Header(height) => return header(height),
+        Query::Headers { from } => {
             // If some have unchecked votes, a job checks those, so that the answer is not cut short at the first.
             let heights = from.through(tip).take(crate::wire::ANSWERED_HEADERS_MAX);
             let headers = heights.map(|height| Some(sealed(height)?.sealed().clone()));
             Answer::Headers(List::first_of(headers.collect::<Option<Vec<_>>>()?))
         }
-        Question::Consistency { old, new } => {
+        Query::Consistency { old, new } => {
             Answer::Consistency(ConsistencyProof::prove(old.next().0, new.next().0, |subtree| {
                 recent.subtree(subtree)
             })?)
         }
-        Question::Roster(epoch) => Answer::Roster(Box::new(cx.chain.pool(epoch)?.roster().clone())),
-        Question::Next => Answer::Far,
-        Question::Feed { height, ref shards } => {
+        Query::Roster(epoch) => Answer::Roster(Box::new(cx.chain.pool(epoch)?.roster().clone())),
+        Query::Next => Answer::Far,
+        Query::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
             let entries = || state.map(|state| Feed::new(&state.table, &Runs::new(), shards));
             let Some(feed) = seat.feeder().block(height, shards).or_else(entries) else {
@@ -110,20 +106,20 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
             };
             Answer::Feed { height, feed }
         }
-        Question::Share(_)
-        | Question::Registry(_)
-        | Question::Landmark { .. }
-        | Question::Genesis
-        | Question::Inherited(_)
-        | Question::Archive(_) => {
+        Query::Share(_)
+        | Query::Registry(_)
+        | Query::Checkpoint { .. }
+        | Query::Genesis
+        | Query::Inherited(_)
+        | Query::Archive(_) => {
             return None;
         }
-        Question::Outcome { .. }
-        | Question::Segments { .. }
-        | Question::Fresh { .. }
-        | Question::Keeper(_)
-        | Question::Forward(_)
-        | Question::Handover(_) => {
+        Query::Outcome { .. }
+        | Query::Segments { .. }
+        | Query::Fresh { .. }
+        | Query::Keeper(_)
+        | Query::Forward(_)
+        | Query::Handover(_) => {
             return Some(Err(Cannot::NotHeld));
         }
     };
@@ -147,8 +143,8 @@ impl Log {
             .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
     }
 
-    /// One that ends in a gap, or in what the shelf has dropped, may still be on the edge of a header after it, such
-    /// as either of the two `ends` that a proof is to tie.
+    /// One that ends in a gap, or in what the block store has dropped, may still be on the edge of a header after it,
+    /// such as either of the two `ends` that a proof is to tie.
     fn subtree(&self, subtree: Subtree, ends: [Height; 2]) -> Option<Hash> {
         let on_edge = |height| self.header(height)?.leaf().subtree(subtree);
         on_edge(Height(subtree.end).previous())
@@ -156,52 +152,54 @@ impl Log {
             .or_else(|| ends.into_iter().chain([self.stored.federation.settings.origin]).find_map(on_edge))
     }
 
-    fn answer(&self, checker: &mut VoteChecker, known: Height, question: Question) -> Reply {
+    fn answer(&self, checker: &mut VoteChecker, known: Height, query: Query) -> Reply {
         let mut sealed = |height| checker.seal(self.header(height)?);
         let mut with_header = |height| {
             let header = sealed(height).ok_or(Cannot::NotHeld)?;
             let find = |subtree| self.subtree(subtree, [known, height]);
             Ok((Some(advance(known, &header, find)), Answer::Header))
         };
-        let answer = match question {
-            Question::Tip => return with_header(self.recent.tip().height),
-            Question::Header(height) => return with_header(height),
-            Question::Headers { from } => {
+        let answer = match query {
+            Query::Tip => return with_header(self.recent.tip().height),
+            Query::Header(height) => return with_header(height),
+            Query::Headers { from } => {
                 let headers = from.through(self.recent.tip().height).map_while(sealed);
                 let headers = List::first_of(headers.map(|header| header.sealed().clone()));
                 (!headers.is_empty()).then_some(Answer::Headers(headers))
             }
-            Question::Registry(topic) => {
+            Query::Registry(topic) => {
                 let (height, registry) = self.state.as_ref().ok_or(Cannot::NotHeld)?;
                 return Ok((
                     with_header(*height)?.0,
-                    Answer::Registry(*height, Box::new(registry.excerpt(topic))),
+                    Answer::Registry(*height, Box::new(registry.registry_proof(topic))),
                 ));
             }
-            Question::Landmark { from } => {
+            Query::Checkpoint { from } => {
                 let route = self.state.as_ref().and_then(|(_, registry)| registry.route(from));
                 let route = route.and_then(|route| {
                     let leaf = self.header(route.end()?.height)?.leaf().clone();
                     Some(Box::new((route, leaf)))
                 });
-                Some(Answer::Landmark { route, members: self.members.clone() })
+                Some(Answer::Checkpoint { route, members: self.members.clone() })
             }
-            Question::Genesis => Some(Answer::Genesis(self.genesis.to_front())),
-            Question::Consistency { old, new } => {
+            Query::Genesis => Some(Answer::Genesis(self.genesis.to_front())),
+            Query::Consistency { old, new } => {
                 ConsistencyProof::prove(old.next().0, new.next().0, |subtree| {
                     self.subtree(subtree, [old, new])
                 })
                 .map(Answer::Consistency)
             }
-            Question::Roster(epoch) => {
+            Query::Roster(epoch) => {
                 self.stored.pool(epoch).map(|pool| Answer::Roster(Box::new(pool.roster().clone())))
             }
-            Question::Archive(question) => crate::archive::answer(&self.stored, question),
-            Question::Share(block) => self.stored.shelf.share(block).map(|(_, share)| Answer::Share(share)),
-            Question::Inherited(block) => {
+            Query::Archive(query) => crate::archive::answer(&self.stored, query),
+            Query::Share(block) => {
+                self.stored.block_store.share(block).map(|(_, share)| Answer::Share(share))
+            }
+            Query::Inherited(block) => {
                 let is_handed = |old: &&Predecessor| old.last_blocks.iter().any(|(each, _)| *each == block);
                 let kept = self.genesis.predecessor().filter(is_handed);
-                let kept = kept.and_then(|_| self.stored.shelf.share(block));
+                let kept = kept.and_then(|_| self.stored.block_store.share(block));
                 kept.map(|(leaf, share)| Answer::Inherited(Box::new(leaf), share))
             }
             _ => None,

@@ -12,7 +12,7 @@ use proofs::{BrokerId, Height, PeerKey, Shards};
 
 use crate::runtime::{Origin, Tick, ms};
 use crate::wire::forward::{self, ANSWER_BYTES_MAX, Forward, RANKS};
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
 
 /// An honest keeper holds a read for a second at most.
 const KEEPER_TIMEOUT: Duration = ms(2500);
@@ -24,8 +24,8 @@ const BYTES_A_SECOND: usize = 8 << 20;
 /// Once half of either limit is used, only brokers that have used less than this part of the limit are served.
 const BROKER_SHARES: usize = 32;
 const BROKER_PENDING_MAX: usize = 128;
-/// What a question is charged, and a proof that a keeper made and found too large to send.
-const QUESTION_BYTES: usize = 1 << 10;
+/// What a query is charged, and a proof that a keeper made and found too large to send.
+const QUERY_BYTES: usize = 1 << 10;
 const TOO_LARGE_BYTES: usize = 4 * ANSWER_BYTES_MAX;
 
 /// A message, and the peer or client to send it to.
@@ -81,18 +81,18 @@ fn refusal(client: &Origin, id: AskId, why: Cannot) -> Outgoing {
 }
 
 impl Forwarder {
-    /// The question for a keeper, or else the refusal for `client`. `registry` is this peer's, if it holds a recent one.
-    pub fn hear_read(
+    /// The query for a keeper, or else the refusal for `client`. `registry` is this peer's, if it holds a recent one.
+    pub fn handle_read(
         &mut self,
         now: Tick,
         (registry, shards): (Option<&Registry>, Shards),
         (client, client_id, known): (Origin, AskId, Height),
-        Forward { rank, question }: Forward,
+        Forward { rank, query }: Forward,
     ) -> Outgoing {
-        if !forward::is_forwardable(&question) {
+        if !forward::is_forwardable(&query) {
             return refusal(&client, client_id, Cannot::TooLarge);
         }
-        let listed = registry.zip(question.shard(shards)).map(|(registry, shard)| registry.keepers(shard));
+        let listed = registry.zip(query.shard(shards)).map(|(registry, shard)| registry.keepers(shard));
         let mut keepers = Vec::from_iter(listed.into_iter().flatten().take(RANKS).map(|keeper| keeper.key));
         keepers.sort_by_key(|keeper| self.suspects.get(keeper).copied().filter(|until| now < *until));
         let Some(&keeper) = keepers.get(usize::from(rank)) else {
@@ -104,19 +104,17 @@ impl Forwarder {
             .filter(|each| each.client.caller.broker() == client.caller.broker())
             .count();
         let has_room = own < BROKER_PENDING_MAX && is_within_share(own, self.pending.len(), PENDING_MAX);
-        if !has_room
-            || !self.budget.spend(now, client.caller.broker(), QUESTION_BYTES + encoded_len(&question))
-        {
+        if !has_room || !self.budget.spend(now, client.caller.broker(), QUERY_BYTES + encoded_len(&query)) {
             return refusal(&client, client_id, Cannot::Busy);
         }
         self.serial += 1;
         let id = AskId::forwarded(self.serial);
         self.pending.insert(id, Pending { client, client_id, keeper, expires: now + KEEPER_TIMEOUT });
-        (keeper, Message::Ask { id, known, question: Question::Keeper(question) })
+        (keeper, Message::Ask { id, known, query: Query::Keeper(query) })
     }
 
     /// What the client is sent, if `from` is the keeper that was asked.
-    pub fn hear_answer(
+    pub fn handle_answer(
         &mut self,
         now: Tick,
         (from, id): (PeerKey, AskId),

@@ -1,5 +1,5 @@
 //! What a peer tells the log of itself: that it is present or leaving, where it listens, which shards it has
-//! filled, which protocol version it is ready for, and its broker's signature of each landmark.
+//! filled, which protocol version it is ready for, and its broker's signature of each checkpoint.
 //!
 //! It says whatever its entry does not show yet, and says it again every few blocks until the entry does. So it
 //! needs no receipts, and says nothing more while the log stands still.
@@ -33,7 +33,7 @@ pub struct Herald {
     address: Said,
     readiness: Said,
     shards: Said,
-    landmark: (Height, Said),
+    checkpoint: (Height, Said),
 }
 
 /// When something was last said, and how often running.
@@ -113,13 +113,13 @@ impl Herald {
     /// stake signs too, since a verifier counts the stake that it had in an older table.
     fn cosign(&mut self, cx: &mut Context, place: &Place, enrolled: &Enrolled) -> Option<()> {
         let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
-        let (period, height) = (settings.landmark_blocks(), settings.landmark_by(tip));
-        if self.landmark.0 != height {
-            self.landmark = (height, Said::default());
+        let (period, height) = (settings.checkpoint_blocks(), settings.checkpoint_by(tip));
+        if self.checkpoint.0 != height {
+            self.checkpoint = (height, Said::default());
         }
         let turn =
             stagger(&(enrolled.entry.peer.broker, height), period / 4) + 2 * stagger(&(cx.me.key, height), 4);
-        let said = &mut self.landmark.1;
+        let said = &mut self.checkpoint.1;
         let is_due = height > settings.origin
             && tip.since(height) >= turn
             && said.1 < COSIGNINGS

@@ -1,7 +1,7 @@
 //! Catching up from far behind, without the headers in between.
 //!
 //! A peer *walks*: it fetches each epoch's roster and last header, and moves the chain there, so an interrupted join
-//! resumes. Where the shelves have dropped those, or it has only genesis, it *leaps* to a landmark that is
+//! resumes. Where the block stores have dropped those, or it has only genesis, it *skips ahead* to a checkpoint that is
 //! [seconded](crate::seconding). Failing that, it walks on through the *archive*. Wherever it lands must be proved
 //! to extend the log that it has.
 //!
@@ -22,22 +22,22 @@ use super::{Context, Done, Finished};
 use crate::archive::View;
 use crate::runtime::{Effect, QUIET_MAX, Tick, Urgency, ms};
 use crate::seconding::{self, Seconding};
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question, archive};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query, archive};
 
 pub const JOIN_ASK: AskId = AskId(4);
 pub const SECOND_ASK: AskId = AskId(5);
-/// So many are asked for landmarks, since any one of them could hide the newest.
+/// So many are asked for checkpoints, since any one of them could hide the newest.
 const GUIDES_ASKED: usize = 6;
 const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
 const ARCHIVISTS_ASKED: usize = 4;
 const PATIENCE: Duration = ms(1000);
 /// For each thousand blocks of an epoch's contents, which are several times a roster's size.
-const CONTENTS_PATIENCE: Duration = ms(4000);
-/// How long the others are waited for, once one has shown a landmark.
+const MANIFEST_TIMEOUT: Duration = ms(4000);
+/// How long the others are waited for, once one has shown a checkpoint.
 const STRAGGLER_WAIT: Duration = ms(100);
-/// A walk through the archive looks for a landmark only this often. Else one silent guide would hold up each step.
-const LANDMARKS_REST: Duration = ms(10_000);
+/// A walk through the archive looks for a checkpoint only this often. Else one silent guide would hold up each step.
+const CHECKPOINTS_REST: Duration = ms(10_000);
 /// Between journeys the chain asks for itself, however soon a liar calls for the next.
 const JOURNEY_REST: Duration = ms(500);
 /// A stranger is heeded only when the members have had this long to show the way.
@@ -66,7 +66,7 @@ struct Journey {
     tried: Vec<Way>,
     /// Whether a guide has said that it lacks what was asked for, and not only that it is behind.
     is_pruned: bool,
-    leap_at: Tick,
+    checkpoint_sync_at: Tick,
     stage: Stage,
     until: Tick,
     misses: usize,
@@ -76,13 +76,13 @@ struct Journey {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Way {
     Walk,
-    Leap,
+    CheckpointSync,
     Archive,
 }
 
 enum Stage {
     /// Who has been asked, who has yet to answer, how many answers are being checked, and the furthest so far.
-    Landmarks {
+    Checkpoints {
         asked: Vec<PeerKey>,
         awaited: Vec<PeerKey>,
         checking: usize,
@@ -95,8 +95,8 @@ enum Stage {
     Leaf(Height),
     /// Who has the epoch of the block at this height.
     Archivists(Height),
-    /// That epoch's contents, from the last of these archivists.
-    Contents(Height, Hash, Vec<PeerKey>),
+    /// That epoch's manifest, from the last of these archivists.
+    Manifest(Height, Hash, Vec<PeerKey>),
     Arrived,
 }
 
@@ -158,14 +158,14 @@ impl Joiner {
             guides.sort_by_cached_key(|_| cx.random());
         }
         let anchor = trusted(cx);
-        let way = if anchor.epoch == Epoch(0) { Way::Leap } else { Way::Walk };
+        let way = if anchor.epoch == Epoch(0) { Way::CheckpointSync } else { Way::Walk };
         let mut journey = Journey {
             guides: VecDeque::new(),
             anchor,
             way,
             tried: Vec::new(),
             is_pruned: false,
-            leap_at: cx.now.tick,
+            checkpoint_sync_at: cx.now.tick,
             stage: Stage::Arrived,
             until: cx.now.tick,
             misses: 0,
@@ -177,36 +177,42 @@ impl Joiner {
         cx.chain.is_joining = true;
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, advance: Option<Box<Advance>>, answer: Answer) {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        from: PeerKey,
+        advance: Option<Box<Advance>>,
+        answer: Answer,
+    ) {
         if let Some(journey) = &mut self.journey {
-            journey.hear(cx, from, advance, answer);
+            journey.receive(cx, from, advance, answer);
         }
     }
 
-    pub fn hear_tip(&mut self, from: PeerKey, tip: Option<&Advance>) {
+    pub fn handle_tip(&mut self, from: PeerKey, tip: Option<&Advance>) {
         if let Some(Journey { stage: Stage::Seconding(seconding, _), .. }) = &mut self.journey {
-            seconding.hear(from, tip);
+            seconding.receive(from, tip);
         }
     }
 
-    pub fn checked(&mut self, cx: &Context, from: PeerKey, landmark: Option<CertifiedHeader>) {
-        let Some(Journey { stage: Stage::Landmarks { checking, best, .. }, anchor, until, guides, .. }) =
+    pub fn checked(&mut self, cx: &Context, from: PeerKey, checkpoint: Option<CertifiedHeader>) {
+        let Some(Journey { stage: Stage::Checkpoints { checking, best, .. }, anchor, until, guides, .. }) =
             &mut self.journey
         else {
             return;
         };
         *checking = checking.saturating_sub(1);
-        let Some(landmark) = landmark else { return guides.retain(|guide| *guide != from) };
-        if landmark.height > best.as_ref().unwrap_or(anchor).height {
-            (*best, *until) = (Some(landmark), (*until).min(cx.now.tick + STRAGGLER_WAIT));
+        let Some(checkpoint) = checkpoint else { return guides.retain(|guide| *guide != from) };
+        if checkpoint.height > best.as_ref().unwrap_or(anchor).height {
+            (*best, *until) = (Some(checkpoint), (*until).min(cx.now.tick + STRAGGLER_WAIT));
             guides.retain(|guide| *guide != from);
             guides.push_front(from);
         }
     }
 
     pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
-        self.hear_tip(peer, None);
-        self.hear(cx, peer, None, Answer::Cannot(Cannot::Busy));
+        self.handle_tip(peer, None);
+        self.receive(cx, peer, None, Answer::Cannot(Cannot::Busy));
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -246,10 +252,11 @@ impl Journey {
         match way {
             Way::Walk => self.walk_on(cx),
             Way::Archive => self.enter(cx, Stage::Archivists(self.anchor.height.next())),
-            Way::Leap => {
+            Way::CheckpointSync => {
                 self.stage =
-                    Stage::Landmarks { asked: Vec::new(), awaited: Vec::new(), checking: 0, best: None };
-                (self.until, self.leap_at) = (cx.now.tick + PATIENCE, cx.now.tick + LANDMARKS_REST);
+                    Stage::Checkpoints { asked: Vec::new(), awaited: Vec::new(), checking: 0, best: None };
+                (self.until, self.checkpoint_sync_at) =
+                    (cx.now.tick + PATIENCE, cx.now.tick + CHECKPOINTS_REST);
                 self.advance(cx);
             }
         }
@@ -258,7 +265,7 @@ impl Journey {
     /// Turns to a way that has not been tried or, if none can help, back to following header by header.
     fn give_way(&mut self, cx: &mut Context) {
         let is_open = |way: &Way| !self.tried.contains(way) && (*way == Way::Walk || self.is_pruned);
-        match [Way::Walk, Way::Leap, Way::Archive].into_iter().find(is_open) {
+        match [Way::Walk, Way::CheckpointSync, Way::Archive].into_iter().find(is_open) {
             Some(way) => self.take(cx, way),
             None => self.stage = Stage::Arrived,
         }
@@ -267,28 +274,27 @@ impl Journey {
     fn advance(&mut self, cx: &mut Context) {
         let is_late = cx.is_time(self.until);
         match &mut self.stage {
-            Stage::Landmarks { asked, awaited, checking, best } => {
+            Stage::Checkpoints { asked, awaited, checking, best } => {
                 let unasked = self.guides.iter().copied().filter(|guide| !asked.contains(guide));
                 let room = if best.is_none() && *checking == 0 { GUIDES_ASKED - awaited.len() } else { 0 };
                 let unasked: Vec<_> = unasked.take(room.min(GUIDES_MAX - asked.len())).collect();
                 asked.extend(&unasked);
                 awaited.extend(&unasked);
-                let (known, question) =
-                    (cx.chain.tip().height, Question::Landmark { from: self.anchor.height });
-                cx.out.send_all(unasked, Message::Ask { id: JOIN_ASK, known, question });
+                let (known, query) = (cx.chain.tip().height, Query::Checkpoint { from: self.anchor.height });
+                cx.out.send_all(unasked, Message::Ask { id: JOIN_ASK, known, query });
                 if *checking > 0 || !(is_late || awaited.is_empty()) {
                     return;
                 }
                 // Those who have just been silent are asked last.
                 self.guides.make_contiguous().sort_by_key(|guide| awaited.contains(guide));
                 match best.take() {
-                    Some(landmark) => self.seek_seconds(cx, landmark),
+                    Some(checkpoint) => self.seek_seconds(cx, checkpoint),
                     None => self.give_way(cx),
                 }
             }
-            Stage::Seconding(seconding, landmark) if is_late || seconding.is_settled() => {
+            Stage::Seconding(seconding, checkpoint) if is_late || seconding.is_settled() => {
                 if seconding.is_carried() {
-                    self.anchor = landmark.clone();
+                    self.anchor = checkpoint.clone();
                     return self.walk_on(cx);
                 }
                 // The guide that showed it is first.
@@ -301,15 +307,15 @@ impl Journey {
         }
     }
 
-    fn seek_seconds(&mut self, cx: &mut Context, landmark: CertifiedHeader) {
+    fn seek_seconds(&mut self, cx: &mut Context, checkpoint: CertifiedHeader) {
         let mut seconding =
-            Seconding::by_pool(landmark.id(), &self.anchor, |epoch| cx.chain.pool(epoch).cloned());
-        seconding.hear(cx.me.key, None);
-        let ask = Message::Ask { id: SECOND_ASK, known: landmark.height, question: Question::Tip };
+            Seconding::by_pool(checkpoint.id(), &self.anchor, |epoch| cx.chain.pool(epoch).cloned());
+        seconding.receive(cx.me.key, None);
+        let ask = Message::Ask { id: SECOND_ASK, known: checkpoint.height, query: Query::Tip };
         cx.out.send_all(seconding.awaited().map(|peer| peer.key), ask);
         let patience = if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE };
         (self.stage, self.until) =
-            (Stage::Seconding(seconding, landmark), cx.wake_by(cx.now.tick + patience));
+            (Stage::Seconding(seconding, checkpoint), cx.wake_by(cx.now.tick + patience));
     }
 
     /// Makes for the end of the epoch after the anchor.
@@ -325,38 +331,38 @@ impl Journey {
     /// The peer whose turn it is.
     fn asked(&self) -> Option<PeerKey> {
         let archivist =
-            if let Stage::Contents(.., archivists) = &self.stage { archivists.last() } else { None };
+            if let Stage::Manifest(.., archivists) = &self.stage { archivists.last() } else { None };
         archivist.or(self.guides.front()).copied()
     }
 
     fn enter(&mut self, cx: &mut Context, stage: Stage) {
         let settings = cx.federation().settings;
-        let (question, patience) = match stage {
-            Stage::Header(_, height) | Stage::Leaf(height) => (Question::Header(height), PATIENCE),
+        let (query, patience) = match stage {
+            Stage::Header(_, height) | Stage::Leaf(height) => (Query::Header(height), PATIENCE),
             Stage::Archivists(height) => {
-                (Question::Registry(View::topic(settings.epoch_of(height), settings.shards)), PATIENCE)
+                (Query::Registry(View::topic(settings.epoch_of(height), settings.shards)), PATIENCE)
             }
-            Stage::Contents(height, ..) => {
-                let contents = archive::Question::Contents(Bundle::Epoch(settings.epoch_of(height)));
-                (Question::Archive(contents), CONTENTS_PATIENCE * settings.epoch_blocks.div_ceil(1000) as u32)
+            Stage::Manifest(height, ..) => {
+                let contents = archive::Query::Manifest(Bundle::Epoch(settings.epoch_of(height)));
+                (Query::Archive(contents), MANIFEST_TIMEOUT * settings.epoch_blocks.div_ceil(1000) as u32)
             }
-            _ => (Question::Roster(self.anchor.epoch.next()), PATIENCE),
+            _ => (Query::Roster(self.anchor.epoch.next()), PATIENCE),
         };
         (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + patience));
-        cx.out.send_all(self.asked(), Message::Ask { id: JOIN_ASK, known: trusted(cx).height, question });
+        cx.out.send_all(self.asked(), Message::Ask { id: JOIN_ASK, known: trusted(cx).height, query });
     }
 
-    fn hear(&mut self, cx: &mut Context, from: PeerKey, advance: Option<Box<Advance>>, answer: Answer) {
+    fn receive(&mut self, cx: &mut Context, from: PeerKey, advance: Option<Box<Advance>>, answer: Answer) {
         let is_its_turn = self.asked() == Some(from);
         match (&mut self.stage, answer) {
-            (Stage::Landmarks { awaited, checking, .. }, answer) if awaited.contains(&from) => {
+            (Stage::Checkpoints { awaited, checking, .. }, answer) if awaited.contains(&from) => {
                 awaited.retain(|other| *other != from);
-                let Answer::Landmark { route, members } = answer else { return };
+                let Answer::Checkpoint { route, members } = answer else { return };
                 if let Some((route, leaf)) = route.map(|found| *found) {
                     let (genesis, trusted) = (cx.me.genesis.clone(), self.anchor.clone());
                     *checking += 1;
                     cx.out.work(Urgency::Now, move || {
-                        Done(Finished::Landmark(from, route.verify(&genesis, &trusted, leaf).ok()))
+                        Done(Finished::Checkpoint(from, route.verify(&genesis, &trusted, leaf).ok()))
                     });
                 }
                 for member in members {
@@ -365,8 +371,8 @@ impl Journey {
                     }
                 }
             }
-            (Stage::Landmarks { .. } | Stage::Seconding(..) | Stage::Arrived, _)
-            | (_, Answer::Landmark { .. }) => {}
+            (Stage::Checkpoints { .. } | Stage::Seconding(..) | Stage::Arrived, _)
+            | (_, Answer::Checkpoint { .. }) => {}
             _ if !is_its_turn => {}
             (_, answer) => {
                 self.is_pruned |= matches!(answer, Answer::Cannot(Cannot::NotHeld));
@@ -377,7 +383,7 @@ impl Journey {
         }
     }
 
-    /// Goes on from the answer to the stage's question, unless it is of no use.
+    /// Goes on from the answer to the stage's query, unless it is of no use.
     fn go_by(&mut self, cx: &mut Context, advance: Option<Box<Advance>>, answer: Answer) -> Option<()> {
         let (federation, settings) = (cx.federation(), cx.federation().settings);
         match (&self.stage, answer) {
@@ -417,9 +423,9 @@ impl Journey {
                 archivists.truncate(ARCHIVISTS_ASKED);
                 let keys = Vec::from_iter(archivists.iter().rev().map(|archivist| archivist.key));
                 archivists.into_iter().for_each(|archivist| cx.out.push(Effect::Introduce(archivist)));
-                self.enter(cx, Stage::Contents(height, digest, keys));
+                self.enter(cx, Stage::Manifest(height, digest, keys));
             }
-            (&Stage::Contents(height, digest, _), Answer::Contents(contents)) => {
+            (&Stage::Manifest(height, digest, _), Answer::Manifest(contents)) => {
                 let catalog =
                     contents.check(federation, Bundle::Epoch(settings.epoch_of(height)), digest).ok()?;
                 self.use_archived(cx, &catalog, height)?;
@@ -460,11 +466,11 @@ impl Journey {
             }
         }
         let is_closing = header.height == cx.federation().settings.closing(header.epoch);
-        cx.chain.leap(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
+        cx.chain.checkpoint_sync(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
         (self.tried, self.is_pruned) = (Vec::new(), self.way == Way::Archive);
         match self.way {
             _ if !is_closing => self.stage = Stage::Arrived,
-            Way::Archive if cx.now.tick < self.leap_at => self.take(cx, Way::Archive),
+            Way::Archive if cx.now.tick < self.checkpoint_sync_at => self.take(cx, Way::Archive),
             _ => self.take(cx, Way::Walk),
         }
         Some(())
@@ -474,15 +480,15 @@ impl Journey {
     fn miss(&mut self, cx: &mut Context) {
         let stage = match std::mem::replace(&mut self.stage, Stage::Arrived) {
             // A tie has turned out false, and it is not known whose leaf spoiled it.
-            Stage::Leaf(_) | Stage::Contents(..) if self.way != Way::Archive && self.landing.is_none() => {
+            Stage::Leaf(_) | Stage::Manifest(..) if self.way != Way::Archive && self.landing.is_none() => {
                 self.next_guide();
                 return self.give_way(cx);
             }
-            Stage::Contents(height, digest, mut archivists) if archivists.len() > 1 => {
+            Stage::Manifest(height, digest, mut archivists) if archivists.len() > 1 => {
                 archivists.pop();
-                return self.enter(cx, Stage::Contents(height, digest, archivists));
+                return self.enter(cx, Stage::Manifest(height, digest, archivists));
             }
-            Stage::Contents(height, ..) => Stage::Archivists(height),
+            Stage::Manifest(height, ..) => Stage::Archivists(height),
             Stage::Header(pool, _) => {
                 Stage::Header(pool.clone(), cx.federation().settings.closing(pool.epoch()))
             }

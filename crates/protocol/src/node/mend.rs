@@ -1,4 +1,4 @@
-//! Mending the shelf after a start, since the disk may be old, empty or damaged.
+//! Mending the block store after a start, since the disk may be old, empty or damaged.
 //!
 //! Until it has its pieces of the blocks that it held seats for, a peer counts as a faulty seat of theirs.
 //! No clock can say where those blocks end, so it goes on to the one that has its heartbeat.
@@ -17,8 +17,8 @@ use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
 use crate::Stored;
 use crate::runtime::{Disk, Enrolled, Tick, Urgency, ms};
-use crate::storage::Shelved;
-use crate::wire::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Question};
+use crate::storage::BlockStoreItem;
+use crate::wire::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Query};
 
 const SCAN_BLOCKS: u64 = 256;
 /// The newest blocks may still be on their way to the disk.
@@ -26,10 +26,10 @@ const SETTLING_BLOCKS: u64 = 2;
 /// How many blocks are rebuilt at once. One at a time is slower than the log grows.
 const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
-/// After this many questions in a row that did not help, the archive is asked as well.
+/// After this many queries in a row that did not help, the archive is asked as well.
 const MISSES_MAX: u32 = 4;
 /// About how long it takes for what was fetched to be read back.
-const SHELVING: Duration = ms(30);
+const PERSISTING: Duration = ms(30);
 pub const MEND_ASK: AskId = AskId(1);
 
 /// Where a scan stopped, and why.
@@ -51,7 +51,7 @@ pub struct Mender {
     next: Option<Height>,
     is_scanning: bool,
     scan_at: Tick,
-    /// Who was asked last, and whether that helped. Every epoch takes questions, and one that fails costs a long wait.
+    /// Who was asked last, and whether that helped. Every epoch takes queries, and one that fails costs a long wait.
     source: Option<(PeerKey, bool)>,
     misses: u32,
     /// A roster that is not lacked is no help, however true.
@@ -117,37 +117,37 @@ impl Mender {
         (self.is_scanning, self.next) = (false, Some(next));
         self.lacks_roster = matches!(lacks, Some(Lack::Roster));
         let misses = std::mem::take(&mut self.misses);
-        let question = match lacks {
+        let query = match lacks {
             None => return,
             Some(Lack::Share(leaf, seats)) => {
                 rebuilder.mend(leaf, seats);
                 return self.next = Some(next.next());
             }
-            Some(Lack::Header) => Question::Headers { from: next },
-            Some(Lack::Opening) => Question::Header(opening(&cx.federation().settings, next)),
-            Some(Lack::Roster) => Question::Roster(cx.federation().settings.epoch_of(next)),
+            Some(Lack::Header) => Query::Headers { from: next },
+            Some(Lack::Opening) => Query::Header(opening(&cx.federation().settings, next)),
+            Some(Lack::Roster) => Query::Roster(cx.federation().settings.epoch_of(next)),
         };
         (self.scan_at, self.misses) = (cx.now.tick + ASK_AGAIN, misses.saturating_add(1));
         let helpful = self.source.and_then(|(source, has_helped)| has_helped.then_some(source));
         let source = helpful.or_else(|| Some(cx.some_member().key));
         self.source = source.map(|source| (source, false));
         self.asked_for_headers.extend(source.filter(|_| lacks_header));
-        cx.out.send_all(source, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
+        cx.out.send_all(source, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, query });
     }
 
-    fn shelve(&mut self, cx: &mut Context, found: Shelved) {
-        cx.out.disk(Disk::Shelve(found));
-        (self.scan_at, self.misses) = (cx.now.tick + SHELVING, 0);
+    fn persist(&mut self, cx: &mut Context, found: BlockStoreItem) {
+        cx.out.disk(Disk::Persist(found));
+        (self.scan_at, self.misses) = (cx.now.tick + PERSISTING, 0);
         self.source = self.source.map(|(source, _)| (source, true));
     }
 
-    pub fn unarchived(&mut self, cx: &mut Context, found: Vec<Shelved>) {
-        found.into_iter().for_each(|found| cx.out.disk(Disk::Shelve(found)));
-        (self.scan_at, self.misses) = (cx.now.tick + SHELVING, 0);
+    pub fn unarchived(&mut self, cx: &mut Context, found: Vec<BlockStoreItem>) {
+        found.into_iter().for_each(|found| cx.out.disk(Disk::Persist(found)));
+        (self.scan_at, self.misses) = (cx.now.tick + PERSISTING, 0);
     }
 
-    /// Checking an answer holds up the scan, so each question buys one answer, true or false.
-    pub fn hear_headers(
+    /// Checking an answer holds up the scan, so each query buys one answer, true or false.
+    pub fn handle_headers(
         &mut self,
         cx: &mut Context,
         from: PeerKey,
@@ -174,26 +174,26 @@ impl Mender {
         let ends_epoch = |last: &CertifiedHeader| last.height == cx.federation().settings.closing(last.epoch);
         let is_full = headers.len() == ANSWERED_HEADERS_MAX || headers.last().is_some_and(ends_epoch);
         for header in headers {
-            self.shelve(cx, Shelved::Header(Box::new(header.sealed().clone())));
+            self.persist(cx, BlockStoreItem::Header(Box::new(header.sealed().clone())));
         }
         // A liar that was asked again for giving a few would set the pace.
         self.source.take_if(|_| !is_full);
     }
 
     /// Its votes cannot be checked without the pool before it, but the tip can be shown to extend it.
-    pub fn hear_opening(&mut self, cx: &mut Context, advance: Advance) -> Option<()> {
+    pub fn handle_opening(&mut self, cx: &mut Context, advance: Advance) -> Option<()> {
         let is_sought = advance.header.leaf.header.height == opening(&cx.federation().settings, self.next?);
         let opening = cx.chain.vouch_for(is_sought.then_some(advance)?)?;
-        self.shelve(cx, Shelved::Header(Box::new(opening.sealed().clone())));
+        self.persist(cx, BlockStoreItem::Header(Box::new(opening.sealed().clone())));
         Some(())
     }
 
-    pub fn hear_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
+    pub fn handle_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
         let next = self.next.filter(|_| self.lacks_roster)?;
         let closing = cx.chain.header(opening(&cx.federation().settings, next))?;
         let pool = Pool::verify(cx.federation(), roster, &closing).ok()?;
         self.lacks_roster = false;
-        self.shelve(cx, Shelved::Roster(Box::new(pool.roster().clone())));
+        self.persist(cx, BlockStoreItem::Roster(Box::new(pool.roster().clone())));
         Some(())
     }
 }
@@ -224,7 +224,7 @@ fn scan(stored: &Stored, me: (PeerId, PeerKey), first: Height, last: Height) -> 
         };
         let seats = find(pool, me).map(|me| pool.committee(header.round).seats_of(me));
         if let Some(seats) = seats.filter(|seats| seats.count() > 0)
-            && stored.shelf.share(header.id()).is_none()
+            && stored.block_store.share(header.id()).is_none()
         {
             return stop(Lack::Share(Box::new(header.leaf().clone()), seats));
         }

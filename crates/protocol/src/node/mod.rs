@@ -46,8 +46,8 @@ use crate::runtime::{
     Tick, Verified, ms,
 };
 use crate::seat::{self, Seat, SeatStatus};
-use crate::storage::{Doubt, Record, Shelf};
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::storage::{AbstainReason, BlockStore, Record};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
 
 pub type Effect = runtime::Effect<Node>;
 pub type Effects = runtime::Effects<Node>;
@@ -60,7 +60,7 @@ pub struct Config {
     pub voting: Option<VotingSecret>,
     /// Fresh at each start, since a restarted peer shows that it is new by a nonce.
     pub entropy: [u8; 32],
-    /// The operator's word that this peer has signed nothing that its journal lacks.
+    /// The operator's word that this peer has signed nothing that its WAL lacks.
     pub trust_disk: bool,
     pub options: Options,
 }
@@ -70,7 +70,7 @@ pub struct Config {
     reason = "most inputs are messages, so a box would only add an allocation"
 )]
 pub enum Input {
-    Heard(Origin, Message),
+    Received(Origin, Message),
     LinkDown(PeerKey),
     /// Answers this [`crate::runtime::Disk::Sync`], and every earlier one.
     Synced(SyncId),
@@ -106,7 +106,7 @@ pub(crate) enum Finished {
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
     Unarchived(Unarchived),
-    Landmark(PeerKey, Option<CertifiedHeader>),
+    Checkpoint(PeerKey, Option<CertifiedHeader>),
 }
 
 macro_rules! finished {
@@ -155,7 +155,7 @@ pub struct Status {
     pub pool: Arc<Pool>,
     /// The pool of the epoch after the tip's, once this peer has it.
     pub next_pool: Option<Arc<Pool>>,
-    /// How far it has got in checking and mending its shelf and its part of the archive, unless it has finished.
+    /// How far it has got in checking and mending its block store and its part of the archive, unless it has finished.
     pub mending: Option<Height>,
     pub seat: SeatStatus,
     /// Its entry in the registry, once that is known.
@@ -201,22 +201,22 @@ impl Node {
     pub fn start(
         now: Now,
         config: Config,
-        mut journal: Vec<Record>,
-        shelf: Arc<dyn Shelf>,
+        mut wal: Vec<Record>,
+        block_store: Arc<dyn BlockStore>,
         out: &mut Effects,
     ) -> Self {
         let Config { genesis, secret, voting, entropy, trust_disk, options } = config;
         let key = secret.peer_key();
-        let journal_floor = Record::floor_of(&journal);
-        let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), journal_floor, out);
+        let wal_floor = Record::floor_of(&wal);
+        let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, block_store), wal_floor, out);
         chain.floor = options.pin.as_ref().map_or(Height(0), |pin| pin.height);
         chain.contacts = options.contacts.iter().map(|contact| contact.key).collect();
-        if chain.tip().height < journal_floor {
+        if chain.tip().height < wal_floor {
             tracing::warn!("this peer's stored headers are damaged, so it may have forgotten a vote");
-            journal.push(Record::Doubted(Doubt::Lost));
-            out.disk(Disk::Append(Record::Doubted(Doubt::Lost)));
+            wal.push(Record::Doubted(AbstainReason::Lost));
+            out.disk(Disk::Append(Record::Doubted(AbstainReason::Lost)));
         }
-        let seat = Seat::start(&genesis, journal, chain.tip(), trust_disk);
+        let seat = Seat::start(&genesis, wal, chain.tip(), trust_disk);
         let mut node = Self {
             me: Me {
                 key,
@@ -275,7 +275,7 @@ impl Node {
             enrolled: self.roles.place.enrolled.clone(),
             archive: archive::Status {
                 health: self.roles.place.archive,
-                bytes: self.chain.stored.shelf.archive().bytes(),
+                bytes: self.chain.stored.block_store.archive().bytes(),
                 filling: self.roles.archivist.filling(),
             },
             seems_revoked: self.roles.place.seems_revoked(),
@@ -294,8 +294,8 @@ impl Node {
             out,
             wake_at: now.tick + ms(60_000),
         };
-        if let Input::Heard(origin, message) = &input {
-            self.admission.hear(cx, &self.roles.seat, origin, message);
+        if let Input::Received(origin, message) = &input {
+            self.admission.receive(cx, &self.roles.seat, origin, message);
         }
         let first_effect = cx.out.pending().len();
         self.roles.take(cx, input);
@@ -308,18 +308,19 @@ impl Node {
 impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
-            Input::Heard(origin, Message::Ask { id, known, question: Question::Forward(read) }) => {
+            Input::Received(origin, Message::Ask { id, known, query: Query::Forward(read) }) => {
                 // A member of the last pool goes on for a while, since its clients may not have seen the epoch end.
                 let state = self.seat.fresh_state(cx.chain.tip().height.minus(WINDOW_BLOCKS));
                 let keepers = (state.map(|state| &*state.registry), cx.federation().settings.shards);
-                let (to, message) = self.forwarder.hear_read(cx.now.tick, keepers, (origin, id, known), read);
+                let (to, message) =
+                    self.forwarder.handle_read(cx.now.tick, keepers, (origin, id, known), read);
                 cx.out.send(to, message);
             }
-            Input::Heard(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
-                let reply = self.forwarder.hear_answer(cx.now.tick, (origin.link(), id), advance, answer);
+            Input::Received(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
+                let reply = self.forwarder.handle_answer(cx.now.tick, (origin.link(), id), advance, answer);
                 reply.into_iter().for_each(|(client, answer)| cx.out.send(client, answer));
             }
-            Input::Heard(origin, message) => self.hear(cx, origin, message),
+            Input::Received(origin, message) => self.receive(cx, origin, message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);
@@ -334,7 +335,7 @@ impl Roles {
             Input::Done(Done(Finished::Served((messages, found)))) => {
                 cx.me.serving -= 1;
                 for item in found {
-                    cx.out.disk(Disk::Shelve(item));
+                    cx.out.disk(Disk::Persist(item));
                 }
                 messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
             }
@@ -346,8 +347,10 @@ impl Roles {
             }
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
             Input::Done(Done(Finished::Unarchived(Unarchived(found)))) => self.mender.unarchived(cx, found),
-            Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
-            Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_former(height),
+            Input::Done(Done(Finished::Checkpoint(from, checkpoint))) => {
+                self.joiner.checked(cx, from, checkpoint)
+            }
+            Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_pre_recovery(height),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
             Input::Open => {
                 self.unopened.open(cx, &mut self.place);
@@ -367,36 +370,36 @@ impl Roles {
         }
     }
 
-    fn hear(&mut self, cx: &mut Context, origin: Origin, message: Message) {
+    fn receive(&mut self, cx: &mut Context, origin: Origin, message: Message) {
         let from = origin.link();
         if message.may_need_blocks_after(cx.chain.tip().height) && self.seat.check_deferred(cx) {
             self.advance(cx);
         }
         match message {
-            Message::Seat(message) => self.seat.hear(cx, from, message),
+            Message::Seat(message) => self.seat.receive(cx, from, message),
             Message::Submit { known, transactions } => {
-                self.seat.hear_submit(cx, (origin, Client { key: from, known }), transactions.into_vec())
+                self.seat.handle_submit(cx, (origin, Client { key: from, known }), transactions.into_vec())
             }
-            Message::Ask { id, question: Question::Handover(question), .. } => {
-                self.archivist.hear_handover(cx, from, id, question)
+            Message::Ask { id, query: Query::Handover(query), .. } => {
+                self.archivist.handle_handover(cx, from, id, query)
             }
-            Message::Ask { id, known, question: Question::Fresh { nonce, is_urgent } } => {
+            Message::Ask { id, known, query: Query::Fresh { nonce, is_urgent } } => {
                 self.unopened.open(cx, &mut self.place);
                 let request = fresh::Request { client: Client { key: from, known }, id, nonce, is_urgent };
-                self.seat.prover.hear_request(cx, origin.caller.payer(), request)
+                self.seat.prover.handle_request(cx, origin.caller.payer(), request)
             }
-            Message::Ask { id, known, question } => {
+            Message::Ask { id, known, query } => {
                 self.unopened.open(cx, &mut self.place);
-                answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
+                answer::answer(cx, &self.seat, Client { key: from, known }, id, query)
             }
             Message::Feed { header, feed, changed } => {
                 let is_urgent = self.seat.follows_at(cx, header.leaf.header.height);
                 let fed = Fed { from, header: *header, feed: Some(feed), changed };
-                self.unopened.hear(cx, &mut self.place, fed, is_urgent)
+                self.unopened.receive(cx, &mut self.place, fed, is_urgent)
             }
-            Message::WantFeed(request) => self.seat.hear_feed_request(cx, from, request),
+            Message::WantFeed(request) => self.seat.handle_feed_request(cx, from, request),
             Message::Backlog { headers, feed, changed } => {
-                self.subscription.hear_backlog(
+                self.subscription.handle_backlog(
                     cx,
                     &mut self.place,
                     from,
@@ -408,12 +411,12 @@ impl Roles {
             Message::Restore(shard, bookmark) if from == cx.me.key => {
                 self.archivist.restore(cx, shard, bookmark)
             }
-            Message::Parcel(parcel) => self.archivist.hear_parcel(cx, from, parcel),
+            Message::Parcel(parcel) => self.archivist.handle_parcel(cx, from, parcel),
             Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
-                self.seat.hear_receipts(cx, from, advance.header, &outcomes)
+                self.seat.handle_receipts(cx, from, advance.header, &outcomes)
             }
-            Message::TurnedBack(all) => self.seat.hear_refusals(cx, from, all.into_vec()),
-            Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
+            Message::Rejection(all) => self.seat.handle_refusals(cx, from, all.into_vec()),
+            Message::Answer { id, advance, answer } => self.handle_answer(cx, from, id, advance, answer),
             Message::Allowance(..) | Message::WantAllowance(_) => {}
             // The peer that runs this node decides who may ask.
             Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
@@ -422,7 +425,7 @@ impl Roles {
     }
 
     /// Hands an answer to the role that asked, which its `id` tells.
-    fn hear_answer(
+    fn handle_answer(
         &mut self,
         cx: &mut Context,
         from: PeerKey,
@@ -431,34 +434,34 @@ impl Roles {
         answer: Answer,
     ) {
         match (id, answer) {
-            (_, answer) if id.is_of_root() => self.seat.prover.hear_answer(cx, (from, id), advance, answer),
-            (_, answer) if Archivist::asked(id) => self.archivist.hear(cx, from, id, answer),
-            (JOIN_ASK, answer) => self.joiner.hear(cx, from, advance, answer),
-            (SECOND_ASK, _) => self.joiner.hear_tip(from, advance.as_deref()),
-            (SKIPPED_ASK, _) => _ = advance.map(|advance| cx.chain.hear_skipped(*advance, cx.out)),
+            (_, answer) if id.is_of_root() => self.seat.prover.handle_answer(cx, (from, id), advance, answer),
+            (_, answer) if Archivist::asked(id) => self.archivist.receive(cx, from, id, answer),
+            (JOIN_ASK, answer) => self.joiner.receive(cx, from, advance, answer),
+            (SECOND_ASK, _) => self.joiner.handle_tip(from, advance.as_deref()),
+            (SKIPPED_ASK, _) => _ = advance.map(|advance| cx.chain.handle_skipped(*advance, cx.out)),
             (NEXT_ASK, Answer::Far) => self.joiner.turned_away(cx, from, true),
             (NEXT_ASK, Answer::Cannot(Cannot::NotHeld)) => self.joiner.turned_away(cx, from, false),
             (NEXT_ASK, _) if cx.chain.tip().height < cx.chain.floor => {
                 self.joiner.turned_away(cx, from, true)
             }
-            (PLACE_ASK, Answer::Registry(height, excerpt)) => {
+            (PLACE_ASK, Answer::Registry(height, registry_proof)) => {
                 if height > cx.chain.tip().height.next() || self.place.feeder(cx).is_none() {
                     cx.catch_up(from);
                 }
-                self.place.hear(from, height, *excerpt);
+                self.place.receive(from, height, *registry_proof);
             }
-            (_, Answer::Share(share)) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
-            (_, Answer::Cannot(_)) => _ = self.rebuilder.hear(cx, from, id, None),
+            (_, Answer::Share(share)) => _ = self.rebuilder.receive(cx, from, id, Some(share)),
+            (_, Answer::Cannot(_)) => _ = self.rebuilder.receive(cx, from, id, None),
             (_, Answer::Headers(headers)) if id != MEND_ASK => {
-                cx.chain.hear_headers(cx.now.tick, from, headers.into_vec(), cx.out)
+                cx.chain.handle_headers(cx.now.tick, from, headers.into_vec(), cx.out)
             }
             (_, Answer::Roster(roster)) if id != MEND_ASK => {
-                cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
+                cx.chain.handle_roster(cx.now.tick, from, *roster, cx.out)
             }
             _ if !cx.chain.is_member(&from) => {}
-            (_, Answer::Roster(roster)) => _ = self.mender.hear_roster(cx, *roster),
-            (_, Answer::Header) => _ = advance.map(|advance| self.mender.hear_opening(cx, *advance)),
-            (_, Answer::Headers(headers)) => _ = self.mender.hear_headers(cx, from, headers.into_vec()),
+            (_, Answer::Roster(roster)) => _ = self.mender.handle_roster(cx, *roster),
+            (_, Answer::Header) => _ = advance.map(|advance| self.mender.handle_opening(cx, *advance)),
+            (_, Answer::Headers(headers)) => _ = self.mender.handle_headers(cx, from, headers.into_vec()),
             _ => {}
         }
     }

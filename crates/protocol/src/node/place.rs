@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{Excerpt, Health, Orders, Presence, Registry, Topic};
+use proofs::registry::{EpochSet, Health, Presence, Registry, RegistryProof, Topic};
 use proofs::{Hash, Height, PeerKey};
 
 use super::Context;
@@ -15,7 +15,7 @@ use crate::keeper;
 use crate::ledger::State;
 use crate::runtime::{Effect, Enrolled, Tick, ms};
 use crate::wire::keeper::FRONT_KEEPERS;
-use crate::wire::{AskId, Message, Question};
+use crate::wire::{AskId, Message, Query};
 
 pub const PLACE_ASK: AskId = AskId(3);
 const ASK_AGAIN: Duration = ms(400);
@@ -33,7 +33,7 @@ pub struct Place {
     pub is_front: bool,
     /// As of the last registry that was read.
     pub archive: Health,
-    pub safe_epochs: Orders,
+    pub safe_epochs: EpochSet,
     pub closed_at: Option<Height>,
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
@@ -47,7 +47,7 @@ pub struct Place {
     feeds: BTreeSet<(Height, PeerKey)>,
     asked: Option<PeerKey>,
     /// An answer that waits for its header.
-    offered: Option<(Height, Excerpt)>,
+    offered: Option<(Height, RegistryProof)>,
     ask_at: Tick,
     tries: u32,
     /// How many registries running have lacked this peer.
@@ -94,9 +94,9 @@ impl Place {
             .map(|(key, ..)| key)
     }
 
-    pub fn hear(&mut self, from: PeerKey, height: Height, excerpt: Excerpt) {
+    pub fn receive(&mut self, from: PeerKey, height: Height, registry_proof: RegistryProof) {
         if self.asked.take_if(|asked| *asked == from).is_some() {
-            self.offered = Some((height, excerpt));
+            self.offered = Some((height, registry_proof));
         }
     }
 
@@ -111,9 +111,9 @@ impl Place {
             return;
         }
         let (tip, topic) = (cx.chain.tip().height, Topic::Place(cx.me.key));
-        if let Some((height, excerpt)) = self.offered.take_if(|(height, _)| *height <= tip)
+        if let Some((height, registry_proof)) = self.offered.take_if(|(height, _)| *height <= tip)
             && let Some(header) = cx.chain.header(height).filter(|_| tip.since(height) <= STALE_BLOCKS)
-            && let Ok(registry) = excerpt.check(&header, topic)
+            && let Ok(registry) = registry_proof.check(&header, topic)
         {
             self.read(cx, &registry, height);
         }
@@ -130,7 +130,7 @@ impl Place {
             self.tries += 1;
             cx.out.send_all(
                 self.asked,
-                Message::Ask { id: PLACE_ASK, known: tip, question: Question::Registry(topic) },
+                Message::Ask { id: PLACE_ASK, known: tip, query: Query::Registry(topic) },
             );
         }
     }

@@ -1,24 +1,24 @@
-//! Telling the shelf what it may drop: the epochs that the archive has, but for the latest.
+//! Telling the block store what it may drop: the epochs that the archive has, but for the latest.
 
 use std::ops::Range;
 
-use proofs::registry::Orders;
+use proofs::registry::EpochSet;
 use proofs::settings::Settings;
 use proofs::{Epoch, Height};
 
 use super::Effects;
 use crate::runtime::Disk;
 
-const SHELVED_BLOCKS_MIN: u64 = 1024;
+const PERSISTED_BLOCKS_MIN: u64 = 1024;
 
 #[derive(Default)]
 pub struct Pruner {
-    /// The shelf needs no block below this.
+    /// The block store needs no block below this.
     pub floor: Height,
     /// Nor any of these, which come after epochs that are not safe. They are in order.
     beyond: Vec<Range<Height>>,
     /// What those were worked out from.
-    basis: (Epoch, Orders),
+    basis: (Epoch, EpochSet),
 }
 
 impl Pruner {
@@ -26,9 +26,10 @@ impl Pruner {
         Self { floor: origin, ..Self::default() }
     }
 
-    /// Newcomers and sleepy clients need the headers since the last few landmarks, archived or not.
-    pub fn advance(&mut self, settings: Settings, tip: Height, safe: &Orders, out: &mut Effects) {
-        let lately = settings.epoch_of(tip.minus((3 * settings.landmark_blocks()).max(SHELVED_BLOCKS_MIN)));
+    /// Newcomers and sleepy clients need the headers since the last few checkpoints, archived or not.
+    pub fn advance(&mut self, settings: Settings, tip: Height, safe: &EpochSet, out: &mut Effects) {
+        let lately =
+            settings.epoch_of(tip.minus((3 * settings.checkpoint_blocks()).max(PERSISTED_BLOCKS_MIN)));
         if (lately, safe) == (self.basis.0, &self.basis.1) {
             return;
         }
@@ -50,7 +51,7 @@ impl Pruner {
         self.beyond = beyond;
     }
 
-    /// The first blocks from `from` on that the shelf must have, with none between them that it may drop.
+    /// The first blocks from `from` on that the block store must have, with none between them that it may drop.
     pub fn owed(&self, from: Height) -> Range<Height> {
         let mut start = from.max(self.floor.next());
         for dropped in &self.beyond {
@@ -70,7 +71,7 @@ mod tests {
 
     #[test]
     fn the_epochs_after_one_that_is_not_safe_are_dropped_and_not_mended() {
-        let (settings, mut safe) = (Settings::default(), Orders::of(1..4));
+        let (settings, mut safe) = (Settings::default(), EpochSet::of(1..4));
         let (mut pruner, mut out) = (Pruner::default(), Effects::default());
         safe.add(5..20);
         (0..2).for_each(|_| pruner.advance(settings, Height(20_000), &safe, &mut out));

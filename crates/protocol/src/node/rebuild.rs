@@ -14,11 +14,11 @@ use super::{Context, Done, Finished};
 use crate::archive::{Rebuilt, Wanted};
 use crate::keeper;
 use crate::runtime::{Disk, Effect, Tick, Urgency, ms};
-use crate::storage::Shelved;
-use crate::wire::{AskId, Message, Question};
+use crate::storage::BlockStoreItem;
+use crate::wire::{AskId, Message, Query};
 
 const ASK_AGAIN: Duration = ms(700);
-/// Questions about pieces are numbered by their block's height, from here.
+/// Queries about pieces are numbered by their block's height, from here.
 const FIRST_ASK: u64 = 1 << 62;
 /// After this many tries, a block whose epoch has closed is looked for in the archive.
 const TRIES_MAX: u32 = 3;
@@ -45,7 +45,7 @@ struct Gathering {
 #[derive(Default)]
 pub struct Rebuilder {
     blocks: BTreeMap<Height, Rebuilding>,
-    /// Blocks whose pieces are not back on our shelf yet, be they sought from their seats or from the archive.
+    /// Blocks whose pieces are not back in our block store yet, be they sought from their seats or from the archive.
     mending: BTreeSet<Height>,
 }
 
@@ -96,8 +96,14 @@ impl Rebuilder {
         }
     }
 
-    /// Takes an answer or a refusal, if it is to one of our questions.
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, share: Option<Share>) -> Option<()> {
+    /// Takes an answer or a refusal, if it is to one of our queries.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        from: PeerKey,
+        id: AskId,
+        share: Option<Share>,
+    ) -> Option<()> {
         let height = Height(id.0.checked_sub(FIRST_ASK)?);
         let gathering = self.blocks.get_mut(&height)?.gathering.as_mut()?;
         let holder =
@@ -123,16 +129,16 @@ impl Rebuilder {
         }
         if let Some((leaf, share)) = share {
             self.mending.remove(&height);
-            cx.out.disk(Disk::Shelve(Shelved::Share(leaf, share)));
+            cx.out.disk(Disk::Persist(BlockStoreItem::Share(leaf, share)));
         }
     }
 }
 
 /// Rebuilds a block from before a recovery, if that handed it on. Any other is left to the archivist.
 pub fn inherited(cx: &mut Context, height: Height) {
-    let (genesis, shelf) = (cx.me.genesis.clone(), cx.chain.stored.shelf.clone());
+    let (genesis, block_store) = (cx.me.genesis.clone(), cx.chain.stored.block_store.clone());
     cx.out.work(Urgency::Later, move || {
-        let body = crate::recovery::inherited(&genesis, &*shelf, height).map(|(_, body)| body);
+        let body = crate::recovery::inherited(&genesis, &*block_store, height).map(|(_, body)| body);
         let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
         Done(match runs {
             Some(_) => Finished::Rebuilt(vec![Rebuilt { height, runs, share: None }]),
@@ -160,9 +166,9 @@ impl Gathering {
             self.holders.rotate_left(1);
             wanted = wanted.saturating_sub(self.committee.seats_of(holder).count());
             let contact = &self.committee.pool().member(holder).contact;
-            let (id, question) = (AskId(FIRST_ASK + self.header.height.0), Question::Share(self.header.id()));
+            let (id, query) = (AskId(FIRST_ASK + self.header.height.0), Query::Share(self.header.id()));
             cx.out.push(Effect::Learn(contact.clone()));
-            cx.out.send(contact.key, Message::Ask { id, known: cx.chain.tip().height, question });
+            cx.out.send(contact.key, Message::Ask { id, known: cx.chain.tip().height, query });
         }
     }
 }

@@ -221,7 +221,7 @@ impl Subscription {
     }
 
     /// Each request buys one answer, and so at most one check of a certificate.
-    pub fn hear_backlog(
+    pub fn handle_backlog(
         &mut self,
         cx: &mut Context,
         place: &mut Place,

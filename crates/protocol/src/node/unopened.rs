@@ -45,7 +45,7 @@ impl Unopened {
     }
 
     /// `is_urgent` says that our seat has a use for the header.
-    pub fn hear(&mut self, cx: &mut Context, place: &mut Place, fed: Fed, is_urgent: bool) {
+    pub fn receive(&mut self, cx: &mut Context, place: &mut Place, fed: Fed, is_urgent: bool) {
         let (header, tip) = (&fed.header.leaf.header, cx.chain.tip());
         let (height, ahead) = (header.height, header.height.since(tip.height));
         if ahead == 0 || cx.chain.has_forged(&fed.from) {
@@ -61,7 +61,7 @@ impl Unopened {
             && place.knows_of(fed.changed);
         if !is_routine || !cx.chain.is_member(&fed.from) || is_urgent {
             self.open(cx, place);
-            cx.chain.hear_header(cx.now.tick, fed.from, fed.header.clone(), cx.out);
+            cx.chain.handle_header(cx.now.tick, fed.from, fed.header.clone(), cx.out);
             return fed.pass_on(cx, place);
         }
         if self.fed.is_empty() {

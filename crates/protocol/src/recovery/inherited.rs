@@ -7,10 +7,11 @@ use proofs::registry::Handed;
 use proofs::transaction::TransactionId;
 use proofs::{BlockId, CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
-use crate::storage::Shelf;
+use crate::storage::BlockStore;
 
 /// Every block that a genesis hands on, each with enough of its pieces to rebuild it. The other last blocks come
-/// with no pieces, since a header that was only notarized is on no shelf, and it takes headers to prove older ones.
+/// with no pieces, since a header that was only notarized is in no block store, and it takes headers to prove older
+/// ones.
 pub struct LastBlocks(Vec<(Leaf, Share)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,12 +50,12 @@ pub fn open_inherited(block: BlockId, (leaf, share): (Leaf, Share)) -> Option<(C
 /// The block at `height`, if it was handed on. One with no transactions comes without its header and its federation.
 pub fn inherited(
     genesis: &Genesis,
-    shelf: &dyn Shelf,
+    block_store: &dyn BlockStore,
     height: Height,
 ) -> Option<(Option<(CertifiedHeader, FederationId)>, Body)> {
     match genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
         Some((block, Handed::Whole(federation))) => {
-            let (header, body) = open_inherited(*block, shelf.share(*block)?)?;
+            let (header, body) = open_inherited(*block, block_store.share(*block)?)?;
             Some((Some((header, *federation)), body))
         }
         Some((_, Handed::Lost)) => None,
@@ -66,14 +67,14 @@ pub fn inherited(
 /// blocks were handed on. Its id names that federation, so it can be in no block of the new one.
 pub fn search_inherited(
     genesis: &Genesis,
-    shelf: &dyn Shelf,
+    block_store: &dyn BlockStore,
     id: TransactionId,
     after: Height,
     last: Height,
 ) -> Option<Searched> {
     let old = genesis.predecessor()?;
     for height in after.next().through(last.min(old.last.header.height)) {
-        let (Some((header, federation)), body) = inherited(genesis, shelf, height)? else { continue };
+        let (Some((header, federation)), body) = inherited(genesis, block_store, height)? else { continue };
         let outcomes = body.outcomes(federation);
         if outcomes.get(&id).is_some() {
             return outcomes.tree().prove(&[id]).receipts(&header).ok()?.pop().map(Searched::Found);

@@ -114,7 +114,7 @@ impl Remains {
                 statements.insert(votes.statement);
             }
         }
-        let notarized = statements.iter().rev().filter_map(|statement| statement.motion.block());
+        let notarized = statements.iter().rev().filter_map(|statement| statement.vote_kind.block());
         let notarized: Vec<_> = notarized.filter(|block| block.height > tip.height).collect();
         let is_rebuilt = |leaf: &Leaf| leaf.header.transactions == 0 || heap.rebuild(leaf).is_some();
         let kept = notarized.iter().find_map(|block| heap.reach(&certified, *block, is_rebuilt));

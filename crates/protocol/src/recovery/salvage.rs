@@ -14,8 +14,8 @@ use proofs::{
 };
 
 use crate::archive::{Inventory, pieces_at};
-use crate::ledger::{Snapshot, State, Step};
-use crate::storage::{Doubt, Record};
+use crate::ledger::{Snapshot, State, StateDelta};
+use crate::storage::{AbstainReason, Record};
 use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.
@@ -31,7 +31,7 @@ pub struct Salvage {
     pub(super) rosters: Vec<Roster>,
     /// The last certified state that it holds, and the steps beyond that.
     pub(super) snapshot: Snapshot,
-    pub(super) steps: Vec<Arc<Step>>,
+    pub(super) steps: Vec<Arc<StateDelta>>,
     pub(super) certificates: Vec<Aggregate>,
     /// Of those blocks, and of any that the last recovery handed on. One block may have several.
     pub(super) shares: Vec<(Leaf, Share)>,
@@ -48,26 +48,26 @@ impl Salvage {
         genesis: &Genesis,
         secret: &SecretKey,
         stored: &Stored,
-        journal: Vec<Record>,
+        wal: Vec<Record>,
         rows: &dyn keeper::Disk,
     ) -> Self {
-        let floor = Record::floor_of(&journal);
+        let floor = Record::floor_of(&wal);
         let (tip, settings) = (stored.tip(floor), stored.federation.settings);
         // A draft can check no certificate of an epoch that its headers do not reach, and would take that one for unbegun.
         let epoch = settings.epoch_of(tip.height.next());
         let is_beyond = |record: &Record| matches!(record, Record::Vote(vote) if vote.epoch > epoch);
         let has_every_vote =
-            Doubt::of(&journal).is_none() && tip.height >= floor && !journal.iter().any(is_beyond);
+            AbstainReason::of(&wal).is_none() && tip.height >= floor && !wal.iter().any(is_beyond);
         let held = |shard| Some((shard, rows.marked(shard).ok()??.0.whole_through()?));
         let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
-        for record in journal {
+        for record in wal {
             match record {
                 Record::Snapshot(snapshot) => {
                     let header = stored.header(snapshot.height());
                     let found = header.and_then(|header| snapshot.verify(stored.federation, &header).ok());
                     state = found.unwrap_or(state);
                 }
-                Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
+                Record::StateDelta(step) => _ = steps.insert(step.leaf.id(), step),
                 Record::Certificate(votes) => certificates.push(votes),
                 _ => {}
             }
@@ -90,11 +90,11 @@ impl Salvage {
         let inherited = inherited.map(|(block, _)| *block).filter(|block| block.height >= oldest);
         let blocks = headers.iter().map(|header| header.id()).chain(steps.keys().copied());
         let blocks = BTreeSet::from_iter(blocks.chain(inherited));
-        let mut shares = Vec::from_iter(blocks.into_iter().filter_map(|id| stored.shelf.share(id)));
-        // What a peer has lost with its disk comes back to its volumes, and not always to its shelf.
-        let shelved = BTreeSet::from_iter(shares.iter().map(|(leaf, _)| leaf.header.height));
-        let unshelved = oldest.through(tip.height).filter(|height| !shelved.contains(height));
-        for (leaf, pieces) in unshelved.filter_map(|height| pieces_at(stored, height)) {
+        let mut shares = Vec::from_iter(blocks.into_iter().filter_map(|id| stored.block_store.share(id)));
+        // What a peer has lost with its disk comes back to its volumes, and not always to its block store.
+        let persisted = BTreeSet::from_iter(shares.iter().map(|(leaf, _)| leaf.header.height));
+        let unpersisted = oldest.through(tip.height).filter(|height| !persisted.contains(height));
+        for (leaf, pieces) in unpersisted.filter_map(|height| pieces_at(stored, height)) {
             let header_alone = stored.header(leaf.header.height).is_none().then(Share::default);
             shares.extend(pieces.into_iter().chain(header_alone).map(|share| (leaf.clone(), share)));
         }
@@ -114,7 +114,7 @@ impl Salvage {
             signature: Signature([0; 64]),
             tip: tip.leaf().clone(),
             headers: headers.iter().map(CertifiedHeader::claim).collect(),
-            rosters: epochs.filter_map(|epoch| stored.shelf.roster(epoch)).collect(),
+            rosters: epochs.filter_map(|epoch| stored.block_store.roster(epoch)).collect(),
             snapshot: state.snapshot(),
             steps: steps.into_values().collect(),
             certificates,

@@ -1,21 +1,21 @@
 //! The certified log, as every peer follows it: header after header, and each epoch's pool.
 //!
 //! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around. One
-//! that is far behind leaps instead, and has no headers from before it landed.
+//! that is far behind skips ahead instead, and has no headers from before it landed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::certificate::{Certificate, Motion};
+use proofs::certificate::{Certificate, VoteKind};
 use proofs::pool::{Pool, Roster};
 use proofs::{CertifiedHeader, Contact, Epoch, Height, PeerKey, SealedHeader};
 
 use super::effect::{Disk, Effect, Effects, Host, Urgency};
 use super::time::{Tick, ms};
 use crate::recent::Recent;
-use crate::storage::{Shelved, Stored};
-use crate::wire::{Advance, AskId, Message, Question};
+use crate::storage::{BlockStoreItem, Stored};
+use crate::wire::{Advance, AskId, Message, Query};
 
 /// Even an idle federation makes a block in less than this.
 pub const QUIET_MAX: Duration = ms(1800);
@@ -61,7 +61,7 @@ pub struct Chain {
     pub floor: Height,
     /// Peers that the operator named. They are asked too, in case every member that we know of has gone.
     pub contacts: Vec<PeerKey>,
-    /// The header that the last leap started from. It may open our epoch, and not be on disk yet.
+    /// The header that the last checkpoint sync started from. It may open our epoch, and not be on disk yet.
     anchor: Option<CertifiedHeader>,
     extended_at: Option<Tick>,
     ask_stranger_at: Tick,
@@ -69,7 +69,7 @@ pub struct Chain {
     forgers: BTreeSet<PeerKey>,
     /// The certificate that our seat checked last, which spares a pairing if its header comes from elsewhere.
     pub checked: Option<Certificate>,
-    /// Set once a leap has ended at a pool whose protocol version this program does not know.
+    /// Set once a checkpoint sync has ended at a pool whose protocol version this program does not know.
     pub unknown_ahead: Option<proofs::version::Outdated>,
 }
 
@@ -78,10 +78,10 @@ impl Chain {
         now: Tick,
         me: PeerKey,
         stored: Stored,
-        journal_floor: Height,
+        wal_floor: Height,
         out: &mut Effects<impl Host>,
     ) -> Self {
-        let tip = stored.tip(journal_floor);
+        let tip = stored.tip(wal_floor);
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
             me,
@@ -125,19 +125,20 @@ impl Chain {
         self.sought.retain(|_, at| now.since(*at) < ASK_AGAIN_MAX);
         if self.sought.get(&height).is_none_or(|at| now.since(*at) >= ASK_AGAIN) {
             self.sought.insert(height, now);
-            let (known, question) = (self.tip().height, Question::Header(height));
-            out.send(self.some_member(lot).key, Message::Ask { id: SKIPPED_ASK, known, question });
+            let (known, query) = (self.tip().height, Query::Header(height));
+            out.send(self.some_member(lot).key, Message::Ask { id: SKIPPED_ASK, known, query });
         }
         self.sought[&height] + ASK_AGAIN
     }
 
-    pub fn hear_skipped(&mut self, advance: Advance, out: &mut Effects<impl Host>) -> Option<()> {
+    pub fn handle_skipped(&mut self, advance: Advance, out: &mut Effects<impl Host>) -> Option<()> {
         self.sought.get(&advance.header.leaf.header.height)?;
-        out.disk(Disk::Shelve((&self.vouch_for(advance)?).into()));
+        out.disk(Disk::Persist((&self.vouch_for(advance)?).into()));
         Some(())
     }
 
-    /// A header that the shelf lacks, if one that it has is shown to extend it. That needs no pool to check votes by.
+    /// A header that the block store lacks, if one that it has is shown to extend it. That needs no pool to check votes
+    /// by.
     pub fn vouch_for(&self, Advance { header, consistency }: Advance) -> Option<CertifiedHeader> {
         let (known, proof) = consistency.filter(|_| header.leaf.is_well_formed())?;
         let id = Some(header.leaf.id()).filter(|id| id.height < known && self.header(id.height).is_none())?;
@@ -201,7 +202,7 @@ impl Chain {
     }
 
     /// Moves to `header`, which `pool` certified. That is the pool of the block after `anchor`.
-    pub fn leap(
+    pub fn checkpoint_sync(
         &mut self,
         now: Tick,
         anchor: CertifiedHeader,
@@ -213,10 +214,10 @@ impl Chain {
             return;
         }
         if anchor.height > self.tip().height {
-            out.disk(Disk::Shelve((&anchor).into()));
+            out.disk(Disk::Persist((&anchor).into()));
         }
         if self.pool(pool.epoch()).is_none_or(|known| known.digest() != pool.digest()) {
-            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            out.disk(Disk::Persist(BlockStoreItem::Roster(Box::new(pool.roster().clone()))));
             self.pools.retain(|epoch, _| *epoch < pool.epoch());
             self.note(pool, out);
         }
@@ -236,7 +237,7 @@ impl Chain {
     }
 
     fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects<impl Host>) {
-        out.disk(Disk::Shelve((&header).into()));
+        out.disk(Disk::Persist((&header).into()));
         self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
         self.fresh.push(header.clone());
         self.recent.push(header);
@@ -265,7 +266,7 @@ impl Chain {
     }
 
     /// A member to ask, by `lot`. It is mostly one of a few, since each new one costs both ends a handshake, and
-    /// thousands of peers have questions just when the log is slow.
+    /// thousands of peers have queries just when the log is slow.
     pub fn some_member(&self, lot: usize) -> &Contact {
         let (pool, few) = (self.latest_pool(), lot % 8);
         let members = &pool.roster().members;
@@ -287,7 +288,7 @@ impl Chain {
     /// Takes the next pool, if the tip names it.
     pub fn adopt(&mut self, pool: &Arc<Pool>, out: &mut Effects<impl Host>) {
         if self.lacks_pool() && self.tip().next_pool == Some(pool.digest()) {
-            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            out.disk(Disk::Persist(BlockStoreItem::Roster(Box::new(pool.roster().clone()))));
             self.note(pool.clone(), out);
         }
     }
@@ -299,7 +300,7 @@ impl Chain {
     }
 
     /// A header that `from` sent unasked.
-    pub fn hear_header(
+    pub fn handle_header(
         &mut self,
         now: Tick,
         from: PeerKey,
@@ -311,7 +312,7 @@ impl Chain {
             _ if height < next || self.has_forged(&from) => {}
             Some(pool) if height == next && self.is_member(&from) => {
                 let is_its =
-                    |votes: &Certificate| votes.statement.motion == Motion::Certify(sealed.leaf.id());
+                    |votes: &Certificate| votes.statement.vote_kind == VoteKind::Certify(sealed.leaf.id());
                 let header = match self.checked.filter(is_its) {
                     Some(votes) => CertifiedHeader::seal(sealed.leaf, votes, None),
                     None => sealed.verify(pool),
@@ -352,13 +353,13 @@ impl Chain {
         if self.lacks_pool() {
             out.send(
                 peer,
-                Message::Ask { id: AskId(0), known, question: Question::Roster(self.tip().epoch.next()) },
+                Message::Ask { id: AskId(0), known, query: Query::Roster(self.tip().epoch.next()) },
             );
         }
-        out.send(peer, Message::Ask { id: NEXT_ASK, known, question: Question::Next });
+        out.send(peer, Message::Ask { id: NEXT_ASK, known, query: Query::Next });
     }
 
-    pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects<impl Host>) {
+    pub fn handle_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects<impl Host>) {
         if self.lacks_pool()
             && let Ok(pool) = Pool::verify(self.stored.federation, roster, self.tip())
         {
@@ -367,7 +368,7 @@ impl Chain {
         }
     }
 
-    pub fn hear_headers(
+    pub fn handle_headers(
         &mut self,
         now: Tick,
         from: PeerKey,

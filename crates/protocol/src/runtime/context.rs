@@ -13,7 +13,7 @@ use proofs::{
 use super::chain::{Chain, Verified};
 use super::effect::{Effects, Host, Urgency};
 use super::time::{Now, Tick};
-use crate::storage::Shelved;
+use crate::storage::BlockStoreItem;
 use crate::wire::Message;
 
 /// Answers that are being worked out for others. Past this, they are told to ask elsewhere.
@@ -108,11 +108,11 @@ impl<H: RoleHost> Context<'_, H> {
         asker: &PeerKey,
         work: impl FnOnce() -> Vec<(PeerKey, Message)> + Send + 'static,
     ) -> bool {
-        self.serve_and_shelve(asker, || (work(), Vec::new()))
+        self.serve_and_persist(asker, || (work(), Vec::new()))
     }
 
     /// Likewise, for work that may also find something worth keeping.
-    pub fn serve_and_shelve(
+    pub fn serve_and_persist(
         &mut self,
         asker: &PeerKey,
         work: impl FnOnce() -> Served + Send + 'static,
@@ -134,7 +134,7 @@ pub struct Options {
     pub contacts: Vec<Contact>,
     /// A closing header that an invitation vouched for. Nothing that was signed before it is believed.
     pub pin: Option<CertifiedHeader>,
-    /// What it signs landmarks with, while its broker's card names that key.
+    /// What it signs checkpoints with, while its broker's card names that key.
     pub witness: Option<VotingSecret>,
     /// Where others reach it. If the registry says otherwise, the peer corrects that.
     pub address: Option<Address>,
@@ -142,8 +142,8 @@ pub struct Options {
     pub archive_bytes_max: Option<u64>,
 }
 
-/// Messages to send, and what was found on the way that is worth shelving.
-pub type Served = (Vec<(PeerKey, Message)>, Vec<Shelved>);
+/// Messages to send, and what was found on the way that is worth persisting.
+pub type Served = (Vec<(PeerKey, Message)>, Vec<BlockStoreItem>);
 
 /// What the registry says of this peer.
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use proofs::{Contact, Epoch, Height, PeerKey};
 
-use crate::storage::{Record, Shelved};
+use crate::storage::{BlockStoreItem, Record};
 use crate::wire::Message;
 
 /// Names one request to sync. They count up.
@@ -40,19 +40,20 @@ pub enum Effect<H: Host> {
 /// These take effect in the order given.
 pub enum Disk {
     Append(Record),
-    Shelve(Shelved),
-    /// Swaps the whole journal for these records: after a crash, it is either the old one or the new. What
-    /// was shelved before this must be durable before the swap is.
+    Persist(BlockStoreItem),
+    /// Swaps the whole WAL for these records: after a crash, it is either the old one or the new. What
+    /// was persisted before this must be durable before the swap is.
     Replace(Vec<Record>),
     /// Answered by [`crate::node::Input::Synced`] once all that came before is durable, and never otherwise.
     Sync(SyncId),
-    /// The shelf may drop the blocks before this height, and the rosters before its epoch. The archive has them.
+    /// The block store may drop the blocks before this height, and the rosters before its epoch. The archive has them.
     Prune(Height, Epoch),
     /// Likewise for these blocks and rosters, which come after an epoch that the archive lacks.
     PruneAmong(Range<Height>, Range<Epoch>),
 }
 
-/// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf and use the archive.
+/// Work that is too slow to keep votes waiting for. It is pure, except that it may read the block store and use the
+/// archive.
 pub struct Job<D> {
     work: Box<dyn FnOnce() -> D + Send>,
     urgency: Urgency,

@@ -17,7 +17,7 @@ use proofs::{BlockId, Height, PeerKey};
 use super::transfer::Transfer;
 use super::{Done, Host};
 use crate::consensus::Pacemaker;
-use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, Step};
+use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, StateDelta};
 use crate::runtime::{Context, Disk, Tick, Urgency, ms};
 use crate::storage::Record;
 use crate::wire::SeatMessage;
@@ -26,7 +26,7 @@ use crate::wire::SeatMessage;
 /// certified after that, keepers rebuild it from its pieces.
 const OPEN_WHOLE_BLOCKS: usize = 8;
 /// A member that is further behind than this is sent a snapshot.
-const STEPS_KEPT: usize = 48;
+const DELTAS_KEPT: usize = 48;
 /// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
 /// After this many questions in vain, a block's voters may all have lost their disks, so others are asked too.
@@ -35,7 +35,7 @@ const OFFERED_MAX: usize = 128;
 /// The memory that those may take. The member that was last asked has room for half of it.
 const OFFERED_BYTES_MAX: usize = 128 << 20;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
-const ANSWER_STEPS_MAX: usize = OFFERED_MAX / 2;
+const ANSWER_DELTAS_MAX: usize = OFFERED_MAX / 2;
 /// An answer ends once it has this many bytes, which is half of what a link holds.
 const ANSWER_BYTES: usize = 8 << 20;
 const ASK_AGAIN: Duration = ms(300);
@@ -63,13 +63,13 @@ impl Haste {
 pub struct Blocks {
     /// The state after the last certified block that we have. The chain of headers may be ahead of it.
     pub tip: Arc<State>,
-    steps: VecDeque<Arc<Step>>,
+    steps: VecDeque<Arc<StateDelta>>,
     open: BTreeMap<BlockId, Arc<Block>>,
-    offered: Offered<Arc<Step>>,
+    offered: Offered<Arc<StateDelta>>,
     /// The parent of each block that is known to be on the way to a target.
     parents: BTreeMap<BlockId, BlockId>,
-    /// Steps read back from our own journal. They may hold blocks that we voted for, so none is dropped early.
-    recovered: BTreeMap<BlockId, Arc<Step>>,
+    /// Steps read back from our own WAL. They may hold blocks that we voted for, so none is dropped early.
+    recovered: BTreeMap<BlockId, Arc<StateDelta>>,
     applying: BTreeSet<BlockId>,
     /// Members whose steps did not apply, since the tip last moved. Theirs are tried last.
     failed: BTreeSet<PeerKey>,
@@ -131,12 +131,12 @@ impl<T> Offered<T> {
 }
 
 /// Sends `step` to these members, with its outcomes to those that have a use for them.
-pub fn send_step(cx: &mut Context<impl Host>, to: Vec<PeerKey>, step: Arc<Step>) {
+pub fn send_delta(cx: &mut Context<impl Host>, to: Vec<PeerKey>, step: Arc<StateDelta>) {
     let (batchers, others): (Vec<_>, Vec<_>) = to.into_iter().partition(|key| cx.chain.is_batcher(key));
     if !others.is_empty() {
-        cx.out.send_all(others, SeatMessage::Step(Arc::new(step.without_outcomes())));
+        cx.out.send_all(others, SeatMessage::StateDelta(Arc::new(step.without_outcomes())));
     }
-    cx.out.send_all(batchers, SeatMessage::Step(step));
+    cx.out.send_all(batchers, SeatMessage::StateDelta(step));
 }
 
 /// Any other member of the tip's pool or the next, since those follow the state.
@@ -174,31 +174,31 @@ impl Blocks {
     pub fn recover(&mut self, record: &Record) {
         match record {
             Record::Snapshot(snapshot) => self.transfer.recover(snapshot.clone()),
-            Record::Step(step) => _ = self.recovered.insert(step.leaf.id(), step.clone()),
+            Record::StateDelta(step) => _ = self.recovered.insert(step.leaf.id(), step.clone()),
             _ => {}
         }
     }
 
-    /// What a journal needs to bring all of this back.
+    /// What a WAL needs to bring all of this back.
     pub fn records(&self) -> Vec<Record> {
         let steps = self.open.values().map(|block| &block.step).chain(self.recovered.values());
         let snapshot = Record::Snapshot(Box::new(self.tip.snapshot()));
-        std::iter::once(snapshot).chain(steps.cloned().map(Record::Step)).collect()
+        std::iter::once(snapshot).chain(steps.cloned().map(Record::StateDelta)).collect()
     }
 
     pub fn state(&self, id: BlockId) -> Option<&Arc<State>> {
         if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
     }
 
-    pub fn step(&self, id: BlockId) -> Option<&Arc<Step>> {
+    pub fn step(&self, id: BlockId) -> Option<&Arc<StateDelta>> {
         let certified =
             || self.steps.iter().find(|step| step.leaf.header.height == id.height && step.leaf.id() == id);
         self.open.get(&id).map(|block| &block.step).or_else(|| self.recovered.get(&id)).or_else(certified)
     }
 
     /// The step of block `id` that we hold, or else one that we have been offered.
-    pub fn any_step(&self, id: BlockId) -> Option<&Arc<Step>> {
-        self.step(id).or_else(|| Some(self.best_step(id)?.1))
+    pub fn any_step(&self, id: BlockId) -> Option<&Arc<StateDelta>> {
+        self.step(id).or_else(|| Some(self.best_delta(id)?.1))
     }
 
     /// Whether a step has turned out to be false since the tip last moved.
@@ -207,22 +207,22 @@ impl Blocks {
     }
 
     /// The steps that we hold after height `after` and up to `to`, oldest first.
-    pub fn path(&self, after: Height, to: BlockId) -> Vec<Arc<Step>> {
+    pub fn path(&self, after: Height, to: BlockId) -> Vec<Arc<StateDelta>> {
         let back = std::iter::successors(self.step(to), |step| self.step(step.leaf.parent()));
         let mut path: Vec<_> = back.take_while(|step| step.leaf.header.height > after).cloned().collect();
         path.reverse();
         path
     }
 
-    /// Holds a block, and journals it ahead of any vote for it.
+    /// Holds a block, and WALs it ahead of any vote for it.
     pub fn add(&mut self, cx: &mut Context<impl Host>, block: Block) {
         let id = block.state.id;
         if id.height <= self.tip.id.height || (block.runs.is_none() && self.open.contains_key(&id)) {
             return;
         }
-        let is_journaled = self.recovered.remove(&id).is_some() || self.open.contains_key(&id);
-        if !is_journaled {
-            cx.out.disk(Disk::Append(Record::Step(block.step.clone())));
+        let is_in_wal = self.recovered.remove(&id).is_some() || self.open.contains_key(&id);
+        if !is_in_wal {
+            cx.out.disk(Disk::Append(Record::StateDelta(block.step.clone())));
         }
         self.open.insert(id, Arc::new(block));
         self.voters_misses = 0;
@@ -243,12 +243,12 @@ impl Blocks {
     pub fn promote(&mut self, cx: &Context<impl Host>) -> Option<Arc<Block>> {
         let height = self.tip.id.height.next();
         let is_held = self.open.keys().next().is_some_and(|id| id.height == height);
-        // A chain that has leapt lacks that header, but its tip still descends from the block.
+        // A chain that has skipped ahead lacks that header, but its tip still descends from the block.
         let descended = || Some(self.path(self.tip.id.height, cx.chain.tip().id()).first()?.leaf.id());
         let id = is_held.then(|| cx.chain.header(height).map(|header| header.id()).or_else(descended))??;
         let block = self.open.remove(&Some(id).filter(|id| id.height == height)?)?;
         self.steps.push_back(block.step.clone());
-        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+        self.steps.drain(..self.steps.len().saturating_sub(DELTAS_KEPT));
         self.move_tip(block.state.clone());
         Some(block)
     }
@@ -270,14 +270,14 @@ impl Blocks {
     }
 
     /// A late part is kept, but does not put off giving up. Or liars could hold us to an old snapshot a row at a time.
-    pub fn hear_rows(&mut self, now: Tick, from: PeerKey, part: &Patch) {
-        if self.transfer.hear_part(now, from, part) && self.has_asked(from) {
+    pub fn handle_rows(&mut self, now: Tick, from: PeerKey, part: &Patch) {
+        if self.transfer.handle_part(now, from, part) && self.has_asked(from) {
             (self.tries, self.voters_misses) = (u32::from(self.transfer.request().is_none()), 0);
         }
     }
 
-    pub fn hear_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
-        self.transfer.hear_snapshot(cx, from, snapshot);
+    pub fn handle_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
+        self.transfer.handle_snapshot(cx, from, snapshot);
     }
 
     /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
@@ -291,7 +291,7 @@ impl Blocks {
         true
     }
 
-    pub fn hear_step(&mut self, cx: &Context<impl Host>, from: PeerKey, step: Arc<Step>) {
+    pub fn handle_delta(&mut self, cx: &Context<impl Host>, from: PeerKey, step: Arc<StateDelta>) {
         // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
         let height = step.leaf.header.height;
         let mut asked =
@@ -330,8 +330,8 @@ impl Blocks {
         }
     }
 
-    /// The step to try for block `id`, and who offered it, unless it is from our own journal.
-    fn best_step(&self, id: BlockId) -> Option<(Option<PeerKey>, &Arc<Step>)> {
+    /// The step to try for block `id`, and who offered it, unless it is from our own WAL.
+    fn best_delta(&self, id: BlockId) -> Option<(Option<PeerKey>, &Arc<StateDelta>)> {
         let offered = || self.offered.of(id).min_by_key(|(from, _)| self.failed.contains(from));
         let own = self.recovered.get(&id).map(|step| (None, step));
         own.or_else(|| offered().map(|(from, step)| (Some(from), step)))
@@ -349,7 +349,7 @@ impl Blocks {
             id = match self.parents.get(&id) {
                 Some(parent) => *parent,
                 None => {
-                    let parent = self.best_step(id).ok_or(id)?.1.leaf.parent();
+                    let parent = self.best_delta(id).ok_or(id)?.1.leaf.parent();
                     self.parents.insert(id, parent);
                     // An older one is traced afresh at every call.
                     self.gained += usize::from(id.height >= oldest);
@@ -368,7 +368,7 @@ impl Blocks {
             Err(untraced) => return Some(untraced),
         };
         let id = *way.first()?;
-        if let Some((from, step)) = self.best_step(id)
+        if let Some((from, step)) = self.best_delta(id)
             && let Some(parent) = self.state(self.parents[&id]).cloned()
         {
             let (step, stored) = (step.clone(), cx.chain.stored.clone());
@@ -386,10 +386,10 @@ impl Blocks {
         // A step from a member that has failed us is tried, but is asked for too. Or members who keep offering false
         // steps would keep us from ever asking for the true one.
         let is_missing = |id: &&BlockId| {
-            self.best_step(**id).is_none_or(|(from, _)| from.is_some_and(|from| self.failed.contains(&from)))
+            self.best_delta(**id).is_none_or(|(from, _)| from.is_some_and(|from| self.failed.contains(&from)))
         };
         // An answer starts at its newest step and may be cut short, so in the end only the next step is asked for.
-        let span = ANSWER_STEPS_MAX >> self.asks_in_vain.min(ANSWER_STEPS_MAX.ilog2());
+        let span = ANSWER_DELTAS_MAX >> self.asks_in_vain.min(ANSWER_DELTAS_MAX.ilog2());
         // One question covers every hole in the span, or steps that are held here and there would each cost another.
         way.iter().take(span).rfind(is_missing).copied()
     }
@@ -438,12 +438,12 @@ impl Blocks {
         };
         // A long way takes many questions, and those that were answered are no reason to wait longer for the next.
         // Only true blocks count, and only a whole answer's worth, which shows that the link is not what is slow.
-        if self.tries == 0 || self.gained >= ANSWER_STEPS_MAX && self.transfer.request().is_none() {
+        if self.tries == 0 || self.gained >= ANSWER_DELTAS_MAX && self.transfer.request().is_none() {
             (self.gained, self.tries) = (0, self.tries.min(1));
         }
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
         let is_far =
-            self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
+            self.transfer.request().is_some() || to.height.since(self.tip.id.height) > DELTAS_KEPT as u64;
         // A step or two are worth a quick second try. A member that lacks more would only add to what makes it late.
         let is_quick = self.tries == 1 && to.height.since(self.held_below(to)) <= 2;
         let wait = match is_far {
@@ -476,7 +476,7 @@ impl Blocks {
             for member in std::iter::once(holder).chain(self.also_asked.iter().map(|(other, _)| *other)) {
                 cx.out.send(
                     member,
-                    self.transfer.ask(cx.now.tick, member, SeatMessage::WantSteps { after, to }),
+                    self.transfer.ask(cx.now.tick, member, SeatMessage::WantDeltas { after, to }),
                 );
             }
             cx.wake_by(cx.now.tick + patience);
@@ -495,9 +495,9 @@ impl Blocks {
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
         let mut bytes = 0;
-        for step in path.into_iter().rev().take(ANSWER_STEPS_MAX) {
+        for step in path.into_iter().rev().take(ANSWER_DELTAS_MAX) {
             bytes += encoded_len(&step);
-            send_step(cx, vec![asker], step);
+            send_delta(cx, vec![asker], step);
             if bytes >= ANSWER_BYTES {
                 break;
             }
@@ -523,11 +523,11 @@ mod tests {
     fn the_answers_of_members_that_were_asked_before_do_not_cut_short_the_latest() {
         let mut offered = Offered::new();
         for member in (0..8).map(|number| PeerKey([number; 32])) {
-            for height in 1..=ANSWER_STEPS_MAX as u64 {
+            for height in 1..=ANSWER_DELTAS_MAX as u64 {
                 offered.insert(block(height, 0), member, ((), 0), Some(&member));
                 assert!(offered.all.len() <= OFFERED_MAX);
             }
-            assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_STEPS_MAX);
+            assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_DELTAS_MAX);
         }
     }
 
@@ -538,7 +538,8 @@ mod tests {
         log.idle(6);
         let mut blocks = Blocks::new(Arc::new(State::genesis(&log.genesis)));
         for height in 2..=6 {
-            let step: Step = proofs::codec::decode(&proofs::codec::encode(&log.block(height).step)).unwrap();
+            let step: StateDelta =
+                proofs::codec::decode(&proofs::codec::encode(&log.block(height).step)).unwrap();
             blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), (step.into(), 0), None);
         }
         let gains = [(); 3].map(|()| {
@@ -553,8 +554,8 @@ mod tests {
     fn a_crewmates_steps_for_skipped_rounds_do_not_keep_out_its_answer() {
         let (mut offered, member) = (Offered::new(), PeerKey([1; 32]));
         (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, ((), 0), None));
-        let answer = (2..2 + ANSWER_STEPS_MAX as u64).rev().map(|height| block(height, 0));
+        let answer = (2..2 + ANSWER_DELTAS_MAX as u64).rev().map(|height| block(height, 0));
         answer.clone().for_each(|id| offered.insert(id, member, ((), 0), Some(&member)));
-        assert_eq!(answer.flat_map(|id| offered.of(id)).count(), ANSWER_STEPS_MAX);
+        assert_eq!(answer.flat_map(|id| offered.of(id)).count(), ANSWER_DELTAS_MAX);
     }
 }

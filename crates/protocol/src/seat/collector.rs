@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::Round;
 use proofs::bls::BlsSignature;
-use proofs::certificate::{Aggregate, Certificate, Evidence, Motion, Statement, Vote};
+use proofs::certificate::{Aggregate, Certificate, Evidence, Statement, Vote, VoteKind};
 use proofs::committee::Committee;
 use proofs::pool::MemberId;
 use proofs::seats::Seats;
@@ -24,12 +24,12 @@ struct Ballot {
     committee: Committee,
     /// Each voter's votes, none of which contradicts another.
     votes: BTreeMap<MemberId, Vec<Vote>>,
-    seats: BTreeMap<Motion, Seats>,
-    /// Motions whose votes are being added up, or have been.
-    closed: BTreeSet<Motion>,
+    seats: BTreeMap<VoteKind, Seats>,
+    /// Vote kinds whose votes are being added up, or have been.
+    closed: BTreeSet<VoteKind>,
     /// The votes that no job has been given yet, and those that one has found to be good.
-    unchecked: BTreeMap<Motion, Vec<Signed>>,
-    sound: BTreeSet<(Motion, MemberId)>,
+    unchecked: BTreeMap<VoteKind, Vec<Signed>>,
+    sound: BTreeSet<(VoteKind, MemberId)>,
 }
 
 #[derive(Default)]
@@ -52,14 +52,14 @@ pub struct Counted {
 
 impl Collector {
     /// Counts a vote. `committee` is that of its round. Returns evidence if the voter has contradicted itself.
-    pub fn hear(
+    pub fn receive(
         &mut self,
         committee: impl FnOnce() -> Committee,
         voter: MemberId,
         vote: Vote,
         out: &mut Effects<impl Host>,
     ) -> Option<Evidence> {
-        let Statement { round, motion, .. } = vote.statement;
+        let Statement { round, vote_kind, .. } = vote.statement;
         let ballot = self.ballots.entry(round).or_insert_with(|| Ballot {
             committee: committee(),
             votes: BTreeMap::new(),
@@ -72,7 +72,7 @@ impl Collector {
             return None;
         }
         let earlier = ballot.votes.entry(voter).or_default();
-        if let Some(other) = earlier.iter().find(|other| other.statement.motion.contradicts(&motion)) {
+        if let Some(other) = earlier.iter().find(|other| other.statement.vote_kind.contradicts(&vote_kind)) {
             let pool = ballot.committee.pool();
             let evidence = Evidence { voter: pool.key(voter), votes: [*other, vote] };
             let is_proved = self.accused.insert(voter).then(|| evidence.check(pool).is_ok())?;
@@ -81,8 +81,8 @@ impl Collector {
         }
         if earlier.iter().all(|other| other.statement != vote.statement) {
             earlier.push(vote);
-            *ballot.seats.entry(motion).or_default() |= ballot.committee.seats_of(voter);
-            ballot.unchecked.entry(motion).or_default().push((voter, vote.signature));
+            *ballot.seats.entry(vote_kind).or_default() |= ballot.committee.seats_of(voter);
+            ballot.unchecked.entry(vote_kind).or_default().push((voter, vote.signature));
             ballot.count(vote.statement, out);
         }
         None
@@ -91,18 +91,18 @@ impl Collector {
     pub fn counted(&mut self, counted: &Counted, out: &mut Effects<impl Host>) {
         self.shunned.extend(&counted.spoilers);
         let Some(ballot) = self.ballots.get_mut(&counted.statement.round) else { return };
-        let motion = counted.statement.motion;
+        let vote_kind = counted.statement.vote_kind;
         if counted.certificate.is_none() {
-            ballot.sound.extend(counted.checked.iter().map(|(voter, _)| (motion, *voter)));
+            ballot.sound.extend(counted.checked.iter().map(|(voter, _)| (vote_kind, *voter)));
             ballot.votes.retain(|voter, _| !self.shunned.contains(voter));
             ballot.seats.clear();
             for (voter, votes) in &ballot.votes {
                 for vote in votes {
-                    *ballot.seats.entry(vote.statement.motion).or_default() |=
+                    *ballot.seats.entry(vote.statement.vote_kind).or_default() |=
                         ballot.committee.seats_of(*voter);
                 }
             }
-            ballot.closed.retain(|closed| *closed != motion || !counted.was_whole);
+            ballot.closed.retain(|closed| *closed != vote_kind || !counted.was_whole);
             ballot.count(counted.statement, out);
         }
     }
@@ -111,7 +111,7 @@ impl Collector {
         self.ballots.contains_key(&round)
     }
 
-    /// Whether a quorum has voted in `round`, and yet no motion has one.
+    /// Whether a quorum has voted in `round`, and yet no kind of vote has one.
     pub fn is_split(&self, round: Round) -> bool {
         let Some(Ballot { seats, .. }) = self.ballots.get(&round) else { return false };
         let mut voted = Seats::default();
@@ -122,7 +122,8 @@ impl Collector {
     /// The members that have voted in `round` and, as far as we know, have not given up on it.
     pub fn waiting(&self, round: Round) -> impl Iterator<Item = MemberId> {
         let voters = self.ballots.get(&round).into_iter().flat_map(|ballot| &ballot.votes);
-        let has_given_up = |votes: &[Vote]| votes.iter().any(|vote| vote.statement.motion == Motion::Skip);
+        let has_given_up =
+            |votes: &[Vote]| votes.iter().any(|vote| vote.statement.vote_kind == VoteKind::Skip);
         voters.filter(move |(_, votes)| !has_given_up(votes)).map(|(voter, _)| *voter)
     }
 
@@ -137,19 +138,19 @@ impl Collector {
 
 impl Ballot {
     fn count(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
-        let motion = statement.motion;
-        if self.closed.contains(&motion) {
+        let vote_kind = statement.vote_kind;
+        if self.closed.contains(&vote_kind) {
             return;
         }
-        if self.seats.get(&motion).is_some_and(Seats::is_quorum) {
+        if self.seats.get(&vote_kind).is_some_and(Seats::is_quorum) {
             self.add_up(statement, out);
-        } else if self.unchecked.get(&motion).is_some_and(|votes| votes.len() >= EARLY_VOTES) {
+        } else if self.unchecked.get(&vote_kind).is_some_and(|votes| votes.len() >= EARLY_VOTES) {
             self.check_early(statement, out);
         }
     }
 
     fn check_early(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
-        let checked = self.unchecked.remove(&statement.motion).unwrap_or_default();
+        let checked = self.unchecked.remove(&statement.vote_kind).unwrap_or_default();
         let committee = self.committee.clone();
         out.work(Urgency::Now, move || {
             let spoilers = match adds_up(&committee, statement, &checked) {
@@ -168,16 +169,16 @@ impl Ballot {
 
     /// Tries for a certificate, and otherwise finds who spoiled it.
     fn add_up(&mut self, statement: Statement, out: &mut Effects<impl Host>) {
-        let (motion, committee) = (statement.motion, self.committee.clone());
-        self.unchecked.remove(&motion);
-        self.closed.insert(motion);
+        let (vote_kind, committee) = (statement.vote_kind, self.committee.clone());
+        self.unchecked.remove(&vote_kind);
+        self.closed.insert(vote_kind);
         let votes = self.votes.iter().flat_map(|(voter, votes)| votes.iter().map(|vote| (*voter, vote)));
         let signed: Vec<_> = votes
             .filter(|(_, vote)| vote.statement == statement)
             .map(|(voter, vote)| (voter, vote.signature))
             .collect();
         let checked: Vec<_> =
-            signed.iter().copied().filter(|(voter, _)| !self.sound.contains(&(motion, *voter))).collect();
+            signed.iter().copied().filter(|(voter, _)| !self.sound.contains(&(vote_kind, *voter))).collect();
         out.work(Urgency::Now, move || {
             let aggregate = Aggregate::of(statement, &committee, &signed);
             let certificate = aggregate.and_then(|aggregate| aggregate.verify(committee.pool()).ok());
@@ -229,7 +230,7 @@ mod tests {
     #[test]
     fn liars_whose_errors_cancel_in_an_early_check_get_no_honest_seat_shunned() {
         let pool = found(&[(1, 1); 200], settings()).pool().clone();
-        let statement = Statement { epoch: Epoch(1), round: Round(1), motion: Motion::Skip };
+        let statement = Statement { epoch: Epoch(1), round: Round(1), vote_kind: VoteKind::Skip };
         let committee = pool.committee(statement.round);
         let sign = |id| (id, statement.sign(pool.federation().id, &voting(&pool.member(id).name)));
         let mut votes: Vec<_> = committee.members().into_iter().map(sign).collect();
@@ -237,13 +238,13 @@ mod tests {
         let liars = BTreeSet::from([votes[0].0, votes[1].0]);
         // Once both have passed, one gets itself shunned, and leaves the other's error behind.
         let block = proofs::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
-        let contradiction = Statement { motion: Motion::Certify(block), ..statement };
+        let contradiction = Statement { vote_kind: VoteKind::Certify(block), ..statement };
         votes.insert(EARLY_VOTES, (votes[0].0, Vote { statement: contradiction, ..votes[0].1 }));
 
         let (mut collector, mut out, mut certificate) =
             (Collector::default(), Effects::<Node>::default(), None);
         for (voter, vote) in votes {
-            collector.hear(|| committee.clone(), voter, vote, &mut out);
+            collector.receive(|| committee.clone(), voter, vote, &mut out);
             while let Some(Effect::Work(job)) = Vec::from_iter(out.drain()).pop() {
                 let Finished::Seat(Done::Counted(counted)) = job.run().0 else { unreachable!() };
                 certificate = certificate.or(counted.certificate);

@@ -2,11 +2,11 @@
 //!
 //! A block commits to all before it, so one check of the newest certificate shows that the earlier blocks are saved too.
 //! Until then a deferred certificate changes nothing: the member acts exactly as if the message were still on its way.
-//! Afterwards it is shelved with its header as unchecked, and is checked only if someone asks for that header.
+//! Afterwards it is persisted with its header as unchecked, and is checked only if someone asks for that header.
 
 use std::time::Duration;
 
-use proofs::certificate::{Aggregate, Motion};
+use proofs::certificate::{Aggregate, VoteKind};
 use proofs::pool::MemberId;
 use proofs::{BlockId, Height, Round};
 
@@ -49,7 +49,7 @@ impl Deferred {
     /// What a member that is not known as a forger claims are the certify votes for `block`.
     pub fn votes_for(&self, block: BlockId, is_forger: impl Fn(&MemberId) -> bool) -> Option<Aggregate> {
         let mut claims = self.unchecked.iter().filter(|(from, _)| !is_forger(from)).map(|(_, votes)| *votes);
-        claims.find(|votes| votes.statement.motion == Motion::Certify(block))
+        claims.find(|votes| votes.statement.vote_kind == VoteKind::Certify(block))
     }
 
     /// Whether this member may have left `round` late on purpose.
@@ -60,7 +60,7 @@ impl Deferred {
     /// Forgets the certificates of blocks up to `tip`, and those of rounds long before the last `certified` one.
     pub fn forget(&mut self, tip: Height, certified: Round) {
         self.unchecked.retain(|(_, Aggregate { statement, .. })| {
-            statement.motion.block().is_some_and(|block| block.height > tip)
+            statement.vote_kind.block().is_some_and(|block| block.height > tip)
                 && certified.since(statement.round) <= 4 * ROUNDS_MAX
         });
     }

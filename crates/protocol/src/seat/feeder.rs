@@ -134,7 +134,7 @@ impl Feeder {
         Some(Feed::new(table, decided.as_ref().map_or(&Runs::new(), |(_, runs)| runs), shards))
     }
 
-    /// Answers [`crate::wire::Question::Segments`]. Entries are added only for the shards whose segments lack theirs.
+    /// Answers [`crate::wire::Query::Segments`]. Entries are added only for the shards whose segments lack theirs.
     pub fn blocks(
         &self,
         asker: &PeerKey,
@@ -186,7 +186,12 @@ impl Feeder {
         groups
     }
 
-    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, request: FeedRequest) -> Option<()> {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: PeerKey,
+        request: FeedRequest,
+    ) -> Option<()> {
         let registry = self.registry.as_ref()?;
         let (id, entry) = (registry.find(&from)?.0, entry_of(registry, &from)?);
         match request {

@@ -41,7 +41,7 @@ fn attest(
 impl Folds {
     /// Takes a fold from one of its shard's keepers, unless we carry one for that shard already. A keeper has only a
     /// few carriers, since each sends its witness on many times.
-    pub fn hear_keeper(&mut self, schedule: &Schedule, tip: &State, from: PeerKey, fold: Arc<Fold>) {
+    pub fn handle_keeper(&mut self, schedule: &Schedule, tip: &State, from: PeerKey, fold: Arc<Fold>) {
         let (pool, me) = (schedule.pool(), schedule.me);
         let is_ours = |id| {
             pool.key(me) == from
@@ -49,11 +49,11 @@ impl Folds {
         };
         let keeps = |(id, _)| is_ours(id) && tip.registry.shards_kept_by(id).contains(&fold.shard);
         if tip.registry.find(&from).is_some_and(keeps) && !self.carrier.has(fold.shard) {
-            self.checker.hear(tip, from, Purpose::Carry, fold);
+            self.checker.receive(tip, from, Purpose::Carry, fold);
         }
     }
 
-    pub fn hear_witness(
+    pub fn handle_witness(
         &mut self,
         schedule: &Schedule,
         tip: &State,
@@ -63,11 +63,11 @@ impl Folds {
     ) {
         // One that has taken too long for its round is checked all the same, since its carrier will ask again.
         if has_seat(schedule, round) {
-            self.checker.hear(tip, from, Purpose::Attest(round), fold);
+            self.checker.receive(tip, from, Purpose::Attest(round), fold);
         }
     }
 
-    pub fn hear_want(
+    pub fn handle_want(
         &self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,

@@ -8,15 +8,15 @@ mod blocks;
 mod certified;
 mod collector;
 mod deferred;
-mod duty;
+mod eligibility;
+mod epoch_state;
 mod feeder;
 mod folds;
-mod journal;
 mod proposal;
 mod route;
-mod standing;
 mod status;
 mod transfer;
+mod wal;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,11 +32,11 @@ pub use status::SeatStatus;
 pub use work::Work;
 
 use self::blocks::{Blocks, Haste};
-use self::duty::Duty;
+use self::eligibility::{Heartbeat, Unsure, VoteEligibility};
+use self::epoch_state::EpochState;
 use self::feeder::Feeder;
 use self::folds::Folds;
-use self::journal::Journal;
-use self::standing::{Heartbeat, Standing, Unsure};
+use self::wal::Wal;
 use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
 use crate::fresh::Prover;
@@ -44,12 +44,12 @@ use crate::keeper;
 use crate::ledger::{Block, State};
 use crate::mempool::{self, Arrival, Cap, CheckedParts, Client, Mempool, RecentOutcomes};
 use crate::runtime::{Context, Origin, RoleHost, SyncId, Tick, ms};
-use crate::storage::{Doubt, Record};
+use crate::storage::{AbstainReason, Record};
 use crate::wire::keeper::FeedRequest;
-use crate::wire::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
+use crate::wire::{AskId, Cannot, Rejection, SeatMessage, Submission};
 
-/// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
-const CHECKPOINT_BLOCKS: u64 = 128;
+/// The WAL is swapped for a snapshot this often, which bounds both its size and the time to restart.
+const WAL_SNAPSHOT_BLOCKS: u64 = 128;
 /// What each member may say about the next epoch before we have seen this one close.
 const EARLY_MESSAGES_MAX: usize = 8;
 /// A longer message is not kept for the next epoch. Parts are sent again, and shreds are asked for.
@@ -94,7 +94,7 @@ struct Held {
     blocks: Blocks,
     cap: Cap,
     feeder: Feeder,
-    journal: Journal,
+    wal: Wal,
     outcomes: RecentOutcomes,
     pacemaker: Pacemaker,
     voting_since: Tick,
@@ -105,9 +105,9 @@ pub(crate) struct Seat {
     mempool: Mempool,
     folds: Folds,
     pub prover: Prover,
-    standing: Standing,
+    standing: VoteEligibility,
     heartbeat: Heartbeat,
-    duty: Option<Duty>,
+    duty: Option<EpochState>,
     /// The epoch that `duty` is about, whether or not we have one in it.
     epoch: Epoch,
     /// Messages for a later epoch. They stay as bytes, since a liar's take 40 times as much once they are decoded.
@@ -116,7 +116,7 @@ pub(crate) struct Seat {
     has_whole_genesis: bool,
     /// Whether we are following the state.
     is_following: bool,
-    checkpoint: Height,
+    wal_snapshot: Height,
     /// Since when a block has been known to be certified without our being able to seal it.
     unsealed_since: Option<Tick>,
     /// The last tip whose next headers were asked for without [`SEAL_GRACE`].
@@ -124,7 +124,7 @@ pub(crate) struct Seat {
     /// Restarted members that are up, though they do not vote until the log moves or a quorum is back.
     recalling: BTreeSet<PeerKey>,
     /// Members that have said why they do not vote until the log moves.
-    abstaining: BTreeMap<PeerKey, Doubt>,
+    abstaining: BTreeMap<PeerKey, AbstainReason>,
 }
 
 impl Seat {
@@ -132,14 +132,14 @@ impl Seat {
         let genesis = Arc::new(State::genesis(genesis));
         let mut blocks = Blocks::new(genesis.clone());
         records.iter().for_each(|record| blocks.recover(record));
-        let journal = Journal::recover(records, tip);
+        let wal = Wal::recover(records, tip);
         let (cap, feeder, outcomes, pacemaker) = Default::default();
         Self {
-            held: Held { blocks, cap, feeder, journal, outcomes, pacemaker, voting_since: Tick::default() },
+            held: Held { blocks, cap, feeder, wal, outcomes, pacemaker, voting_since: Tick::default() },
             mempool: Mempool::default(),
             folds: Folds::default(),
             prover: Prover::default(),
-            standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
+            standing: VoteEligibility::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
             duty: None,
             epoch: Epoch(0),
@@ -147,7 +147,7 @@ impl Seat {
             has_whole_genesis: genesis.registry.is_whole(),
             genesis,
             is_following: true,
-            checkpoint: Height(0),
+            wal_snapshot: Height(0),
             unsealed_since: None,
             overtaken_at: None,
             recalling: BTreeSet::new(),
@@ -155,13 +155,13 @@ impl Seat {
         }
     }
 
-    pub fn hear(&mut self, cx: &mut Context<impl Host>, from: PeerKey, message: SeatMessage) {
+    pub fn receive(&mut self, cx: &mut Context<impl Host>, from: PeerKey, message: SeatMessage) {
         let held = &mut self.held;
         held.pacemaker.silent.remove(&from);
         match message {
             SeatMessage::Fold(fold) => {
                 if let Some(duty) = &self.duty {
-                    self.folds.hear_keeper(&duty.schedule, &held.blocks.tip, from, fold);
+                    self.folds.handle_keeper(&duty.schedule, &held.blocks.tip, from, fold);
                 }
             }
             // Whoever has a round to talk about and is in no pool that we know of is ahead of us, or lying.
@@ -170,17 +170,17 @@ impl Seat {
                 .filter(|epoch| *epoch > self.epoch)
                 .into_iter()
                 .for_each(|_| cx.catch_up(from)),
-            SeatMessage::Step(step) if self.is_following => {
-                held.outcomes.hear_step(from, &step);
-                held.blocks.hear_step(cx, from, step)
+            SeatMessage::StateDelta(step) if self.is_following => {
+                held.outcomes.handle_delta(from, &step);
+                held.blocks.handle_delta(cx, from, step)
             }
-            SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
-            SeatMessage::Rows(rows) => held.blocks.hear_rows(cx.now.tick, from, &rows),
+            SeatMessage::Snapshot(snapshot) => held.blocks.handle_snapshot(cx, from, snapshot),
+            SeatMessage::Rows(rows) => held.blocks.handle_rows(cx.now.tick, from, &rows),
             SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
-            SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", SERVE_GAP) => {
+            SeatMessage::WantDeltas { after, to } if cx.grants(from, "steps", SERVE_GAP) => {
                 held.blocks.serve(cx, from, after, to)
             }
-            _ if message.epoch() == Some(self.epoch) => self.hear_on_duty(cx, from, message),
+            _ if message.epoch() == Some(self.epoch) => self.handle_on_duty(cx, from, message),
             _ if message.epoch() > Some(self.epoch) => {
                 cx.catch_up(from);
                 let early = self.early.entry(from).or_default();
@@ -192,7 +192,7 @@ impl Seat {
         }
     }
 
-    fn hear_on_duty(&mut self, cx: &mut Context<impl Host>, key: PeerKey, message: SeatMessage) {
+    fn handle_on_duty(&mut self, cx: &mut Context<impl Host>, key: PeerKey, message: SeatMessage) {
         let Some((from, duty)) = self.duty.as_mut().and_then(|duty| Some((duty.pool.find(&key)?, duty)))
         else {
             return;
@@ -214,31 +214,36 @@ impl Seat {
                 cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours });
             }
             SeatMessage::Recalled { nonce, certificates, yours, .. } => {
-                duty.hear_certificates(cx, &mut self.held, from, &certificates);
-                if let Standing::Unsure(unsure) = &mut self.standing {
-                    unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
+                duty.handle_certificates(cx, &mut self.held, from, &certificates);
+                if let VoteEligibility::Unsure(unsure) = &mut self.standing {
+                    unsure.handle_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
             SeatMessage::Abstaining { doubt, .. } => _ = self.abstaining.insert(key, doubt),
             SeatMessage::Taken(taken) => {
-                self.mempool.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
+                self.mempool.batcher.handle_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
-            SeatMessage::RootsTaken(taken) => _ = self.prover.hear_taken(from, taken),
+            SeatMessage::RootsTaken(taken) => _ = self.prover.handle_taken(from, taken),
             SeatMessage::Witness { round, fold, .. } => {
-                self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
+                self.folds.handle_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
             }
             SeatMessage::WantAttestation { round, shard, to, .. } => {
-                self.folds.hear_want(cx, &duty.schedule, key, round, (shard, to))
+                self.folds.handle_want(cx, &duty.schedule, key, round, (shard, to))
             }
             SeatMessage::Attestation { round, shard, signature, .. } => {
-                self.folds.carrier.hear_attestation(from, round, shard, signature)
+                self.folds.carrier.handle_attestation(from, round, shard, signature)
             }
-            message => duty.hear(cx, &mut self.held, from, message),
+            message => duty.receive(cx, &mut self.held, from, message),
         }
     }
 
-    pub fn hear_submit(&mut self, cx: &mut Context<impl Host>, from: (Origin, Client), all: Vec<Submission>) {
-        self.mempool.hear_submit(cx, (&self.held.blocks.tip, &self.held.outcomes), from, all);
+    pub fn handle_submit(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        from: (Origin, Client),
+        all: Vec<Submission>,
+    ) {
+        self.mempool.handle_submit(cx, (&self.held.blocks.tip, &self.held.outcomes), from, all);
     }
 
     /// See [`Mempool::expected_wait`].
@@ -252,13 +257,13 @@ impl Seat {
         self.mempool.expected_wait((now, &self.held.blocks.tip), caller, transaction, age)
     }
 
-    pub fn hear_refusals(
+    pub fn handle_refusals(
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
-        all: Vec<(TransactionId, TurnedBack)>,
+        all: Vec<(TransactionId, Rejection)>,
     ) {
-        self.mempool.proxy.hear_refusals(cx, from, all);
+        self.mempool.proxy.handle_refusals(cx, from, all);
     }
 
     /// A block that was made after this peer started, once [`Self::send_heartbeat`] has found one.
@@ -270,16 +275,16 @@ impl Seat {
         self.heartbeat.send(cx);
     }
 
-    pub fn hear_receipts(
+    pub fn handle_receipts(
         &mut self,
         cx: &mut Context<impl Host>,
         from: PeerKey,
         header: SealedHeader,
         outcomes: &OutcomeProof,
     ) {
-        self.mempool.proxy.hear_receipts(cx, from, &header, outcomes);
-        if let Some(standing) = self.heartbeat.hear_receipts(cx, header, outcomes)
-            && matches!(self.standing, Standing::Unsure(_))
+        self.mempool.proxy.handle_receipts(cx, from, &header, outcomes);
+        if let Some(standing) = self.heartbeat.handle_receipts(cx, header, outcomes)
+            && matches!(self.standing, VoteEligibility::Unsure(_))
         {
             self.standing = standing;
         }
@@ -300,8 +305,8 @@ impl Seat {
         &self.held.feeder
     }
 
-    pub fn hear_feed_request(&mut self, cx: &mut Context<impl Host>, from: PeerKey, request: FeedRequest) {
-        self.held.feeder.hear(cx, from, request);
+    pub fn handle_feed_request(&mut self, cx: &mut Context<impl Host>, from: PeerKey, request: FeedRequest) {
+        self.held.feeder.receive(cx, from, request);
     }
 
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
@@ -326,9 +331,9 @@ impl Seat {
     }
 
     pub fn synced(&mut self, cx: &mut Context<impl Host>, id: SyncId) {
-        for statement in self.held.journal.synced(id) {
-            // A journal in doubt may hold a vote that was never sent, and that the peer has contradicted since.
-            let may_send = self.standing.doubt(&self.held.journal).is_none()
+        for statement in self.held.wal.synced(id) {
+            // A WAL in doubt may hold a vote that was never sent, and that the peer has contradicted since.
+            let may_send = self.standing.doubt(&self.held.wal).is_none()
                 || self.standing.first_round(statement.epoch).is_some_and(|first| first <= statement.round);
             if may_send
                 && let Some(duty) = self.duty.as_mut().filter(|duty| duty.pool.epoch() == statement.epoch)
@@ -430,13 +435,13 @@ impl Seat {
 
     /// Looks in a header for a vote of ours that our disk lacks. Votes that have not been checked show nothing.
     pub fn compare(&mut self, cx: &mut Context<impl Host>, header: &CertifiedHeader) {
-        if matches!(self.standing, Standing::Unsure(_))
+        if matches!(self.standing, VoteEligibility::Unsure(_))
             && header.is_sealed()
             && let Some(pool) = cx.chain.pool(header.epoch)
             && let Some(me) = pool.find(&cx.me.key)
         {
             for votes in [&header.sealed().votes, header.certified_by()] {
-                self.held.journal.compare_seats(votes, pool, me, cx.out);
+                self.held.wal.compare_seats(votes, pool, me, cx.out);
             }
         }
     }
@@ -447,18 +452,17 @@ impl Seat {
         if chain_has_moved {
             self.recalling.clear();
             self.abstaining.clear();
-            self.held.journal.prune(cx.chain.tip());
+            self.held.wal.prune(cx.chain.tip());
             self.held.cap.note(cx.now.tick, cx.chain.tip());
         }
         if self.epoch != cx.chain.epoch() && cx.chain.pool(cx.chain.epoch()).is_some() {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
-        // One whose journal is in doubt must not wait until it is drawn: were the log stuck then, it might never vote.
-        let must_hurry =
-            self.held.journal.doubt().is_some() && cx.me.voting.is_some() && !cx.chain.is_joining;
+        // One whose WAL is in doubt must not wait until it is drawn: were the log stuck then, it might never vote.
+        let must_hurry = self.held.wal.doubt().is_some() && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {
-            self.regain_standing(cx);
+            self.regain_eligibility(cx);
         }
         // Receipts for the closing block go out first, since the clients of the rest are sent elsewhere.
         let has_followed = !self.is_following || self.held.blocks.tip.id == cx.chain.tip().id();
@@ -512,10 +516,10 @@ impl Seat {
             }
             tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
             // Each member has its own turn, so that a quorum never waits for the disk at once.
-            let lap = |height: Height| (height.0 + u64::from(cx.me.key.0[0])) / CHECKPOINT_BLOCKS;
-            if has_jumped || lap(tip.id.height) > lap(self.checkpoint) && tip.id == cx.chain.tip().id() {
-                self.checkpoint = tip.id.height;
-                held.journal.replace(cx.chain.tip(), held.blocks.records(), cx.out);
+            let lap = |height: Height| (height.0 + u64::from(cx.me.key.0[0])) / WAL_SNAPSHOT_BLOCKS;
+            if has_jumped || lap(tip.id.height) > lap(self.wal_snapshot) && tip.id == cx.chain.tip().id() {
+                self.wal_snapshot = tip.id.height;
+                held.wal.replace(cx.chain.tip(), held.blocks.records(), cx.out);
             }
         }
     }
@@ -526,13 +530,13 @@ impl Seat {
         self.epoch = pool.epoch();
         self.mempool.batcher.enter_epoch(cx, &self.held.blocks.tip);
         self.folds.enter_epoch(me.is_some());
-        self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
+        self.duty = me.and_then(|me| EpochState::start(cx, &mut self.held, pool, me));
         self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));
         let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {
             let messages = messages.iter().filter_map(|bytes| decode::<SeatMessage>(bytes).ok());
             for message in messages.filter(|message| message.epoch() == epoch) {
-                self.hear_on_duty(cx, from, message);
+                self.handle_on_duty(cx, from, message);
             }
         }
     }
@@ -552,7 +556,7 @@ impl Seat {
         if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
-            self.held.journal.replace(cx.chain.tip(), Vec::new(), cx.out);
+            self.held.wal.replace(cx.chain.tip(), Vec::new(), cx.out);
         }
         if !should_follow {
             self.held.feeder.retire(cx);
@@ -560,9 +564,9 @@ impl Seat {
         self.is_following = should_follow;
     }
 
-    fn regain_standing(&mut self, cx: &mut Context<impl Host>) {
-        let doubt = self.standing.doubt(&self.held.journal);
-        if let Standing::Unsure(unsure) = &mut self.standing {
+    fn regain_eligibility(&mut self, cx: &mut Context<impl Host>) {
+        let doubt = self.standing.doubt(&self.held.wal);
+        if let VoteEligibility::Unsure(unsure) = &mut self.standing {
             self.heartbeat.send(cx);
             if let Some(standing) = self.duty.as_ref().and_then(|duty| unsure.recall(cx, duty, doubt)) {
                 self.standing = standing;
@@ -574,21 +578,22 @@ impl Seat {
             duty.agreement.start_voting(first);
             self.held.voting_since = cx.now.tick;
         }
-        // The journal is complete once no round before our first can be voted in again.
-        if let Standing::Sure(epoch, first) = self.standing {
-            self.held.journal.stop_comparing();
+        // The WAL is complete once no round before our first can be voted in again.
+        if let VoteEligibility::Sure(epoch, first) = self.standing {
+            self.held.wal.stop_comparing();
             let certified = cx.chain.tip().certified_by().statement;
             if (certified.epoch, certified.round.next()) >= (epoch, first) {
-                self.held.journal.complete(cx.chain.tip(), cx.out);
+                self.held.wal.complete(cx.chain.tip(), cx.out);
             }
         }
     }
 
     fn seek_state(&mut self, cx: &mut Context<impl Host>) {
         let duty = self.duty.as_ref();
-        let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
+        let targets: Vec<_> =
+            duty.into_iter().flat_map(EpochState::targets).chain([cx.chain.tip().id()]).collect();
         // A member that defers certificates tries a step late, so the step's grace is spent by the time that it fails.
-        let is_late = |duty: &Duty| {
+        let is_late = |duty: &EpochState| {
             self.held.blocks.was_misled()
                 && duty.deferred.has_delayed(self.held.blocks.tip.header().round.next())
         };
@@ -596,12 +601,12 @@ impl Seat {
             true => Haste::awaited(&self.held.pacemaker),
             false => Haste::NONE,
         };
-        let journal = &self.held.journal;
+        let wal = &self.held.wal;
         self.held.blocks.seek(cx, &targets, haste, |cx, blocks| {
             // Those who voted for a block, or else for one that extends it, are the ones most likely to hold it.
             let certificate = |block| {
-                let mut certificates = journal.certificates(self.epoch, Round(0));
-                certificates.find(|each| each.statement.motion.block() == Some(block))
+                let mut certificates = wal.certificates(self.epoch, Round(0));
+                certificates.find(|each| each.statement.vote_kind.block() == Some(block))
             };
             let votes =
                 blocks.into_iter().find_map(certificate).map_or(cx.chain.tip().sealed().votes, |each| **each);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
@@ -38,14 +38,15 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
     let closing = pool.federation().settings.closing(pool.epoch());
     let mut waiting = committee.members();
     let place = collectors.iter().position(|id| *id == me);
-    let is_awaited_by_all = matches!(statement.motion, Motion::Certify(block) if block.height == closing);
-    if !matches!(statement.motion, Motion::Certify(_)) {
+    let is_awaited_by_all =
+        matches!(statement.vote_kind, VoteKind::Certify(block) if block.height == closing);
+    if !matches!(statement.vote_kind, VoteKind::Certify(_)) {
         // The next few leaders time their payloads by the round that this begins.
         let leaders = next_leaders(pool, statement.round, tip);
         waiting.extend(pool.committee(statement.round.next()).members().into_iter().chain(leaders));
         waiting.sort_unstable();
     }
-    let is_for_all = !matches!(statement.motion, Motion::Notarize(_));
+    let is_for_all = !matches!(statement.vote_kind, VoteKind::Notarize(_));
     let is_ours = |id: MemberId| {
         let number = usize::from(id.0);
         is_awaited_by_all

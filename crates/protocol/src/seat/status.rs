@@ -6,8 +6,8 @@ use proofs::seats::Seats;
 use proofs::{Protocol, Round};
 
 use super::Seat;
-use super::standing::Standing;
-use crate::storage::Doubt;
+use super::eligibility::VoteEligibility;
+use crate::storage::AbstainReason;
 
 #[derive(Clone, Debug, Default)]
 pub struct SeatStatus {
@@ -15,8 +15,8 @@ pub struct SeatStatus {
     pub round: Option<Round>,
     /// Whether it has shown, since it started, that it cannot vote twice.
     pub may_vote: bool,
-    /// Why its journal could not vouch for it, should the log be stuck without it.
-    pub doubt: Option<Doubt>,
+    /// Why its WAL could not vouch for it, should the log be stuck without it.
+    pub doubt: Option<AbstainReason>,
     /// Only then is it sent the round's votes.
     pub is_on_duty: bool,
     /// The seats of the present round that this peer knows to be up, once the log has stood still for a second.
@@ -26,7 +26,7 @@ pub struct SeatStatus {
     /// The round's members that it waits for, each with the number of seats that it holds.
     pub unheard: Vec<(Name, usize)>,
     /// Those of them, this peer included, that are up but may have forgotten a vote.
-    pub abstaining: Vec<(Name, Doubt)>,
+    pub abstaining: Vec<(Name, AbstainReason)>,
     pub window_bytes: usize,
     /// The weight left in the budget of this peer's broker. Only a member of the pool knows, from protocol version 2 on.
     pub budget_left: Option<u64>,
@@ -37,10 +37,10 @@ impl Seat {
     /// Who has been heard is worked out only if the round `is_slow`, since no one asks otherwise.
     pub fn status(&self, is_slow: bool) -> SeatStatus {
         let mut status = SeatStatus {
-            may_vote: matches!(self.standing, Standing::Sure(..)),
-            doubt: self.standing.doubt(&self.held.journal),
+            may_vote: matches!(self.standing, VoteEligibility::Sure(..)),
+            doubt: self.standing.doubt(&self.held.wal),
             window_bytes: self.held.blocks.tip.window.bytes(),
-            evidence: self.held.journal.evidence.clone(),
+            evidence: self.held.wal.evidence.clone(),
             ..SeatStatus::default()
         };
         if let Some(duty) = &self.duty {

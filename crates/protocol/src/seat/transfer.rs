@@ -44,12 +44,12 @@ struct Checked {
 }
 
 impl Transfer {
-    /// Takes a snapshot from our own journal.
+    /// Takes a snapshot from our own WAL.
     pub fn recover(&mut self, snapshot: Box<Snapshot>) {
         self.unchecked = Some((snapshot, None, Duration::ZERO));
     }
 
-    pub fn hear_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
+    pub fn handle_snapshot(&mut self, cx: &mut Context<impl Host>, from: PeerKey, snapshot: Box<Snapshot>) {
         let Some(asked_at) = self.awaited.remove(&(from, Answer::Snapshot)) else { return };
         if snapshot.height() > cx.chain.tip().height {
             cx.catch_up(from);
@@ -58,7 +58,7 @@ impl Transfer {
     }
 
     /// Returns whether `part` filled some of the gap.
-    pub fn hear_part(&mut self, now: Tick, from: PeerKey, part: &Patch) -> bool {
+    pub fn handle_part(&mut self, now: Tick, from: PeerKey, part: &Patch) -> bool {
         let is_awaited = self.awaited.contains_key(&(from, Answer::Part));
         let Some(checked) = self.checked.as_mut().filter(|_| is_awaited) else { return false };
         checked.snapshot.fill(part);

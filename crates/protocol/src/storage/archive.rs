@@ -11,21 +11,21 @@ use proofs::{Height, Shard};
 /// Shares of a stripe's items, each with its item's place in the stripe.
 pub type Pieces = List<(u8, Share), { 1 << 14 }>;
 
-/// One post's part of one bundle.
+/// One assignment's part of one bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Volume {
     pub vault: Shard,
     pub bundle: Bundle,
-    /// The height at which the post was given.
-    pub post: Height,
+    /// The height at which the assignment was given.
+    pub assignment: Height,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Page {
-    Contents,
+    Manifest,
     /// The stripe that starts with this item.
     Stripe(u32),
-    /// One item of a former epoch that could not be had whole, with its header.
+    /// One item of a pre-recovery epoch that could not be had whole, with its header.
     Block(u32),
 }
 
@@ -49,6 +49,6 @@ pub trait Disk: Send + Sync {
 impl Volume {
     /// Where a keeper puts the snapshot that it was asked for, until the archivists have it.
     pub(crate) fn own_snapshot(shard: Shard, since: Height) -> Self {
-        Self { vault: shard, bundle: Bundle::Snapshot(shard, since), post: Height(0) }
+        Self { vault: shard, bundle: Bundle::Snapshot(shard, since), assignment: Height(0) }
     }
 }

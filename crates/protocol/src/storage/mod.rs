@@ -5,6 +5,6 @@ mod record;
 mod resume;
 mod vote_checker;
 
-pub use self::record::{Record, Shelf, Shelved, Stored};
-pub use self::resume::{Doubt, Remembered, may_resume};
+pub use self::record::{BlockStore, BlockStoreItem, Record, Stored};
+pub use self::resume::{AbstainReason, Remembered, may_resume};
 pub use self::vote_checker::VoteChecker;

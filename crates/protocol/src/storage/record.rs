@@ -1,6 +1,6 @@
 //! What a peer writes to its disk, and what it can read back.
 //!
-//! The journal is short and is read once, at start. The shelf is long, and is looked things up in.
+//! The WAL is short and is read once, at start. The block store is long, and is looked things up in.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,47 +9,48 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::{Aggregate, Evidence, Statement};
 use proofs::pieces::Share;
 use proofs::pool::{Pool, Roster};
-use proofs::registry::FormerEpochs;
+use proofs::registry::PreRecoveryEpochs;
 use proofs::{BlockId, CertifiedHeader, Epoch, Federation, Genesis, Height, Leaf, SealedHeader};
 
 use super::archive;
-use super::resume::Doubt;
-use crate::ledger::{Snapshot, Step};
+use super::resume::AbstainReason;
+use crate::ledger::{Snapshot, StateDelta};
 
-/// At how many heights a readable header is looked for. Each leap that was cut short may take a thousand of them.
+/// At how many heights a readable header is looked for. Each checkpoint sync that was cut short may take a thousand of
+/// them.
 const DAMAGED_MAX: usize = 16_384;
 
-/// An entry in the journal.
+/// An entry in the WAL.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// This journal has every vote of ours that could still matter. Founding writes the first.
+    /// This WAL has every vote of ours that could still matter. Founding writes the first.
     Complete,
     Vote(Statement),
     Certificate(Aggregate),
     Snapshot(Box<Snapshot>),
-    Step(Arc<Step>),
+    StateDelta(Arc<StateDelta>),
     Evidence(Box<Evidence>),
     /// Takes back an earlier `Complete`.
-    Doubted(Doubt),
-    /// The journal may lack votes from before this block, whose header on the shelf shows that they no longer matter.
+    Doubted(AbstainReason),
+    /// The WAL may lack votes from before this block, whose header in the block store shows that they no longer matter.
     /// A peer that started from below it would come again to those rounds.
     Floor(Height),
 }
 
 impl Record {
-    /// The height up to which a journal of these `records` relies on the shelf's headers.
+    /// The height up to which a WAL of these `records` relies on the block store's headers.
     pub fn floor_of(records: &[Self]) -> Height {
         let floor = |record: &Self| if let Self::Floor(height) = record { *height } else { Height(0) };
         records.iter().map(floor).fold(Height(0), Ord::max)
     }
 }
 
-/// Something for the shelf.
+/// Something for the block store.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Shelved {
-    /// Headers are shelved in order of height. A peer that skips ahead leaves a gap, which it may fill later.
+pub enum BlockStoreItem {
+    /// Headers are persisted in order of height. A peer that skips ahead leaves a gap, which it may fill later.
     Header(Box<SealedHeader>),
-    /// An epoch's roster is shelved before its headers are.
+    /// An epoch's roster is persisted before its headers are.
     Roster(Box<Roster>),
     /// Our pieces of a block that we voted for. A height can have several blocks, until one is certified.
     Share(Box<Leaf>, Share),
@@ -57,7 +58,7 @@ pub enum Shelved {
     UncheckedHeader(Box<SealedHeader>),
 }
 
-impl From<&CertifiedHeader> for Shelved {
+impl From<&CertifiedHeader> for BlockStoreItem {
     fn from(header: &CertifiedHeader) -> Self {
         match header.unchecked() {
             Some(claim) => Self::UncheckedHeader(Box::new(claim)),
@@ -66,16 +67,17 @@ impl From<&CertifiedHeader> for Shelved {
     }
 }
 
-/// What was shelved, as far as it has been written and is undamaged. Shelving something again repairs it.
-pub trait Shelf: Send + Sync {
+/// What was persisted, as far as it has been written and is undamaged. Persisting something again repairs it.
+pub trait BlockStore: Send + Sync {
     /// The height of the last header, or 0.
     fn tip(&self) -> Height;
-    /// Stretches of heights, in order, outside which it has no header. What a leap has passed over need be in none.
+    /// Stretches of heights, in order, outside which it has no header. What a checkpoint sync has passed over need be
+    /// in none.
     fn stretches(&self) -> Vec<RangeInclusive<Height>> {
         vec![Height(0)..=self.tip()]
     }
     fn certified(&self, height: Height) -> Option<CertifiedHeader>;
-    /// The same header as it was shelved, whether or not its votes were checked.
+    /// The same header as it was persisted, whether or not its votes were checked.
     fn header(&self, height: Height) -> Option<SealedHeader> {
         self.certified(height).as_ref().map(CertifiedHeader::claim)
     }
@@ -85,7 +87,7 @@ pub trait Shelf: Send + Sync {
     fn may_have_share(&self, _heights: RangeInclusive<Height>) -> bool {
         true
     }
-    /// Where the archivist's jobs read and write, without going through the journal.
+    /// Where the archivist's jobs read and write, without going through the WAL.
     fn archive(&self) -> &dyn archive::Disk;
     /// What this peer had in the federations that this one was recovered from. It is only read.
     fn retired(&self) -> &[Stored] {
@@ -101,37 +103,41 @@ pub trait Shelf: Send + Sync {
 #[derive(Clone)]
 pub struct Stored {
     pub federation: Federation,
-    pub shelf: Arc<dyn Shelf>,
-    pub(crate) former: Arc<FormerEpochs>,
+    pub block_store: Arc<dyn BlockStore>,
+    pub(crate) former: Arc<PreRecoveryEpochs>,
     genesis: CertifiedHeader,
     first_pool: Arc<Pool>,
 }
 
 impl Stored {
-    pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
+    pub fn new(genesis: &Genesis, block_store: Arc<dyn BlockStore>) -> Self {
         let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
-        let former = Arc::new(genesis.former_epochs());
-        Self { federation, shelf, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
+        let former = Arc::new(genesis.pre_recovery_epochs());
+        Self { federation, block_store, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
     }
 
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
-        if height == self.genesis.height { Some(self.genesis.clone()) } else { self.shelf.certified(height) }
+        if height == self.genesis.height {
+            Some(self.genesis.clone())
+        } else {
+            self.block_store.certified(height)
+        }
     }
 
     /// What cannot be read back is fetched again, like anything else that is missing.
     ///
-    /// A leap that was cut short leaves a header that nothing can start from, far above the rest, so the heights
-    /// between are passed over. The one at the `journal_floor` is the last to be tried.
-    pub fn tip(&self, journal_floor: Height) -> CertifiedHeader {
+    /// A checkpoint sync that was cut short leaves a header that nothing can start from, far above the rest, so the
+    /// heights between are passed over. The one at the `journal_floor` is the last to be tried.
+    pub fn tip(&self, wal_floor: Height) -> CertifiedHeader {
         let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
         let readable = |height| self.header(height).filter(is_fit);
-        let last = self.shelf.tip();
-        let stretches = self.shelf.stretches().into_iter();
-        let shelved = stretches.flat_map(|each| each.start().through(*each.end())).rev();
-        shelved
+        let last = self.block_store.tip();
+        let stretches = self.block_store.stretches().into_iter();
+        let persisted = stretches.flat_map(|each| each.start().through(*each.end())).rev();
+        persisted
             .take_while(|height| *height > self.genesis.height)
             .take(DAMAGED_MAX)
-            .chain(Some(journal_floor).filter(|floor| *floor < last))
+            .chain(Some(wal_floor).filter(|floor| *floor < last))
             .find_map(readable)
             .unwrap_or_else(|| self.genesis.clone())
     }
@@ -141,12 +147,12 @@ impl Stored {
             return (epoch == Epoch(1)).then(|| self.first_pool.clone());
         }
         let closing = self.header(self.federation.settings.closing(epoch.previous()))?;
-        Pool::verify(self.federation, self.shelf.roster(epoch)?, &closing).ok()
+        Pool::verify(self.federation, self.block_store.roster(epoch)?, &closing).ok()
     }
 }
 
-impl Doubt {
-    /// What a journal of these `records` says of itself.
+impl AbstainReason {
+    /// What a WAL of these `records` says of itself.
     pub fn of(records: &[Record]) -> Option<Self> {
         let mut doubt = Some(Self::Lost);
         for record in records {

@@ -1,10 +1,10 @@
-//! Whether a restarted peer may vote on the word of its journal, in a log that is stuck without it.
+//! Whether a restarted peer may vote on the word of its WAL, in a log that is stuck without it.
 //!
-//! The peer can show no round to be new then, so it needs a journal that lacks none of its votes. The store holds the
-//! journal against a note that is kept outside the data, and the seat holds it against what others show.
+//! The peer can show no round to be new then, so it needs a WAL that lacks none of its votes. The store holds the
+//! WAL against a note that is kept outside the data, and the seat holds it against what others show.
 //!
-//! A journal that is in any [`Doubt`] never resumes such a log, whoever answers: a liar can hide what it holds, and an
-//! honest peer may have gone back too. Only an operator can vouch for it.
+//! A WAL that is in any [`AbstainReason`] never resumes such a log, whoever answers: a liar can hide what it holds, and
+//! an honest peer may have gone back too. Only an operator can vouch for it.
 
 use std::collections::BTreeSet;
 
@@ -12,17 +12,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::Statement;
 use proofs::{Epoch, Round};
 
-/// Why a journal may lack a vote that was sent. The worse comes later.
+/// Why a WAL may lack a vote that was sent. The worse comes later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Doubt {
-    /// The journal agrees with the note, but the note is a copy too, so both may be old.
+pub enum AbstainReason {
+    /// The WAL agrees with the note, but the note is a copy too, so both may be old.
     Copied,
-    /// The journal is missing or damaged, or is known to lack a vote.
+    /// The WAL is missing or damaged, or is known to lack a vote.
     Lost,
 }
 
-/// Whether a journal in this `doubt` may resume a stuck log. The model check runs this too.
-pub fn may_resume(doubt: Option<Doubt>) -> bool {
+/// Whether a WAL in this `doubt` may resume a stuck log. The model check runs this too.
+pub fn may_resume(doubt: Option<AbstainReason>) -> bool {
     doubt.is_none()
 }
 

@@ -9,19 +9,19 @@ use std::sync::Arc;
 use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Epoch};
 
-use super::record::Shelved;
+use super::record::BlockStoreItem;
 use crate::Stored;
 
 /// It reads the disk and checks signatures, so it belongs in a job.
 pub struct VoteChecker<'a> {
     stored: &'a Stored,
     pools: BTreeMap<Epoch, Arc<Pool>>,
-    /// The headers that were checked, sealed or else without votes. Once these are shelved, none is checked again.
-    pub checked: Vec<Shelved>,
+    /// The headers that were checked, sealed or else without votes. Once these are persisted, none is checked again.
+    pub checked: Vec<BlockStoreItem>,
 }
 
 impl<'a> VoteChecker<'a> {
-    /// `pool` is one that is at hand. Any other is read from the shelf, and has its keys decoded anew.
+    /// `pool` is one that is at hand. Any other is read from the block store, and has its keys decoded anew.
     pub fn new(stored: &'a Stored, pool: Arc<Pool>) -> Self {
         Self { stored, pools: [(pool.epoch(), pool)].into(), checked: Vec::new() }
     }
@@ -37,7 +37,7 @@ impl<'a> VoteChecker<'a> {
                 Entry::Vacant(unknown) => unknown.insert(self.stored.pool(header.epoch)?),
             };
             header = claim.verify(pool).unwrap_or(header);
-            self.checked.push(Shelved::Header(Box::new(header.sealed().clone())));
+            self.checked.push(BlockStoreItem::Header(Box::new(header.sealed().clone())));
         }
         Some(header).filter(CertifiedHeader::is_sealed)
     }

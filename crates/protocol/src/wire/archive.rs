@@ -10,10 +10,10 @@ use proofs::{BlockId, Height, Key, Leaf};
 
 use crate::storage::archive::{Pieces, Volume};
 
-/// Any enrolled key may ask these, and anyone may ask for an epoch's contents.
+/// Any enrolled key may ask these, and anyone may ask for an epoch's manifest.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Question {
-    Contents(Bundle),
+pub enum Query {
+    Manifest(Bundle),
     /// All that the peer has of one stripe.
     Pieces {
         bundle: Bundle,
@@ -21,13 +21,13 @@ pub enum Question {
         count: u8,
     },
     /// A block from before a recovery.
-    Former {
+    PreRecovery {
         block: BlockId,
         with_pieces: bool,
     },
 }
 
-/// From a courier: one post's pieces of the stripe that starts with item `first`.
+/// From a repairer: one assignment's pieces of the stripe that starts with item `first`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {
     pub volume: Volume,
@@ -46,15 +46,15 @@ pub struct Bookmark {
 
 /// What one peer has of a block from before a recovery.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct FormerBlock {
+pub struct PreRecoveryBlock {
     pub(crate) leaf: Leaf,
     pub(crate) shares: List<Share, SEATS>,
     /// A read failed, so it may have more.
     pub(crate) is_unsure: bool,
 }
 
-/// From a holder to the archivist whose post has `volume`. An archivist is busy until it has sought every block of that
-/// former epoch itself, so no one can make it store the pieces of a block that it could rebuild.
+/// From a holder to the archivist whose assignment has `volume`. An archivist is busy until it has sought every block
+/// of that pre-recovery epoch itself, so no one can make it store the pieces of a block that it could rebuild.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Handover {
     /// Answered by [`Answer::Wants`](super::Answer::Wants).
@@ -63,7 +63,8 @@ pub enum Handover {
     Keep(Volume, Box<Remnant>),
 }
 
-/// The blocks of one former epoch that an archivist has not rebuilt, each with the pieces that it has if it has the header.
+/// The blocks of one pre-recovery epoch that an archivist has not rebuilt, each with the pieces that it has if it has the
+/// header.
 pub type Wants = List<(Height, Option<Seats>), { Settings::EPOCH_BLOCKS_MAX as usize + 1 }>;
 
 /// Some pieces of one block, or its header alone.

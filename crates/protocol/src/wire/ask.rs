@@ -1,15 +1,15 @@
-//! The questions that anyone may ask a peer, and their answers.
+//! The queries that anyone may ask a peer, and their answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
+use proofs::checkpoint::Route;
 use proofs::codec::List;
 use proofs::fresh::NoncePath;
-use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::Search;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Bundle, Excerpt, Topic};
+use proofs::registry::{Bundle, RegistryProof, Topic};
 use proofs::transaction::TransactionId;
 use proofs::{BlockId, Contact, Epoch, Hash, Height, Leaf, SealedHeader, Shard, Shards};
 
@@ -36,7 +36,7 @@ impl AskId {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Question {
+pub enum Query {
     /// Answered by [`Answer::Header`], with the peer's latest header as the advance.
     Tip,
     /// Likewise, with the header of this height.
@@ -64,11 +64,11 @@ pub enum Question {
         height: Height,
         shards: List<Shard, { Shards::COUNT_MAX }>,
     },
-    Keeper(keeper::Question),
+    Keeper(keeper::Query),
     /// The headers that follow the asker's own, unless it is [`Answer::Far`] behind.
     Next,
-    /// The way from the block at this height to the newest landmark.
-    Landmark {
+    /// The way from the block at this height to the newest checkpoint.
+    Checkpoint {
         from: Height,
     },
     /// Any member of the pool answers once a certified block commits to `nonce`, with that block's header as the advance.
@@ -79,7 +79,7 @@ pub enum Question {
     },
     /// The front of the genesis file, for one who has only the federation's id.
     Genesis,
-    Archive(archive::Question),
+    Archive(archive::Query),
     /// All of a block that a recovery handed on.
     Inherited(BlockId),
     Handover(archive::Handover),
@@ -94,19 +94,19 @@ pub enum Question {
     },
 }
 
-impl Question {
-    /// Whether the answer may hold keys or values. The other questions are what it takes to join and to verify.
+impl Query {
+    /// Whether the answer may hold keys or values. The other queries are what it takes to join and to verify.
     pub fn needs_enrolment(&self) -> bool {
-        use Question::*;
+        use Query::*;
         match self {
-            // These are only headers and a roster, which a newcomer needs where no landmark leads.
-            Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
+            // These are only headers and a roster, which a newcomer needs where no checkpoint leads.
+            Archive(archive::Query::Manifest(Bundle::Epoch(_))) => false,
             // A revoked peer needs old headers to prove the pieces that it hands over.
-            Archive(archive::Question::Former { with_pieces: false, .. }) | Handover(_) => false,
+            Archive(archive::Query::PreRecovery { with_pieces: false, .. }) | Handover(_) => false,
             Keeper(_) | Forward(_) | Feed { .. } | Segments { .. } | Share(_) | Archive(_) | Inherited(_) => {
                 true
             }
-            Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
+            Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Checkpoint { .. } => {
                 false
             }
             Genesis | Registry(_) | Outcome { .. } | Fresh { .. } => false,
@@ -121,7 +121,7 @@ pub enum Answer {
     Roster(Box<Roster>),
     Consistency(ConsistencyProof),
     /// It is as of the header at this height.
-    Registry(Height, Box<Excerpt>),
+    Registry(Height, Box<RegistryProof>),
     Share(Share),
     Outcome(Search),
     Feed {
@@ -132,16 +132,16 @@ pub enum Answer {
     /// Ask someone else.
     Cannot(Cannot),
     Far,
-    /// Only members of the pool hold landmarks, so some are named, unproved, whether or not there is a route.
-    Landmark {
+    /// Only members of the pool hold checkpoints, so some are named, unproved, whether or not there is a route.
+    Checkpoint {
         route: Option<Box<(Route, Leaf)>>,
         members: List<Contact, 3>,
     },
     Genesis(Vec<u8>),
-    Contents(Box<Contents>),
+    Manifest(Box<Manifest>),
     Pieces(Pieces),
     Inherited(Box<Leaf>, Share),
-    Former(Box<archive::FormerBlock>),
+    PreRecovery(Box<archive::PreRecoveryBlock>),
     Wants(archive::Wants),
     Kept,
     Fresh(NoncePath),

@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::encoded_len;
 
-use super::keeper::Question;
+use super::keeper::Query;
 
 /// Reads are forwarded to only the first so many of a shard's keepers, which bounds a member's links.
 pub const RANKS: usize = 3;
-const QUESTION_BYTES_MAX: usize = 4 << 10;
+const QUERY_BYTES_MAX: usize = 4 << 10;
 /// A longer answer is refused as too large, and the client then asks a keeper itself.
 pub const ANSWER_BYTES_MAX: usize = 64 << 10;
 
@@ -15,15 +15,15 @@ pub const ANSWER_BYTES_MAX: usize = 64 << 10;
 pub struct Forward {
     /// Which of those keepers to ask. The member ranks those that have failed it last.
     pub rank: u8,
-    pub question: Question,
+    pub query: Query,
 }
 
-/// Whether `question` is short, and is answered at once.
-pub fn is_forwardable(question: &Question) -> bool {
-    match question {
-        Question::Read { .. } | Question::Scan { .. } | Question::List { .. } | Question::History { .. } => {
-            encoded_len(question) <= QUESTION_BYTES_MAX
+/// Whether `query` is short, and is answered at once.
+pub fn is_forwardable(query: &Query) -> bool {
+    match query {
+        Query::Read { .. } | Query::Scan { .. } | Query::List { .. } | Query::History { .. } => {
+            encoded_len(query) <= QUERY_BYTES_MAX
         }
-        Question::Changes { .. } | Question::Chunk { .. } | Question::Runs { .. } => false,
+        Query::Changes { .. } | Query::Chunk { .. } | Query::Runs { .. } => false,
     }
 }

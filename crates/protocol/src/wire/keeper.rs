@@ -19,7 +19,7 @@ pub const WATCH_PATIENCE: Duration = Duration::from_secs(4);
 /// keeper that is asked checks a certificate for each block, which is most of what a peer outside the pool ever does.
 pub const FRONT_KEEPERS: usize = 2;
 
-/// The height to read at. A keeper that is just short of it holds the question until it gets there.
+/// The height to read at. A keeper that is just short of it holds the query until it gets there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum At {
     /// The keeper's newest, if that is no lower than this.
@@ -31,7 +31,7 @@ pub enum At {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Question {
+pub enum Query {
     /// The keys must all be in one shard.
     Read {
         keys: List<Key, { ReadProof::KEYS_MAX }>,
@@ -88,7 +88,7 @@ pub enum Answer {
     Scan(Box<ScanProof>),
 }
 
-impl Question {
+impl Query {
     /// The shard that it is about, unless it names no key.
     pub fn shard(&self, shards: Shards) -> Option<Shard> {
         let folder = match self {

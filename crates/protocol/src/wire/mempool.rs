@@ -15,7 +15,7 @@ pub struct Submission {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum TurnedBack {
+pub enum Rejection {
     Invalid(BadTransaction),
     /// Something that each of its choices read had changed by this certified height.
     Doomed {

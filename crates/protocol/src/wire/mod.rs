@@ -21,22 +21,22 @@ use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{BareHeader, Height, SealedHeader, Shard, Shards};
 
 pub use self::allowance::{Allowance, Service, Window};
-pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Question};
+pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Query};
 pub(crate) use self::fresh::NONCE_ROOTS_MAX;
 pub use self::fresh::{NonceRoots, RootsTaken};
 pub(crate) use self::mempool::PARTS_MAX;
-pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Submission, Taken, TurnedBack};
+pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Rejection, Submission, Taken};
 pub use self::seat::{Content, Proposal, SeatMessage};
 pub(crate) use self::shred::Seal;
 pub use self::shred::{PayloadId, Shred};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Anyone may ask any peer, unless [`Question::needs_enrolment`]. `known` is the asker's certified height.
+    /// Anyone may ask any peer, unless [`Query::needs_enrolment`]. `known` is the asker's certified height.
     Ask {
         id: AskId,
         known: Height,
-        question: Question,
+        query: Query,
     },
     /// `advance` is the header that the answer is proved against, unless the asker is sure to have it.
     Answer {
@@ -56,7 +56,7 @@ pub enum Message {
         outcomes: OutcomeProof,
     },
     /// From a member. It proves nothing: a liar can say this and pass the transaction on all the same.
-    TurnedBack(List<(TransactionId, TurnedBack), MESSAGE_TRANSACTIONS_MAX>),
+    Rejection(List<(TransactionId, Rejection), MESSAGE_TRANSACTIONS_MAX>),
     /// From a seat on duty to the peers that it feeds, once a block is certified.
     Feed {
         header: Box<SealedHeader>,
@@ -102,13 +102,13 @@ impl Message {
 
     /// Whether a member whose certified height is `tip` should catch up before it handles this.
     pub(crate) fn may_need_blocks_after(&self, tip: Height) -> bool {
-        use Question::*;
+        use Query::*;
         match self {
             Self::Receipts { advance, .. }
             | Self::Answer { advance: Some(advance), answer: Answer::Fresh(_), .. } => {
                 advance.header.leaf.header.height > tip
             }
-            Self::Ask { question, known, .. } => match question {
+            Self::Ask { query, known, .. } => match query {
                 Feed { height, .. } | Segments { height, .. } | Consistency { new: height, .. } => {
                     *height > tip
                 }
@@ -129,7 +129,7 @@ impl Message {
         Ok((message, taken.max(bytes.len())))
     }
 
-    /// The question that an encoded message answers, if it is an answer. This decodes nothing else.
+    /// The query that an encoded message answers, if it is an answer. This decodes nothing else.
     pub fn answered_by(mut bytes: &[u8]) -> Option<AskId> {
         const ANSWER: u8 = 1;
         let (tag, id) = <(u8, AskId)>::deserialize(&mut bytes).ok()?;
@@ -138,16 +138,16 @@ impl Message {
 
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
-        use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, Step, Witness};
+        use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, StateDelta, Witness};
         match self {
             Self::Seat(message) => matches!(
                 message,
-                Fold(_) | Witness { .. } | Part(_) | Shred { .. } | Step(_) | Snapshot(_) | Rows(_)
+                Fold(_) | Witness { .. } | Part(_) | Shred { .. } | StateDelta(_) | Snapshot(_) | Rows(_)
             ),
             Self::Backlog { feed, .. } | Self::Answer { answer: Answer::Feed { feed, .. }, .. } => {
                 !feed.segments.is_empty()
             }
-            Self::Parcel(_) | Self::Ask { question: Question::Handover(_), .. } => true,
+            Self::Parcel(_) | Self::Ask { query: Query::Handover(_), .. } => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {
                 matches!(
@@ -155,10 +155,10 @@ impl Message {
                     Answer::Share(_)
                         | Answer::Roster(_)
                         | Answer::Genesis(_)
-                        | Answer::Contents(_)
+                        | Answer::Manifest(_)
                         | Answer::Pieces(_)
                         | Answer::Inherited(..)
-                        | Answer::Former(_)
+                        | Answer::PreRecovery(_)
                         | Answer::Wants(_)
                 )
             }

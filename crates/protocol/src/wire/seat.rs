@@ -15,8 +15,8 @@ use super::fresh::{NonceRoots, RootsTaken};
 use super::mempool::{Part, Taken};
 use super::shred::{PayloadId, Shred};
 use crate::agreement::Notarized;
-use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, Step};
-use crate::storage::Doubt;
+use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, StateDelta};
+use crate::storage::AbstainReason;
 
 /// What members of the pool say to each other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -62,11 +62,11 @@ pub enum SeatMessage {
         is_resent: bool,
     },
     Certificates(List<Aggregate, 255>),
-    /// From a seat on duty to its crewmates, or in answer to `WantSteps`.
-    Step(Arc<Step>),
+    /// From a seat on duty to its crewmates, or in answer to `WantDeltas`.
+    StateDelta(Arc<StateDelta>),
     Snapshot(Box<Snapshot>),
     /// The blocks after height `after` that lead to `to`, or a snapshot in place of the older ones.
-    WantSteps {
+    WantDeltas {
         after: Height,
         to: BlockId,
     },
@@ -91,7 +91,7 @@ pub enum SeatMessage {
     /// From a seat that is up, and does not vote in a stuck log. It is only for operators to read.
     Abstaining {
         epoch: Epoch,
-        doubt: Doubt,
+        doubt: AbstainReason,
     },
     /// From a carrier to a seat of `round` that has been sent the fold up to `to`, perhaps for an earlier round.
     WantAttestation {

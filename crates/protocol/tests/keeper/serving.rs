@@ -3,7 +3,7 @@
 use harborline_protocol::keeper::{Disk, Input};
 use harborline_protocol::runtime::Origin;
 use harborline_protocol::wire;
-use harborline_protocol::wire::keeper::{Answer, At, Feed, Question};
+use harborline_protocol::wire::keeper::{Answer, At, Feed, Query};
 use harborline_protocol::wire::{AskId, Cannot, Message};
 use proofs::body::Runs;
 use proofs::codec::List;
@@ -38,7 +38,7 @@ fn a_reader_that_was_admitted_far_behind_is_given_no_new_rows() {
     world.traffic(40);
     let tip = world.tip();
     let refusals = [32, 33].map(|lag| {
-        let read = Question::History { key: key("dock/3/0"), at: At::AtLeast(Height(0)) };
+        let read = Query::History { key: key("dock/3/0"), at: At::AtLeast(Height(0)) };
         let id = world.ask_admitted_at(Some(tip.minus(lag)), 0, read);
         world.answer(id).unwrap().err()
     });
@@ -74,7 +74,7 @@ fn a_watch_from_64_heights_back_gets_the_runs_that_have_left_memory() {
     let mut world = busy(150);
     let (from, folder) = (world.tip().minus(64), key("dock/3/0").folder());
     let watched = Watched::Folder(folder.clone());
-    let id = world.ask(0, Question::Changes { watched: watched.clone(), from });
+    let id = world.ask(0, Query::Changes { watched: watched.clone(), from });
     let Some(Ok((Answer::Changes(proof), header))) = world.answer(id) else { panic!() };
     let written = world.model.values().flatten();
     let written = written.filter(|row| folder.holds(&row.key) && row.position.height > from);
@@ -88,7 +88,7 @@ fn listings_and_histories_span_the_disk_the_layers_and_the_runs() {
     let (folder, at) = (key("dock/3/0").folder(), At::Exactly(world.tip().minus(9)));
     let (mut after, mut listed) = (None, Vec::new());
     loop {
-        let id = world.ask(0, Question::List { folder: folder.clone(), after: after.clone(), limit: 30, at });
+        let id = world.ask(0, Query::List { folder: folder.clone(), after: after.clone(), limit: 30, at });
         let Some(Ok((Answer::List(proof), header))) = world.answer(id) else { panic!() };
         let page = proof.check(header.table, &folder, after.as_ref()).unwrap();
         listed.extend_from_slice(page.rows());
@@ -105,7 +105,7 @@ fn listings_and_histories_span_the_disk_the_layers_and_the_runs() {
     assert_eq!(listed, Vec::from_iter(rows.filter(|row| row.value.is_some()).cloned()));
 
     for (key, rows) in world.model.clone() {
-        let id = world.ask(0, Question::History { key: key.clone(), at: At::AtLeast(world.tip()) });
+        let id = world.ask(0, Query::History { key: key.clone(), at: At::AtLeast(world.tip()) });
         let Some(Ok((Answer::History(proof), header))) = world.answer(id) else { panic!() };
         let heights = Vec::from_iter(rows.iter().map(|row| row.position.height));
         assert_eq!(proof.check(header.table, &key).unwrap().heights(), heights);
@@ -116,7 +116,7 @@ fn listings_and_histories_span_the_disk_the_layers_and_the_runs() {
 fn a_read_waits_for_its_height_but_not_for_long() {
     let mut world = World::new(1, Vec::new());
     world.traffic(3);
-    let read = |height| Question::Read {
+    let read = |height| Query::Read {
         keys: List::first_of([key("dock/1/1")]),
         at: At::AtLeast(Height(height)),
         known: Default::default(),
@@ -142,19 +142,19 @@ fn a_watch_is_held_until_something_changes() {
         Some(proof.check(header.table, &watched, from).unwrap())
     };
     world.traffic(5);
-    let id = world.ask(0, Question::Changes { watched: watched.clone(), from: Height(2) });
+    let id = world.ask(0, Query::Changes { watched: watched.clone(), from: Height(2) });
     world.traffic(5);
     assert_eq!(changes(&mut world, id, Height(2)), None);
     world.block([(slot.clone(), None)]);
     assert_eq!(changes(&mut world, id, Height(2)).unwrap().rows(), world.model[&slot]);
 
-    let id = world.ask(0, Question::Changes { watched: watched.clone(), from: Height(11) });
+    let id = world.ask(0, Query::Changes { watched: watched.clone(), from: Height(11) });
     world.traffic(25);
     let quiet = changes(&mut world, id, Height(11)).unwrap();
     assert!(quiet.rows().is_empty() && quiet.to() > Height(25));
 
     world.traffic(200);
-    let id = world.ask(0, Question::Changes { watched: watched.clone(), from: Height(2) });
+    let id = world.ask(0, Query::Changes { watched: watched.clone(), from: Height(2) });
     assert_eq!(world.answer(id).unwrap().unwrap_err(), Cannot::NotHeld);
 }
 
@@ -197,7 +197,7 @@ fn a_keeper_that_is_given_many_blocks_at_once_answers_at_the_newest_without_aski
     world.open(0, before);
     assert!(world.is_serving(0));
     let (keys, at) = (List::first_of([slot]), At::AtLeast(Height(0)));
-    let id = world.ask(0, Question::Read { keys, at, known: Default::default() });
+    let id = world.ask(0, Query::Read { keys, at, known: Default::default() });
     world.wait(4);
     assert!(world.answer(id).unwrap().unwrap().1.height > before.plus(7));
     world.assert_right(0);
@@ -277,7 +277,7 @@ fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
     for stranger in 0..32 {
         let answer = wire::Answer::Feed { height, feed: feed(&[]) };
         let unasked = Message::Answer { id: AskId(0), advance: None, answer };
-        late.give(0, Input::Heard(Origin::of(PeerKey([stranger; 32])), unasked));
+        late.give(0, Input::Received(Origin::of(PeerKey([stranger; 32])), unasked));
     }
     late.give(0, Input::Certified(header));
     late.model = world.model;

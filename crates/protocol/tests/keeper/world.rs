@@ -9,7 +9,7 @@ use harborline_protocol::keeper::{self, Change, Disk, Effect, Input, Job, Keeper
 use harborline_protocol::runtime::{Now, Origin, Tick, ms};
 use harborline_protocol::wire;
 use harborline_protocol::wire::keeper::{At, Feed};
-use harborline_protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage};
+use harborline_protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, SeatMessage};
 use proofs::Leaf;
 use proofs::bls::VotingSecret;
 use proofs::body::Runs;
@@ -127,7 +127,7 @@ pub struct World {
     pub model: BTreeMap<Key, Vec<Row>>,
     pub machines: Vec<Machine>,
     pub counts: Counts,
-    /// How many chunks may still be asked for. Later questions are lost.
+    /// How many chunks may still be asked for. Later queries are lost.
     pub chunk_budget: usize,
     folds: Vec<FoldResult>,
     inputs: VecDeque<(usize, Input)>,
@@ -255,26 +255,25 @@ impl World {
                 self.counts.folds += 1;
                 self.folds.push(fold.check().unwrap());
             }
-            (SEAT, Message::Ask { id, question: Question::Feed { height, shards }, .. }) => {
+            (SEAT, Message::Ask { id, query: Query::Feed { height, shards }, .. }) => {
                 let feed = Feed::new(&self.blocks[height.0 as usize].1, &Runs::new(), &shards);
                 let message = Message::Answer { id, advance: None, answer: Answer::Feed { height, feed } };
-                self.inputs.push_back((from, Input::Heard(Origin::of(SEAT), message)));
+                self.inputs.push_back((from, Input::Received(Origin::of(SEAT), message)));
             }
             // There is no archive here, so the blocks are all that there is to fall back on.
             (_, Message::Restore(..)) => {}
             (_, message) => {
                 assert_eq!(Lane::of(&message, self.table().shards(), 1), Some(0));
-                if let Message::Ask { question: Question::Keeper(question), .. } = &message {
-                    match question {
-                        wire::keeper::Question::Chunk { .. } if self.chunk_budget == 0 => return,
-                        wire::keeper::Question::Chunk { after: None, .. } => self.counts.first_chunks += 1,
-                        wire::keeper::Question::Chunk { .. } => self.counts.later_chunks += 1,
+                if let Message::Ask { query: Query::Keeper(query), .. } = &message {
+                    match query {
+                        wire::keeper::Query::Chunk { .. } if self.chunk_budget == 0 => return,
+                        wire::keeper::Query::Chunk { after: None, .. } => self.counts.first_chunks += 1,
+                        wire::keeper::Query::Chunk { .. } => self.counts.later_chunks += 1,
                         _ => self.counts.runs += 1,
                     }
-                    self.chunk_budget -=
-                        usize::from(matches!(question, wire::keeper::Question::Chunk { .. }));
+                    self.chunk_budget -= usize::from(matches!(query, wire::keeper::Query::Chunk { .. }));
                 }
-                self.inputs.push_back((to.0[0].into(), Input::Heard(Origin::of(peer(from)), message)));
+                self.inputs.push_back((to.0[0].into(), Input::Received(Origin::of(peer(from)), message)));
             }
         }
     }
@@ -377,20 +376,20 @@ impl World {
         panic!("machine {index} never caught up");
     }
 
-    pub fn ask(&mut self, index: usize, question: wire::keeper::Question) -> AskId {
-        self.ask_admitted_at(None, index, question)
+    pub fn ask(&mut self, index: usize, query: wire::keeper::Query) -> AskId {
+        self.ask_admitted_at(None, index, query)
     }
 
     pub fn ask_admitted_at(
         &mut self,
         admitted_at: Option<Height>,
         index: usize,
-        question: wire::keeper::Question,
+        query: wire::keeper::Query,
     ) -> AskId {
         let origin = Origin { admitted_at, ..Origin::of(CLIENT) };
         self.asks += 1;
-        let (id, question) = (AskId(self.asks), Question::Keeper(question));
-        self.give(index, Input::Heard(origin, Message::Ask { id, known: Height(0), question }));
+        let (id, query) = (AskId(self.asks), Query::Keeper(query));
+        self.give(index, Input::Received(origin, Message::Ask { id, known: Height(0), query }));
         id
     }
 
@@ -410,8 +409,8 @@ impl World {
     /// Reads a key and checks the answer against its proof and the model. Returns the height read.
     pub fn read(&mut self, index: usize, key: &Key, at: At) -> Result<Height, Cannot> {
         let keys = List::first_of([key.clone()]);
-        let id = self
-            .ask(index, wire::keeper::Question::Read { keys: keys.clone(), at, known: Default::default() });
+        let id =
+            self.ask(index, wire::keeper::Query::Read { keys: keys.clone(), at, known: Default::default() });
         let (wire::keeper::Answer::Read(proof), header) = self.answer(id).expect("an answer at once")? else {
             panic!()
         };

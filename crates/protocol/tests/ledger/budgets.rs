@@ -1,10 +1,10 @@
 //! Brokers' budgets of weight, and the cap on weight that no broker pays for.
 
 use fixtures::{Draft, Log, found, secret, settings};
-use harborline_protocol::ledger::{Payload, Snapshot, Step, UNPAID_WEIGHT_MAX, weight};
+use harborline_protocol::ledger::{Payload, Snapshot, StateDelta, UNPAID_WEIGHT_MAX, weight};
 use proofs::codec::{decode, encode};
 use proofs::outcome::Verdict;
-use proofs::registry::{Action, Budget, Decree, Order, Refusal};
+use proofs::registry::{Action, BrokerOp, Budget, GovernanceOp, Refusal};
 use proofs::transaction::{Admissible, Batch, SignedTransaction, Transaction};
 use proofs::{BrokerId, Hash, Height};
 
@@ -14,7 +14,7 @@ const SMALL: Budget = Budget { floor_mib: 16, shared_mib: 0 };
 
 fn frugal() -> Log {
     let mut log = Log::new(found(&[(1, 6); 4], settings()));
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[Decree::Budget(SMALL)])), COMMITTED);
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::Budget(SMALL)])), COMMITTED);
     log
 }
 
@@ -53,9 +53,9 @@ fn a_key_spends_three_quarters_of_its_brokers_budget_and_nothing_of_anothers() {
     assert!(exhaust(&mut log, "b0.1").abs_diff(4 << 20) < 1000);
     assert!(is_overdrawn(log.add(&heavy(&log, "b0.2", "@b0", 1))[0]));
     assert_eq!(log.tip.budgets.left(BrokerId(1)), 16 << 20);
-    assert_eq!(log.submit(log.resolve(&[1, 2, 3], &[Decree::Budget(Budget::default())])), COMMITTED);
+    assert_eq!(log.submit(log.resolve(&[1, 2, 3], &[GovernanceOp::Budget(Budget::default())])), COMMITTED);
     assert_eq!(log.add(&heavy(&log, "b0.0", "@b0", 1)), [COMMITTED]);
-    let none = Decree::Budget(Budget { floor_mib: 15, ..SMALL });
+    let none = GovernanceOp::Budget(Budget { floor_mib: 15, ..SMALL });
     assert_eq!(log.submit(log.resolve(&[1, 2, 3], &[none])), refused(Refusal::BudgetTooSmall));
 }
 
@@ -85,7 +85,7 @@ fn an_overdrawn_broker_still_bars_and_its_root_key_revokes_keys_that_have_spent_
     assert!(is_overdrawn(log.submit(bar(&log, "b0.5", false))));
     assert!(log.tip.registry.account(BrokerId(0)).unwrap().bars(BrokerId(1)));
     let (thief, _) = log.tip.registry.find(&secret("b0.1").peer_key()).unwrap();
-    assert_eq!(log.submit(log.order(0, Order::Revoke(thief))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(thief))), COMMITTED);
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn budgets_survive_deltas_snapshots_and_epochs_and_their_terms_a_recovery() {
     log.idle(20);
     let mut state = log.block(1).state.clone();
     for height in 2..=log.tip.id.height.0 {
-        let step: Step = decode(&encode(&log.block(height).step.without_outcomes())).unwrap();
+        let step: StateDelta = decode(&encode(&log.block(height).step.without_outcomes())).unwrap();
         let applied = state.apply(log.pool(height), &step).unwrap().state;
         let snapshot: Snapshot = decode(&encode(&applied.snapshot())).unwrap();
         state = snapshot.verify(log.genesis.federation(), &log.certified(height)).unwrap().into();

@@ -9,7 +9,7 @@ use proofs::claims::{
 };
 use proofs::codec::List;
 use proofs::outcome::{Denial, Verdict};
-use proofs::registry::{Action, Decree, Namespace, Sharing};
+use proofs::registry::{Action, GovernanceOp, Namespace, Sharing};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
 use proofs::transaction::BadTransaction;
@@ -260,10 +260,10 @@ fn anyone_frees_an_expelled_holders_doors_and_no_one_books_at_an_expelled_owners
     commit(&mut log, 3, door(0));
     let replacing = Claims { takes: door(0).takes, ..amending([eviction(3)]) };
     assert_eq!(send(&mut log, 1, replacing.clone()), denied(Refusal::NotParty));
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(3))])), COMMITTED);
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::Remove(BrokerId(3))])), COMMITTED);
     let claim = book(&mut log, 1, replacing);
     assert_eq!(states(&log), [State::Evicted, State::Standing]);
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[Decree::Remove(BrokerId(0))])), COMMITTED);
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::Remove(BrokerId(0))])), COMMITTED);
     assert_eq!(send(&mut log, 1, door(1)), denied(Refusal::OwnerExpelled));
     commit(&mut log, 1, amending([amendment(1, claim, Edit::Release(None))]));
 }
@@ -277,7 +277,7 @@ fn an_expulsion_since_the_read_counts_as_freeing() {
     for (approvers, is_passed) in [(&[0][..], false), (&[0, 1, 2][..], true)] {
         let stale = log.claim(1, taken.clone()).sign();
         assert_eq!(
-            log.submit(log.resolve(approvers, &[Decree::Remove(BrokerId(3))])) == COMMITTED,
+            log.submit(log.resolve(approvers, &[GovernanceOp::Remove(BrokerId(3))])) == COMMITTED,
             is_passed
         );
         assert_eq!(log.submit(stale) == contested(Cause::Guard(0)), is_passed);
@@ -407,7 +407,10 @@ fn an_appointment_weighs_under_900_for_any_number_of_doors() {
 fn on_version_1() -> Log {
     let mut log = Log::new(found_on(Protocol::V1, &[(1, 1); 4], settings()));
     let held = |name: &str| {
-        Decree::Declare(Namespace { name: name.parse().unwrap(), sharing: Sharing::Held { steward: None } })
+        GovernanceOp::Declare(Namespace {
+            name: name.parse().unwrap(),
+            sharing: Sharing::Held { steward: None },
+        })
     };
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &["facility", "space"].map(held))), COMMITTED);
     for (broker, key) in [(0, "facility/ord/plan"), (1, "facility/dfw/plan/deed")] {

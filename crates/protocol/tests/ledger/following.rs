@@ -1,10 +1,10 @@
 //! Folds, steps and snapshots give the state that deciding gave, or nothing.
 
 use fixtures::{Log, broker, damaged, found, peer};
-use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, Step};
+use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, StateDelta};
 use proofs::codec::{decode, encode};
 use proofs::genesis::Founding;
-use proofs::registry::{Decree, Peer, Registry};
+use proofs::registry::{GovernanceOp, Peer, Registry};
 use proofs::settings::Settings;
 use proofs::{BrokerId, Genesis, Hash, Height, PeerKey, Shards};
 
@@ -51,7 +51,7 @@ fn applying_steps_reproduces_every_block_through_two_epochs() {
     let log = Log::busy(17);
     let mut state = std::sync::Arc::new(State::genesis(&log.genesis));
     for height in 1..=17 {
-        let step: Step = decode(&encode(&log.block(height).step)).unwrap();
+        let step: StateDelta = decode(&encode(&log.block(height).step)).unwrap();
         state = state.apply(log.pool(height), &step).unwrap().state;
         assert_eq!(encode(&state.snapshot()), encode(&log.block(height).state.snapshot()));
     }
@@ -63,7 +63,8 @@ fn a_changed_byte_in_a_step_is_rejected_or_gives_the_same_state() {
     let log = Log::busy(4);
     let (parent, block) = (&log.block(3).state, log.block(4));
     assert!(log.block(2).state.apply(log.pool(4), &block.step).is_err());
-    for applied in damaged::<Step>(&block.step).filter_map(|step| parent.apply(log.pool(4), &step).ok()) {
+    for applied in damaged::<StateDelta>(&block.step).filter_map(|step| parent.apply(log.pool(4), &step).ok())
+    {
         // The leader's inputs are not checked here, but they change the id, which no quorum will have notarized.
         if applied.state.id == block.state.id {
             assert_eq!(encode(&applied.state.snapshot()), encode(&block.state.snapshot()));
@@ -136,7 +137,10 @@ fn a_large_window_and_both_registries_travel_in_small_parts_while_the_log_moves_
     let registry = Registry::found(brokers, peers, Vec::new(), settings.shards, 1).unwrap().into();
     let mut log = Log::new(Genesis::new(Founding { registry, ..small.founding().clone() }).unwrap().into());
     // The registry that is frozen for the draw keeps the 20,000 peers that this revokes.
-    assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3], &[Decree::Remove(BrokerId(4))])), crate::COMMITTED);
+    assert_eq!(
+        log.submit(log.resolve(&[0, 1, 2, 3], &[GovernanceOp::Remove(BrokerId(4))])),
+        crate::COMMITTED
+    );
     let mut sources = Sources::default();
     for _ in 0..8 {
         let wide = |nth| String::from_iter((0..1024).map(|key| format!("@b0/{nth}.{key}/a= ")));

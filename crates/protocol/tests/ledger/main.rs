@@ -1,10 +1,10 @@
 //! The rules that decide a block, as scenarios. See `fixtures::part` for how transactions are written.
 
 mod budgets;
+mod checkpoints;
 mod claims;
 mod conflicts;
 mod following;
-mod landmarks;
 mod oddities;
 mod offers;
 mod presence;

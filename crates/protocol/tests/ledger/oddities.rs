@@ -7,15 +7,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use fixtures::{Draft, Log, broker, found, secret, settings, voting};
-use harborline_protocol::ledger::{Snapshot, State, Step};
+use harborline_protocol::ledger::{Snapshot, State, StateDelta};
 use proofs::bls::{BlsSignature, VotingSecret};
-use proofs::certificate::{Aggregate, Motion, Statement};
+use proofs::certificate::{Aggregate, Statement, VoteKind};
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::Founding;
 use proofs::pool::Pool;
 use proofs::registry::{
-    Action, Applicant, Beginning, Broker, Card, Decree, Dropped, Lacks, Namespace, NewRoot, Order, Orders,
-    Predecessor, Presence, Registry, Report, Resolution, Sharing, Terms, Topic, Voter, cosigned_digest,
+    Action, Applicant, Beginning, Broker, BrokerOp, Card, Dropped, EpochSet, GovernanceOp, Lacks, Namespace,
+    NewRoot, Predecessor, Presence, Registry, Report, Resolution, Sharing, Terms, Topic, Voter,
+    cosigned_digest,
 };
 use proofs::seats::{SEATS, Seats};
 use proofs::settings::Settings;
@@ -147,14 +148,17 @@ impl Story<'_> {
         }
         for (number, vault) in settings.shards.all().filter_map(|at| Some((at, registry.vault(at)?))) {
             let (epochs, snapshots) =
-                (Orders::of(0..vault.epochs()), List::first_of(vault.snapshots().map(|it| it.0)));
-            for post in vault.posts.iter().filter(|post| post.is_filling()) {
-                let held = usize::from(post.has_snapshot) + usize::from(post.has_renewal);
-                if post.epochs != epochs || held < snapshots.len() {
+                (EpochSet::of(0..vault.epochs()), List::first_of(vault.snapshots().map(|it| it.0)));
+            for assignment in vault.assignments.iter().filter(|assignment| assignment.is_filling()) {
+                let held = usize::from(assignment.has_snapshot) + usize::from(assignment.has_renewal);
+                if assignment.epochs != epochs || held < snapshots.len() {
                     let (epochs, snapshots) = (epochs.clone(), snapshots.clone());
                     said.push((
-                        post.peer,
-                        Action::Archive(number, Report::Held { post: post.since, epochs, snapshots }),
+                        assignment.peer,
+                        Action::Archive(
+                            number,
+                            Report::Held { assignment: assignment.since, epochs, snapshots },
+                        ),
                     ));
                 }
             }
@@ -167,23 +171,28 @@ impl Story<'_> {
         said
     }
 
-    fn odd_order(&self, broker: BrokerId) -> Order {
+    fn odd_broker_op(&self, broker: BrokerId) -> BrokerOp {
         let own = self.dice.pick(self.registry().peers_of(broker));
         let id = PeerId(self.dice.about(own.map_or(0, |(id, _)| id.0.into())) as u32);
         let same = own.filter(|_| self.dice.one_in(2)).map(|(_, entry)| &self.keys.secrets[&entry.peer.key]);
         let root = || NewRoot::sign((self.log.genesis.id(), broker), self.any_key());
         match self.dice.below(7) {
-            0 | 1 => Order::Enrol { card: self.card(broker, self.any_key()), may_write: self.dice.one_in(2) },
-            2 | 3 => Order::Revoke(id),
-            4 | 5 => Order::Rotate(id, self.card(broker, same.unwrap_or_else(|| self.any_key()))),
-            _ => Order::Rekey { root: self.dice.one_in(2).then(root), witness: self.any_voter() },
+            0 | 1 => {
+                BrokerOp::Enrol { card: self.card(broker, self.any_key()), may_write: self.dice.one_in(2) }
+            }
+            2 | 3 => BrokerOp::Revoke(id),
+            4 | 5 => BrokerOp::Rotate(id, self.card(broker, same.unwrap_or_else(|| self.any_key()))),
+            _ => BrokerOp::Rekey { root: self.dice.one_in(2).then(root), witness: self.any_voter() },
         }
     }
 
     fn odd_report(&self, id: PeerId, number: Shard) -> Option<Report> {
         let (dice, vault) = (&self.dice, self.registry().vault(number)?);
         let about = |height: Option<Height>| Height(dice.about(height.unwrap_or_default().0));
-        let post = about(dice.pick(vault.posts.iter().filter(|post| post.peer == id)).map(|post| post.since));
+        let assignment = about(
+            dice.pick(vault.assignments.iter().filter(|assignment| assignment.peer == id))
+                .map(|assignment| assignment.since),
+        );
         let renewal = about(vault.renewal.map(|asked| asked.since));
         Some(match dice.below(6) {
             0 | 1 => {
@@ -191,7 +200,7 @@ impl Story<'_> {
                     dice.about(dice.below(u64::from(vault.epochs()) + 2)) as u32
                 });
                 let snapshots = dice.some(2, || about(dice.pick(vault.snapshots()).map(|(since, _)| since)));
-                Report::Held { post, epochs: decode(&encode(&edges)).unwrap(), snapshots }
+                Report::Held { assignment, epochs: decode(&encode(&edges)).unwrap(), snapshots }
             }
             2 => dice.of([Report::Snapshot(renewal, Hash::ZERO), Report::Missed(renewal)]),
             3 | 4 => {
@@ -205,34 +214,36 @@ impl Story<'_> {
                 let lacks: Lacks =
                     decode(&encode(&(dice.about(dice.below(9)) as u32, Hash::ZERO, stretches))).unwrap();
                 let disclaimed =
-                    dice.some(16, || dice.pick(&vault.posts).map(|it| it.id()).unwrap_or_default());
-                Report::Gleaned { post, lacks, disclaimed }
+                    dice.some(16, || dice.pick(&vault.assignments).map(|it| it.id()).unwrap_or_default());
+                Report::PartlyRepaired { assignment, lacks, disclaimed }
             }
         })
     }
 
     fn odd_resolution(&self) -> Action {
         let (dice, federation) = (&self.dice, self.log.genesis.id());
-        let decree = || match dice.below(7) {
+        let governance_op = || match dice.below(7) {
             0 | 1 => {
                 let (root, card) = (self.any_key(), broker(dice.below(12) as u32, dice.stake()));
-                Decree::Admit(Applicant::sign(
+                GovernanceOp::Admit(Applicant::sign(
                     Broker { root: root.peer_key(), witness: self.any_voter(), ..card },
                     root,
                 ))
             }
-            2 => Decree::Remove(self.any_broker()),
+            2 => GovernanceOp::Remove(self.any_broker()),
             3 => {
                 let name = dice.of(["", "dock", "@", "b0", "."]).parse().unwrap();
-                Decree::Declare(Namespace {
+                GovernanceOp::Declare(Namespace {
                     name,
                     sharing: Sharing::Held { steward: Some(self.any_broker()) },
                 })
             }
-            _ => Decree::Stake(self.any_broker(), dice.stake()),
+            _ => GovernanceOp::Stake(self.any_broker(), dice.stake()),
         };
-        let resolution =
-            Resolution { sequence: dice.about(self.registry().resolutions()), decrees: dice.some(3, decree) };
+        let resolution = Resolution {
+            sequence: dice.about(self.registry().resolutions()),
+            governance_ops: dice.some(3, governance_op),
+        };
         let approve = |(id, _)| resolution.approve(federation, id, self.root(id));
         let approvals = List::first_of(self.registry().brokers().map(approve));
         Action::Resolve(resolution, approvals)
@@ -240,7 +251,7 @@ impl Story<'_> {
 
     fn cosignature(&self, broker: BrokerId) -> Option<Action> {
         let settings = self.log.genesis.federation().settings;
-        let height = settings.landmark_by(self.log.tip.id.height);
+        let height = settings.checkpoint_by(self.log.tip.id.height);
         let state = &self.log.block(Some(height.since(settings.origin)).filter(|nth| *nth > 0)?).state;
         let secret = self.keys.voting(self.registry().broker(broker)?.witness.as_ref()?.key.bytes())?;
         let good = secret.sign(&cosigned_digest(self.log.genesis.id(), state.id, state.header().brokers));
@@ -257,7 +268,7 @@ impl Story<'_> {
         let (signer, action) = match dice.below(24) {
             0..6 => {
                 let sequence = dice.about(registry.account(broker)?.sequence + dice.below(4) / 3);
-                (self.root(broker), Action::Order { broker, sequence, order: self.odd_order(broker) })
+                (self.root(broker), Action::BrokerOp { broker, sequence, order: self.odd_broker_op(broker) })
             }
             6 => {
                 let (key, expires) = (self.any_key(), Time(dice.about(tip.time.0 + 5000)));
@@ -307,7 +318,7 @@ impl Story<'_> {
             self.log.skipped = if self.dice.one_in(10) { self.dice.of([1, 2, 17, 1000]) } else { 0 };
             let pool = self.log.opening().0;
             let block = self.log.decide(&[self.log.batch(&said)]).block;
-            let step: Step = decode(&encode(&block.step)).unwrap();
+            let step: StateDelta = decode(&encode(&block.step)).unwrap();
             self.log.push(block);
 
             let state = follower.apply(&pool, &step).unwrap().state;
@@ -332,7 +343,7 @@ impl Story<'_> {
             Topic::Broker(broker),
             Topic::Archivists(shard),
         ]);
-        let shown = registry.excerpt(topic).check(state.header(), topic).unwrap();
+        let shown = registry.registry_proof(topic).check(state.header(), topic).unwrap();
         _ = (
             shown.keepers(shard).count(),
             shown.stake_of(broker),
@@ -357,7 +368,7 @@ impl Story<'_> {
             return;
         }
         let statement =
-            Statement { epoch: header.epoch, round: header.round, motion: Motion::Certify(state.id) };
+            Statement { epoch: header.epoch, round: header.round, vote_kind: VoteKind::Certify(state.id) };
         let sign = |id| {
             let secret = self.keys.voting(pool.member(id).voting.bytes())?;
             Some((id, statement.sign(pool.federation().id, secret).signature))
@@ -410,7 +421,7 @@ fn tell(keys: &Keys, seed: u64) {
         keepers_per_shard: dice.of([1, 2, 3, 100]),
         keeper_term_blocks: dice.of([16, 64, u32::MAX]),
         presence_epochs: 2,
-        landmark_epochs: dice.of([0, 2]),
+        checkpoint_epochs: dice.of([0, 2]),
         ..settings()
     };
     let others =

@@ -6,7 +6,9 @@ use fixtures::{Log, card, found, secret, settings};
 use harborline_protocol::ledger::{FoldCertificate, Opening, Payload};
 use proofs::codec::List;
 use proofs::fold::FoldResult;
-use proofs::registry::{Action, Card, Decree, Deed, Order, Peer, Presence, Refusal, Registry};
+use proofs::registry::{
+    Action, BrokerOp, Card, CommittedAction, GovernanceOp, Peer, Presence, Refusal, Registry,
+};
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards, trie};
@@ -105,8 +107,8 @@ fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_batch_last
 fn the_draw_uses_the_registry_as_it_was_before_any_of_its_lots() {
     let mut log = Log::new(found(&[(1, 2); 4], settings()));
     log.idle(7);
-    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(0)))), COMMITTED);
-    assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(2)))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(PeerId(0)))), COMMITTED);
+    assert_eq!(log.submit(log.order(1, BrokerOp::Revoke(PeerId(2)))), COMMITTED);
     log.idle(7);
     assert_eq!(drawn(&log).0, names("b0.1 b1.0 b1.1 b2.0 b2.1 b3.0 b3.1"));
     log.idle(8);
@@ -143,7 +145,7 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
         // Broker 2 enrols far more peers than any other.
         let joining = [2, 3 + turn % 13].map(|broker| {
             let card = card(&log.genesis, broker, &format!("new{broker}.{turn}"));
-            log.order(broker, Order::Enrol { card, may_write: false })
+            log.order(broker, BrokerOp::Enrol { card, may_write: false })
         });
         log.add(&joining[..if turn < 26 { 2 } else { 0 }]);
         live(&mut log, 1, |_| true);
@@ -172,7 +174,7 @@ fn a_keeper_that_goes_is_replaced_though_the_first_choice_never_fills() {
         Settings { shards: Shards::new(1).unwrap(), keepers_per_shard: 3, ..settings() },
     );
     let gone = log.tip.registry.find(&log.tip.registry.keepers(Shard(0)).next().unwrap().key).unwrap().0;
-    log.submit(log.order(gone.0, Order::Revoke(gone)));
+    log.submit(log.order(gone.0, BrokerOp::Revoke(gone)));
     let registry = log.tip.registry.clone();
     let (_, idler) =
         registry.peers().find(|(id, _)| !registry.entry(*id).unwrap().filling.is_empty()).unwrap();
@@ -198,7 +200,7 @@ fn a_peer_moves_at_most_once_a_block_and_never_to_where_it_is() {
 fn a_keeper_cannot_hurry_shards_that_it_was_not_filling() {
     let settings = Settings { shards: Shards::new(128).unwrap(), keepers_per_shard: 2, ..settings() };
     let mut log = Log::new(found(&[(1, 1); 8], settings));
-    log.submit(log.order(0, Order::Revoke(PeerId(0))));
+    log.submit(log.order(0, BrokerOp::Revoke(PeerId(0))));
     log.idle(4);
     let filling = &log.tip.registry.entry(PeerId(1)).unwrap().filling;
     let is_own = |shard: &Shard| filling.iter().any(|(own, _)| own == shard);
@@ -223,7 +225,7 @@ fn revoking_a_brokers_only_peer_does_not_give_another_the_seats_to_forge_a_fold(
     let mut log = Log::default();
     let booking = log.draft(1, &format!("{SLOT}:=truck-7")).showing(SLOT, log.prove(SLOT)).sign();
     assert_eq!(log.submit(booking), COMMITTED);
-    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(0)))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(PeerId(0)))), COMMITTED);
     log.idle(14);
 
     // In each of the next few rounds, broker 3 alone signs that the shard's runs fold into an empty tree.
@@ -248,8 +250,8 @@ fn a_broker_that_gives_up_its_last_voter_keeps_seats_that_only_a_successor_can_f
     for is_revoked in [true, false] {
         let mut log = Log::default();
         let (whose, name) = ((log.genesis.id(), BrokerId(0)), "b0.0".parse().unwrap());
-        let rotate = Order::Rotate(PeerId(0), Card::sign(whose, &secret("b0.0"), name, None, None));
-        let order = if is_revoked { Order::Revoke(PeerId(0)) } else { rotate };
+        let rotate = BrokerOp::Rotate(PeerId(0), Card::sign(whose, &secret("b0.0"), name, None, None));
+        let order = if is_revoked { BrokerOp::Revoke(PeerId(0)) } else { rotate };
         assert_eq!(log.submit(log.order(0, order)), COMMITTED);
         live(&mut log, 24, |_| true);
         let pool = log.opening().0;
@@ -258,7 +260,7 @@ fn a_broker_that_gives_up_its_last_voter_keeps_seats_that_only_a_successor_can_f
         assert!(pool.find(&secret("b0.0").peer_key()).is_none() && !empty.may_lead && !pool.is_batcher(id));
 
         let card = card(&log.genesis, 0, "b0.new");
-        assert_eq!(log.submit(log.order(0, Order::Enrol { card, may_write: true })), COMMITTED);
+        assert_eq!(log.submit(log.order(0, BrokerOp::Enrol { card, may_write: true })), COMMITTED);
         live(&mut log, 24, |name| name != "b0.new");
         assert_eq!(drawn(&log), (names("b0.new b1.0 b2.0 b3.0"), names("b1.0 b2.0 b3.0")));
         live(&mut log, 24, |_| true);
@@ -272,7 +274,7 @@ fn a_successor_that_has_no_address_leaves_its_brokers_seats_empty() {
     let mut log = Log::default();
     let (whose, voter) = ((log.genesis.id(), BrokerId(0)), card(&log.genesis, 0, "b0.new").voter);
     let card = Card::sign(whose, &secret("b0.new"), "b0.new".parse().unwrap(), None, voter);
-    for order in [Order::Enrol { card, may_write: true }, Order::Revoke(PeerId(0))] {
+    for order in [BrokerOp::Enrol { card, may_write: true }, BrokerOp::Revoke(PeerId(0))] {
         assert_eq!(log.submit(log.order(0, order)), COMMITTED);
     }
     live(&mut log, 24, |name| name != "b0.new");
@@ -287,7 +289,7 @@ fn a_pool_is_drawn_again_when_no_voter_that_is_left_has_an_address() {
     let mut log = Log::new(found(&[(1, 1)], settings()));
     let (whose, voter) = ((log.genesis.id(), BrokerId(0)), card(&log.genesis, 0, "b0.new").voter);
     let card = Card::sign(whose, &secret("b0.new"), "b0.new".parse().unwrap(), None, voter);
-    for order in [Order::Enrol { card, may_write: true }, Order::Revoke(PeerId(0))] {
+    for order in [BrokerOp::Enrol { card, may_write: true }, BrokerOp::Revoke(PeerId(0))] {
         assert_eq!(log.submit(log.order(0, order)), COMMITTED);
     }
     live(&mut log, 24, |_| false);
@@ -299,14 +301,14 @@ fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
     let mut log = Log::new(found(&[(1, 1), (1, 1), (1, 1), (1, 1), (1, 1), (1, 0)], settings()));
     // Broker 5 has never been present.
     let card = card(&log.genesis, 5, "b5.new");
-    assert_eq!(log.submit(log.order(5, Order::Enrol { card, may_write: true })), COMMITTED);
+    assert_eq!(log.submit(log.order(5, BrokerOp::Enrol { card, may_write: true })), COMMITTED);
     let (never, _) = log.tip.registry.find(&secret("b5.new").peer_key()).unwrap();
     for (broker, peer) in [(0, PeerId(0)), (5, never)] {
-        assert_eq!(log.submit(log.order(broker, Order::Revoke(peer))), COMMITTED);
+        assert_eq!(log.submit(log.order(broker, BrokerOp::Revoke(peer))), COMMITTED);
     }
     live(&mut log, 24, |_| true);
     assert_eq!((seats(&log, 6), log.opening().0.roster().attendance.total), (vec![0, 50, 50, 50, 50, 0], 5));
-    assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(1)))), COMMITTED);
+    assert_eq!(log.submit(log.order(1, BrokerOp::Revoke(PeerId(1)))), COMMITTED);
     live(&mut log, 24, |_| true);
     assert_eq!(seats(&log, 6), [0, 50, 50, 50, 50, 0]);
 }
@@ -315,13 +317,13 @@ fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
 fn of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_spare() {
     for (brokers, spared) in [(1, 0), (3, 0), (4, 1), (7, 3), (10, 5)] {
         let mut log = Log::new(found(&vec![(1, 1); brokers], settings()));
-        let retire = |log: &Log, nth: usize| log.order(nth as u32, Order::Retire(PeerId(nth as u32)));
+        let retire = |log: &Log, nth: usize| log.order(nth as u32, BrokerOp::Retire(PeerId(nth as u32)));
         let verdicts = log.add(&Vec::from_iter((0..brokers).map(|nth| retire(&log, nth))));
         let kept = Vec::from_iter((0..brokers).filter(|nth| verdicts[*nth] == refused(Refusal::LastVoter)));
         assert_eq!((kept.len(), log.tip.registry.peers().count()), (brokers - spared, brokers - spared));
         assert_eq!(log.submit(retire(&log, kept[0])), refused(Refusal::LastVoter));
         let stolen = kept[0] as u32;
-        assert_eq!(log.submit(log.order(stolen, Order::Revoke(PeerId(stolen)))), COMMITTED);
+        assert_eq!(log.submit(log.order(stolen, BrokerOp::Revoke(PeerId(stolen)))), COMMITTED);
     }
 }
 
@@ -330,7 +332,7 @@ fn of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_sp
 fn a_last_voter_retires_only_if_no_draw_can_leave_a_round_short_of_a_quorum() {
     let has_retired = [32, 31, 30].map(|stake| {
         let mut log = Log::new(found(&[(stake, 1), (33, 1), (32, 1)], settings()));
-        let has_retired = log.submit(log.order(0, Order::Retire(PeerId(0)))) == COMMITTED;
+        let has_retired = log.submit(log.order(0, BrokerOp::Retire(PeerId(0)))) == COMMITTED;
         for seed in (0..16_u8).map(|number| proofs::Hash::of("seed", &number)) {
             let (federation, registry) = (log.genesis.federation(), &log.tip.registry);
             let pool = proofs::pool::Pool::draw(federation, Epoch(2), seed, registry, &[]).unwrap();
@@ -346,7 +348,7 @@ fn a_last_voter_retires_only_if_no_draw_can_leave_a_round_short_of_a_quorum() {
 
 /// What `Retire` of broker 1's only voter comes to, after `earlier` in the same block.
 fn retire_after(log: &Log, earlier: &[SignedTransaction]) -> Result<(), Refusal> {
-    let deed = |each: &SignedTransaction| Deed {
+    let deed = |each: &SignedTransaction| CommittedAction {
         signer: each.signer(),
         read_height: each.read_height(),
         action: each.action().unwrap().clone(),
@@ -354,20 +356,20 @@ fn retire_after(log: &Log, earlier: &[SignedTransaction]) -> Result<(), Refusal>
     let (last, registry) = (&log.tip.leaf, &log.tip.registry);
     let mut draft = registry.draft(settings(), last, last.header.time);
     earlier.iter().for_each(|each| draft.enact(&deed(each)).unwrap());
-    draft.enact(&deed(&log.order(1, Order::Retire(registry.find(&secret("b1.0").peer_key()).unwrap().0))))
+    draft.enact(&deed(&log.order(1, BrokerOp::Retire(registry.find(&secret("b1.0").peer_key()).unwrap().0))))
 }
 
 #[test]
 fn a_last_voter_that_retires_is_judged_by_what_came_before_it_in_its_block() {
     let log = Log::new(found(&[(1, 2), (1, 1), (1, 1), (1, 1)], settings()));
-    assert_eq!(retire_after(&log, &[log.order(0, Order::Retire(PeerId(0)))]), Ok(()));
-    assert_eq!(retire_after(&log, &[log.order(2, Order::Revoke(PeerId(3)))]), Err(Refusal::LastVoter));
-    let rotate = Order::Rotate(
+    assert_eq!(retire_after(&log, &[log.order(0, BrokerOp::Retire(PeerId(0)))]), Ok(()));
+    assert_eq!(retire_after(&log, &[log.order(2, BrokerOp::Revoke(PeerId(3)))]), Err(Refusal::LastVoter));
+    let rotate = BrokerOp::Rotate(
         PeerId(3),
         Card::sign((log.genesis.id(), BrokerId(2)), &secret("mute"), "mute".parse().unwrap(), None, None),
     );
     assert_eq!(retire_after(&log, &[log.order(2, rotate)]), Err(Refusal::LastVoter));
-    let heavier = log.resolve(&[0, 1, 2], &[Decree::Stake(BrokerId(1), 9)]);
+    let heavier = log.resolve(&[0, 1, 2], &[GovernanceOp::Stake(BrokerId(1), 9)]);
     assert_eq!(retire_after(&log, &[heavier]), Err(Refusal::OutOfTurn));
 }
 
@@ -377,7 +379,7 @@ fn a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted() {
     let arriving = |brokers: &[(u32, u32)], broker: u32| {
         let (mut log, name) = (Log::new(found(brokers, settings())), format!("b{broker}.0"));
         let card = card(&log.genesis, broker, &name);
-        assert_eq!(log.submit(log.order(broker, Order::Enrol { card, may_write: true })), COMMITTED);
+        assert_eq!(log.submit(log.order(broker, BrokerOp::Enrol { card, may_write: true })), COMMITTED);
         let arrival = log.act(&name, Action::Present(log.opening().0.epoch()));
         (log, arrival)
     };
@@ -388,7 +390,7 @@ fn a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted() {
     let (log, arrival) = arriving(&[(1, 1), (1, 1), (1, 1), (1, 1), (2, 0)], 4);
     assert_eq!(retire_after(&log, &[]), Ok(()));
     assert_eq!(
-        retire_after(&log, &[arrival, log.order(4, Order::Retire(PeerId(4)))]),
+        retire_after(&log, &[arrival, log.order(4, BrokerOp::Retire(PeerId(4)))]),
         Err(Refusal::LastVoter)
     );
 }
@@ -396,9 +398,9 @@ fn a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted() {
 #[test]
 fn a_peer_that_is_not_a_last_voter_retires_though_the_log_can_spare_no_broker() {
     let mut log = Log::new(found(&[(1, 2), (1, 1)], settings()));
-    assert_eq!(log.submit(log.order(1, Order::Retire(PeerId(0)))), refused(Refusal::NoSuch));
-    assert_eq!(log.submit(log.order(0, Order::Retire(PeerId(0)))), COMMITTED);
-    assert_eq!(log.submit(log.order(0, Order::Retire(PeerId(1)))), refused(Refusal::LastVoter));
+    assert_eq!(log.submit(log.order(1, BrokerOp::Retire(PeerId(0)))), refused(Refusal::NoSuch));
+    assert_eq!(log.submit(log.order(0, BrokerOp::Retire(PeerId(0)))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Retire(PeerId(1)))), refused(Refusal::LastVoter));
 }
 
 fn presence(log: &Log, name: &str) -> Presence {
@@ -421,7 +423,7 @@ fn stale_heartbeats_of_a_broker_with_no_stake_do_not_keep_dead_peers_in_the_draw
             // A heartbeat lasts 60 blocks here, so each dead machine has twice that to drop out before the next dies.
             if let (broker @ 1.., 0) = (block / 120, block % 120) {
                 let card = card(&log.genesis, broker, &format!("b{broker}.new"));
-                said.push(log.order(broker, Order::Enrol { card, may_write: true }));
+                said.push(log.order(broker, BrokerOp::Enrol { card, may_write: true }));
                 dead.insert(format!("b{broker}.0"));
             }
             log.add(&said);
@@ -448,7 +450,7 @@ fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
                 _ if peer.broker.0 > 0 && u64::from(id.0) % TURNS == read_height.0 % TURNS => Action::Leave,
                 _ => return None,
             };
-            Some(Deed { signer: peer.key, read_height, action: action.into() })
+            Some(CommittedAction { signer: peer.key, read_height, action: action.into() })
         };
         let deeds = Vec::from_iter(registry.peers().filter_map(word));
         registry = registry.next(settings(), &last, last.header.time, &deeds, &[]);
@@ -458,7 +460,7 @@ fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
     assert!(!dead.is_present(), "beside {rogues} peers that come and go, a dead one is still {dead:?}");
 }
 
-/// Only its witness signs a broker's landmarks.
+/// Only its witness signs a broker's checkpoints.
 #[test]
 fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
     let mut log = Log::new(found(&[(1, 2); 4], settings()));
@@ -467,20 +469,22 @@ fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
         let (_, peer) = registry.find(&secret(name).peer_key()).unwrap();
         registry.broker(peer.broker).unwrap().witness == peer.voter
     };
-    assert_eq!(log.submit(log.order(0, Order::Rekey { root: None, witness: None })), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Rekey { root: None, witness: None })), COMMITTED);
     assert!(is_witness(&log, "b0.1"));
-    live(&mut log, settings().presence_blocks() + 4 * settings().landmark_blocks(), |name| name != "b0.1");
+    live(&mut log, settings().presence_blocks() + 4 * settings().checkpoint_blocks(), |name| name != "b0.1");
     assert!(presence(&log, "b0.0").is_present() && !presence(&log, "b0.1").is_present());
     assert!(is_witness(&log, "b0.0"), "the dead peer is still the witness");
 
-    // The two take turns to be away. Once that has had its half of the ration, a retirement still finds an heir.
+    // The two take turns to be away. Once that has had its half of the ration, a retirement still finds a successor.
     let mut changes = 1;
     for [away, there] in [["b0.0", "b0.1"], ["b0.1", "b0.0"]].into_iter().cycle().take(5) {
         let was_there = is_witness(&log, there);
-        live(&mut log, settings().presence_blocks() + 2 * settings().landmark_blocks(), |name| name != away);
+        live(&mut log, settings().presence_blocks() + 2 * settings().checkpoint_blocks(), |name| {
+            name != away
+        });
         changes += usize::from(!was_there && is_witness(&log, there));
     }
     assert_eq!(changes, 4);
-    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(1)))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Revoke(PeerId(1)))), COMMITTED);
     assert!(is_witness(&log, "b0.0"));
 }

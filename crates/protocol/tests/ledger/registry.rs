@@ -5,7 +5,7 @@ use std::time::Duration;
 use fixtures::{Log, broker, card, found, secret, settings};
 use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{
-    Action, Applicant, Decree, Namespace, NewRoot, Order, Refusal, Sharing, Terms, Topic, Voter,
+    Action, Applicant, BrokerOp, GovernanceOp, Namespace, NewRoot, Refusal, Sharing, Terms, Topic, Voter,
 };
 use proofs::transaction::{BadTransaction, SignedTransaction};
 use proofs::{BrokerId, PeerId, Shard};
@@ -21,9 +21,9 @@ fn write_as(log: &Log, name: &str) -> SignedTransaction {
 #[test]
 fn enrolment_and_revocation_count_from_the_next_block() {
     let mut log = Log::default();
-    let enrol = log.order(1, Order::Enrol { card: card(&log.genesis, 1, "ann"), may_write: true });
+    let enrol = log.order(1, BrokerOp::Enrol { card: card(&log.genesis, 1, "ann"), may_write: true });
     assert_eq!(log.add(&[enrol, write_as(&log, "ann")]), [COMMITTED, DENIED]);
-    let revoke = log.order(1, Order::Revoke(PeerId(4)));
+    let revoke = log.order(1, BrokerOp::Revoke(PeerId(4)));
     assert_eq!(log.add(&[revoke, write_as(&log, "ann")]), [COMMITTED, COMMITTED]);
     assert_eq!(log.submit(write_as(&log, "ann")), DENIED);
     assert_eq!(log.submit(log.act("ann", Action::Leave)), refused(Refusal::NotEnrolled));
@@ -32,24 +32,30 @@ fn enrolment_and_revocation_count_from_the_next_block() {
 #[test]
 fn an_order_needs_the_root_key_its_turn_and_a_peer_of_its_own() {
     let mut log = Log::default();
-    let revoke =
-        |sequence, peer| Action::Order { broker: BrokerId(1), sequence, order: Order::Revoke(PeerId(peer)) };
+    let revoke = |sequence, peer| Action::BrokerOp {
+        broker: BrokerId(1),
+        sequence,
+        order: BrokerOp::Revoke(PeerId(peer)),
+    };
     for signer in ["b1.0", "b2"] {
         assert_eq!(log.submit(log.act(signer, revoke(0, 1))), refused(Refusal::NotRoot));
     }
     assert_eq!(log.submit(log.act("b1", revoke(1, 1))), refused(Refusal::OutOfTurn));
     assert_eq!(log.submit(log.act("b1", revoke(0, 2))), refused(Refusal::NoSuch));
     let twins = ["ann", "bob"]
-        .map(|name| log.order(1, Order::Enrol { card: card(&log.genesis, 1, name), may_write: true }));
+        .map(|name| log.order(1, BrokerOp::Enrol { card: card(&log.genesis, 1, name), may_write: true }));
     assert_eq!(winners(&log.add(&twins)).len(), 1);
-    let thief = log.order(2, Order::Enrol { card: card(&log.genesis, 2, "b1.0"), may_write: true });
+    let thief = log.order(2, BrokerOp::Enrol { card: card(&log.genesis, 2, "b1.0"), may_write: true });
     assert_eq!(log.submit(thief), refused(Refusal::Taken));
 }
 
 #[test]
 fn a_rotated_peer_keeps_its_place_and_its_old_key_is_denied() {
     let mut log = Log::default();
-    assert_eq!(log.submit(log.order(1, Order::Rotate(PeerId(1), card(&log.genesis, 1, "ann")))), COMMITTED);
+    assert_eq!(
+        log.submit(log.order(1, BrokerOp::Rotate(PeerId(1), card(&log.genesis, 1, "ann")))),
+        COMMITTED
+    );
     assert_eq!(log.add(&[write_as(&log, "b1.0"), write_as(&log, "ann")]), [DENIED, COMMITTED]);
     assert!(log.tip.registry.keepers(Shard(0)).any(|keeper| keeper.key == secret("ann").peer_key()));
 }
@@ -59,7 +65,10 @@ fn a_rotated_peer_keeps_its_place_and_its_old_key_is_denied() {
 #[should_panic(expected = "the old key still has seats")]
 fn a_replaced_key_has_no_seat_from_the_next_block() {
     let mut log = Log::default();
-    assert_eq!(log.submit(log.order(1, Order::Rotate(PeerId(1), card(&log.genesis, 1, "ann")))), COMMITTED);
+    assert_eq!(
+        log.submit(log.order(1, BrokerOp::Rotate(PeerId(1), card(&log.genesis, 1, "ann")))),
+        COMMITTED
+    );
     assert!(log.opening().0.find(&secret("b1.0").peer_key()).is_none(), "the old key still has seats");
 }
 
@@ -74,7 +83,7 @@ fn no_key_is_enrolled_without_proof_that_it_is_held() {
     stolen.key = secret("bob").peer_key();
     let unproved = proofs::registry::Card::sign(whose, &secret("ann"), good.name, None, Some(rogue));
     for card in [stolen, unproved, card(&log.genesis, 2, "ann")] {
-        let order = log.order(1, Order::Enrol { card, may_write: true });
+        let order = log.order(1, BrokerOp::Enrol { card, may_write: true });
         let sifted = SignedTransaction::sift(log.genesis.id(), vec![order.transaction().clone()]).remove(0);
         assert_eq!(sifted.unwrap_err().1, BadTransaction::BadAction);
         assert!(
@@ -108,24 +117,28 @@ fn an_invitation_works_once_until_it_expires_and_with_its_own_rights() {
 #[test]
 fn a_resolution_needs_over_two_thirds_of_the_stake_and_is_made_whole_or_not_at_all() {
     let mut log = Log::new(found(&[(2, 1), (2, 1), (1, 1), (1, 1)], settings()));
-    let gate = Decree::Declare(Namespace { name: "gate".parse().unwrap(), sharing: Sharing::Open });
+    let gate = GovernanceOp::Declare(Namespace { name: "gate".parse().unwrap(), sharing: Sharing::Open });
     for signers in [&[0, 1][..], &[0, 0, 1], &[0, 2, 3]] {
         assert_eq!(
             log.submit(log.resolve(signers, std::slice::from_ref(&gate))),
             refused(Refusal::TooFewApprovals)
         );
     }
-    let clash = [gate.clone(), Decree::Admit(fixtures::applicant(3, 1))];
+    let clash = [gate.clone(), GovernanceOp::Admit(fixtures::applicant(3, 1))];
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &clash)), refused(Refusal::Taken));
-    let ruin = [0, 1, 2, 3].map(|id| Decree::Stake(BrokerId(id), 0));
+    let ruin = [0, 1, 2, 3].map(|id| GovernanceOp::Stake(BrokerId(id), 0));
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &ruin)), refused(Refusal::NoVoters));
     assert_ne!(log.submit(log.sign(0, "gate/1=open")), COMMITTED);
 
-    let passed = log.resolve(&[0, 1, 2], &[gate, Decree::Remove(BrokerId(3))]);
+    let passed = log.resolve(&[0, 1, 2], &[gate, GovernanceOp::Remove(BrokerId(3))]);
     let again = log.act("anyone", Action::clone(passed.action().unwrap()));
     assert_eq!(log.submit(passed), COMMITTED);
-    let after =
-        [again, log.sign(0, "gate/1=open"), write_as(&log, "b3.0"), log.order(3, Order::Revoke(PeerId(3)))];
+    let after = [
+        again,
+        log.sign(0, "gate/1=open"),
+        write_as(&log, "b3.0"),
+        log.order(3, BrokerOp::Revoke(PeerId(3))),
+    ];
     assert_eq!(log.add(&after), [refused(Refusal::OutOfTurn), COMMITTED, DENIED, refused(Refusal::NotRoot)]);
 }
 
@@ -134,7 +147,7 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
     let mut log = Log::default();
     log.idle(8);
     let (parent, (pool, opening)) = (log.tip.clone(), log.opening());
-    let enrol = log.order(1, Order::Enrol { card: card(&log.genesis, 1, "ann"), may_write: true });
+    let enrol = log.order(1, BrokerOp::Enrol { card: card(&log.genesis, 1, "ann"), may_write: true });
     let ran =
         log.decide(&[log.batch(&[enrol, log.act("b2.0", Action::Leave), log.act("cat", Action::Leave)])]);
     let mut pieces = proofs::pieces::Gathered::new(ran.block.state.header().body);
@@ -156,7 +169,7 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
         state = state.apply(log.pool(height), &log.block(height).step).unwrap().state;
     }
     let whole = proofs::codec::encode(&log.tip.registry);
-    let part = proofs::codec::encode(&log.tip.registry.excerpt(Topic::Brokers));
+    let part = proofs::codec::encode(&log.tip.registry.registry_proof(Topic::Brokers));
     let sent = proofs::codec::encode(&log.tip.snapshot());
     let at = sent.windows(whole.len()).position(|window| window == whole).unwrap();
     let hollow: harborline_protocol::ledger::Snapshot =
@@ -171,15 +184,18 @@ fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
     log.idle(1);
     let (registry, header, topic) = (&log.tip.registry, log.tip.header(), Topic::Keepers(Shard(2)));
     let keepers: Vec<_> = registry.keepers(Shard(2)).collect();
-    let shown = registry.excerpt(topic).check(header, topic).unwrap();
+    let shown = registry.registry_proof(topic).check(header, topic).unwrap();
     assert_eq!(
         (shown.keepers(Shard(2)).collect::<Vec<_>>(), shown.peers().count()),
         (keepers.clone(), keepers.len())
     );
     for other in [Topic::Keepers(Shard(1)), Topic::Brokers, Topic::Peer(keepers[0].key)] {
-        assert!(registry.excerpt(other).check(header, topic).is_err());
+        assert!(registry.registry_proof(other).check(header, topic).is_err());
     }
-    assert!(fixtures::damaged(&registry.excerpt(topic)).all(|damaged| damaged.check(header, topic).is_err()));
+    assert!(
+        fixtures::damaged(&registry.registry_proof(topic))
+            .all(|damaged| damaged.check(header, topic).is_err())
+    );
 }
 
 /// `revoke`, `peers` and `rekey` go by the first member's answer, and a stolen peer may be that member.
@@ -187,10 +203,10 @@ fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
 fn a_member_cannot_leave_a_peer_out_of_its_brokers_list() {
     let mut log = Log::default();
     let (before, topic) = (log.tip.registry.all_rows(), proofs::registry::Topic::Broker(BrokerId(0)));
-    let order = Order::Rekey { root: None, witness: None };
+    let order = BrokerOp::Rekey { root: None, witness: None };
     assert_eq!(log.submit(log.order(0, order)), COMMITTED);
     // This hides whatever the order did not change, which is every peer.
-    let answer = log.tip.registry.excerpt(topic).without(&before);
+    let answer = log.tip.registry.registry_proof(topic).without(&before);
     let shown = answer.check(log.tip.header(), topic).map(|it| it.peers_of(BrokerId(0)).count());
     assert_ne!(shown, Ok(0), "the broker has a peer, and the proof that it has none is taken");
 }
@@ -200,16 +216,16 @@ fn a_root_key_is_registered_only_by_its_holder_and_for_one_broker() {
     let mut log = Log::default();
     let federation = log.genesis.id();
     let new_root = |broker, key| NewRoot::sign((federation, BrokerId(broker)), &secret(key));
-    let rekey = |root| Order::Rekey { root: Some(root), witness: None };
+    let rekey = |root| BrokerOp::Rekey { root: Some(root), witness: None };
     let check = |log: &Log, action| {
         let sifted =
             SignedTransaction::sift(federation, vec![log.act("b0", action).transaction().clone()]).remove(0);
         sifted.err().map(|(_, why)| why)
     };
-    let order = |root| Action::Order { broker: BrokerId(0), sequence: 0, order: rekey(root) };
+    let order = |root| Action::BrokerOp { broker: BrokerId(0), sequence: 0, order: rekey(root) };
     let admit = |applicant| {
-        let decrees = proofs::codec::List::first_of([Decree::Admit(applicant)]);
-        Action::Resolve(proofs::registry::Resolution { sequence: 0, decrees }, Default::default())
+        let governance_ops = proofs::codec::List::first_of([GovernanceOp::Admit(applicant)]);
+        Action::Resolve(proofs::registry::Resolution { sequence: 0, governance_ops }, Default::default())
     };
     let (mut named, mut resealed) = (new_root(0, "b0"), fixtures::applicant(5, 1));
     (named.key, resealed.broker.sealing) = (secret("b1").peer_key(), secret("b0").peer_key());
@@ -220,7 +236,7 @@ fn a_root_key_is_registered_only_by_its_holder_and_for_one_broker() {
 
     assert_eq!(log.submit(log.order(0, rekey(new_root(0, "b1")))), refused(Refusal::Taken));
     let twin = proofs::registry::Broker { root: secret("b1").peer_key(), ..broker(5, 1) };
-    let twin = [Decree::Admit(Applicant::sign(twin, &secret("b1")))];
+    let twin = [GovernanceOp::Admit(Applicant::sign(twin, &secret("b1")))];
     assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3], &twin)), refused(Refusal::Taken));
     assert_eq!(log.submit(log.order(0, rekey(new_root(0, "new")))), COMMITTED);
 }

@@ -3,7 +3,7 @@
 use fixtures::{Draft, Log, STEWARD, card, damaged, secret};
 use proofs::outcome::{Denial, Verdict};
 use proofs::read::HolderProof;
-use proofs::registry::Order;
+use proofs::registry::BrokerOp;
 
 use crate::{COMMITTED, conflict};
 
@@ -27,7 +27,7 @@ fn only_a_brokers_root_key_may_write_its_sealing_keys() {
     let denied = Some(Verdict::Denied(Denial::Key { name: 0 }));
     let by_root = |log: &Log, writes| Draft { signer: secret("b0"), ..log.draft(0, writes) }.sign();
     let card = card(&log.genesis, 0, "b0");
-    assert_eq!(log.submit(log.order(0, Order::Enrol { card, may_write: true })), COMMITTED);
+    assert_eq!(log.submit(log.order(0, BrokerOp::Enrol { card, may_write: true })), COMMITTED);
     assert_eq!(log.submit(by_root(&log, "@b0/.keys/seal-to=1")), COMMITTED);
     assert_eq!(log.submit(by_root(&log, "@b1/.keys/seal-to=1")), denied);
     for forbidden in ["@b0/.keys/seal-to=2", "@b0/.keys/seal-to=", "@b0/.keys/grants/a=1"] {

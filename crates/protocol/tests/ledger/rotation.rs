@@ -6,7 +6,7 @@ use std::ops::Range;
 use fixtures::{Log, card, found, settings};
 use proofs::codec::List;
 use proofs::genesis::Founding;
-use proofs::registry::{Action, Order, Registry};
+use proofs::registry::{Action, BrokerOp, Registry};
 use proofs::settings::Settings;
 use proofs::{BrokerId, Epoch, Genesis, Hash, PeerId, Shard, Shards};
 
@@ -49,7 +49,7 @@ fn enrol_idlers(log: &mut Log, numbers: Range<u32>) {
     for number in numbers {
         let names = (9..19).map(|broker| (broker, format!("idle{broker}.{number}")));
         let enrol = |(broker, name): (u32, String)| {
-            log.order(broker, Order::Enrol { card: card(&log.genesis, broker, &name), may_write: false })
+            log.order(broker, BrokerOp::Enrol { card: card(&log.genesis, broker, &name), may_write: false })
         };
         log.add(&Vec::from_iter(names.clone().map(enrol)));
         log.add(&Vec::from_iter(names.map(|(_, name)| log.act(&name, Action::Present(Epoch(0))))));
@@ -68,7 +68,7 @@ fn idle_peers_buy_a_tenth_of_the_stake_no_shard() {
     for wave in 0..4 {
         let registry = log.tip.registry.clone();
         for (id, _) in registry.peers_of(BrokerId(9 + wave)) {
-            log.submit(log.order(9 + wave, Order::Revoke(id)));
+            log.submit(log.order(9 + wave, BrokerOp::Revoke(id)));
         }
         enrol_idlers(&mut log, 3 * wave..3 * wave + 3);
         (0..40).for_each(|_| fill(&mut log));
@@ -90,8 +90,8 @@ fn draws_go_by_stake_and_cost_a_copy_each_and_the_drawn_keep_their_places() {
         let before = keepers(&log.tip.registry, Shard(0));
         fill(&mut log);
         let (registry, height) = (&log.tip.registry, log.tip.id.height.0);
-        for heir in &keepers(registry, Shard(0)) - &before {
-            drawn.extend(height.is_multiple_of(TERM).then(|| registry.peer(heir).unwrap().broker.0));
+        for successor in &keepers(registry, Shard(0)) - &before {
+            drawn.extend(height.is_multiple_of(TERM).then(|| registry.peer(successor).unwrap().broker.0));
             copies += 1;
         }
         let kept = brokers(registry, Shard(0));

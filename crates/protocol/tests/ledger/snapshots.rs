@@ -3,7 +3,7 @@
 use fixtures::{Log, found};
 use proofs::codec::List;
 use proofs::genesis::Founding;
-use proofs::registry::{Action, Orders, Report};
+use proofs::registry::{Action, EpochSet, Report};
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{Genesis, Hash};
@@ -13,13 +13,17 @@ pub fn archiving(log: &Log, is_live: impl Fn(&str) -> bool) -> Vec<SignedTransac
     let (registry, mut said) = (&log.tip.registry, Vec::new());
     for (number, vault) in log.tip.table.shards().all().filter_map(|at| Some((at, registry.vault(at)?))) {
         let snapshots = List::first_of(vault.snapshots().map(|(since, _)| since));
-        let lacking = vault.posts.iter().filter(|post| {
-            post.is_filling()
-                && usize::from(post.has_snapshot) + usize::from(post.has_renewal) < snapshots.len()
+        let lacking = vault.assignments.iter().filter(|assignment| {
+            assignment.is_filling()
+                && usize::from(assignment.has_snapshot) + usize::from(assignment.has_renewal)
+                    < snapshots.len()
         });
-        let held = lacking.map(|post| {
-            let epochs = Orders::of(0..vault.epochs());
-            (post.peer, Report::Held { post: post.since, epochs, snapshots: snapshots.clone() })
+        let held = lacking.map(|assignment| {
+            let epochs = EpochSet::of(0..vault.epochs());
+            (
+                assignment.peer,
+                Report::Held { assignment: assignment.since, epochs, snapshots: snapshots.clone() },
+            )
         });
         let asked = vault.renewal.filter(|asked| asked.digest.is_none());
         for (id, report) in held.chain(asked.map(|it| (it.keeper, Report::Snapshot(it.since, Hash::ZERO)))) {

@@ -4,7 +4,7 @@ use fixtures::{Log, card, found_on, secret, settings};
 use harborline_protocol::ledger::Payload;
 use proofs::codec::encode;
 use proofs::genesis::Founding;
-use proofs::registry::{Action, Dropped, Order, Refusal};
+use proofs::registry::{Action, BrokerOp, Dropped, Refusal};
 use proofs::{Epoch, Generation, Genesis, Height, Protocol};
 
 use crate::{COMMITTED, refused};
@@ -127,7 +127,7 @@ fn the_delay_starts_again_if_too_little_stake_is_ready_at_an_epochs_end() {
     let mut log = on_version_1(&[(1, 1); 10]);
     ready(&mut log, 0..9);
     run_to(&mut log, 40);
-    log.submit(log.order(0, Order::Enrol { card: card(&log.genesis, 0, "late"), may_write: true }));
+    log.submit(log.order(0, BrokerOp::Enrol { card: card(&log.genesis, 0, "late"), may_write: true }));
     run_to(&mut log, 100);
     assert_eq!(log.submit(log.ready("late")), COMMITTED);
     run_to(&mut log, 180);

@@ -5,7 +5,7 @@ mod voter;
 mod world;
 
 use proofs::Epoch;
-use proofs::certificate::Motion;
+use proofs::certificate::VoteKind;
 use stateright::{Checker, Model, Property};
 
 use self::restore::Backup;
@@ -21,10 +21,9 @@ fn check(world: World) -> impl Checker<World> {
 #[test]
 fn any_two_rounds_are_safe() {
     let abandoned = Property::sometimes("a notarized block is abandoned", |_, state: &State| {
-        let is_left =
-            |motion, saved| matches!(motion, Motion::Notarize(block) if !voter::extends(saved, block));
+        let is_left = |vote_kind, saved| matches!(vote_kind, VoteKind::Notarize(block) if !voter::extends(saved, block));
         state.certified().any(|((_, round), saved)| {
-            state.certificates.iter().any(|each| each.round < round && is_left(each.motion, saved))
+            state.certificates.iter().any(|each| each.round < round && is_left(each.vote_kind, saved))
         })
     });
     check(World { epoch_blocks: 9, rounds: &[2], reaches: vec![abandoned], ..World::default() })
@@ -35,8 +34,9 @@ fn any_two_rounds_are_safe() {
 fn an_epoch_ends_safely_and_the_next_begins() {
     let goes_on =
         Property::sometimes("a closing block is proposed again, and extended", |_, state: &State| {
-            let notarizations =
-                |block| state.certificates.iter().filter(move |each| each.motion == Motion::Notarize(block));
+            let notarizations = |block| {
+                state.certificates.iter().filter(move |each| each.vote_kind == VoteKind::Notarize(block))
+            };
             state.certified().any(|(_, block)| notarizations(block).count() > 1)
                 && state.certified().any(|((epoch, _), _)| epoch == Epoch(2))
         });
@@ -84,7 +84,7 @@ fn restoring_with_no_liar(backup: Backup) -> World {
 
 fn expect_safety_beside_a_liar(backup: Backup) {
     let both = Property::sometimes("both go back", |_, state: &State| {
-        state.certified().count() > 0 && state.journals[1..3].iter().all(|journal| journal.is_restored)
+        state.certified().count() > 0 && state.wals[1..3].iter().all(|wal| wal.is_restored)
     });
     check(World { reaches: vec![both], ..restoring(backup) }).assert_properties();
 }
@@ -103,7 +103,7 @@ fn old_folders_are_safe_beside_a_liar() {
 fn old_images_are_safe_if_every_seat_answers_and_none_lies() {
     let resumes = Property::sometimes("both resume, and a block is certified", |_, state: &State| {
         state.certified().count() > state.receipts.len()
-            && state.journals[1..3].iter().all(|journal| journal.is_restored && journal.standing.is_some())
+            && state.wals[1..3].iter().all(|wal| wal.is_restored && wal.standing.is_some())
     });
     let world = || World {
         reaches: vec![resumes.clone()],

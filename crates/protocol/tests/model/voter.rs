@@ -1,11 +1,11 @@
-//! One honest peer: the real `Agreement`, restarted from its journal before every vote.
+//! One honest peer: the real `Agreement`, restarted from its WAL before every vote.
 //!
 //! That covers a peer that never restarts too, since it may hear again whatever it had heard.
 
 use std::collections::BTreeSet;
 
 use harborline_protocol::agreement::Agreement;
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::{BlockId, Epoch, Hash, Height, Round};
 
 const GENESIS: BlockId = BlockId { height: Height(0), root: Hash::ZERO };
@@ -26,7 +26,7 @@ pub fn extends(block: BlockId, ancestor: BlockId) -> bool {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Journal {
+pub struct Wal {
     pub votes: BTreeSet<Statement>,
     /// Where it may start to vote, once it knows.
     pub standing: Option<(Epoch, Round)>,
@@ -35,7 +35,7 @@ pub struct Journal {
     pub shown: Vec<Statement>,
 }
 
-impl Journal {
+impl Wal {
     pub fn voting_from(epoch: Epoch, round: Round) -> Self {
         Self { standing: Some((epoch, round)), ..Self::default() }
     }
@@ -43,9 +43,9 @@ impl Journal {
     fn restart(&self, epoch: Epoch, opening: BlockId, epoch_blocks: u64) -> Agreement {
         let mut agreement = Agreement::new(opening, opening.height.plus(epoch_blocks));
         let votes = self.votes.iter().filter(|vote| vote.epoch == epoch);
-        votes.for_each(|vote| agreement.recall(vote.round, vote.motion));
+        votes.for_each(|vote| agreement.recall(vote.round, vote.vote_kind));
         let shown = self.shown.iter().filter(|each| each.epoch == epoch);
-        shown.for_each(|each| agreement.learn(each.round, each.motion));
+        shown.for_each(|each| agreement.learn(each.round, each.vote_kind));
         match self.standing {
             Some((since, first)) if since == epoch => agreement.start_voting(first),
             Some((since, _)) if since < epoch => agreement.start_voting(Round(1)),
@@ -59,19 +59,19 @@ impl Journal {
         let (mut choices, mut epochs) = (BTreeSet::new(), BTreeSet::from([(Epoch(1), GENESIS)]));
         while let Some((epoch, opening)) = epochs.pop_first() {
             let ours: Vec<_> = certificates.iter().filter(|each| each.epoch == epoch).collect();
-            let blocks = ours.iter().filter_map(|each| each.motion.block()).chain([opening]).collect();
+            let blocks = ours.iter().filter_map(|each| each.vote_kind.block()).chain([opening]).collect();
             let last = ours.iter().map(|each| each.round).max().unwrap_or_default().next();
             for subset in 0..1u32 << ours.len() {
                 let mut agreement = self.restart(epoch, opening, epoch_blocks);
                 let heard = ours.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
-                heard.for_each(|(_, each)| agreement.learn(each.round, each.motion));
+                heard.for_each(|(_, each)| agreement.learn(each.round, each.vote_kind));
                 let (_, certified) = agreement.certified();
                 epochs.extend(agreement.is_closing(certified).then_some((epoch.next(), certified)));
                 choices.extend(
-                    allowed(&agreement, &blocks, last).into_iter().map(|(round, motion)| Statement {
+                    allowed(&agreement, &blocks, last).into_iter().map(|(round, vote_kind)| Statement {
                         epoch,
                         round,
-                        motion,
+                        vote_kind,
                     }),
                 );
             }
@@ -81,11 +81,11 @@ impl Journal {
 }
 
 /// Tries every vote in the rounds up to `last`, and keeps those that `agreement` allows.
-fn allowed(agreement: &Agreement, blocks: &BTreeSet<BlockId>, last: Round) -> Vec<(Round, Motion)> {
+fn allowed(agreement: &Agreement, blocks: &BTreeSet<BlockId>, last: Round) -> Vec<(Round, VoteKind)> {
     let (mut allowed, mut copy) = (Vec::new(), agreement.clone());
-    let mut attempt = |round, vote: &dyn Fn(&mut Agreement) -> Option<Motion>| {
-        if let Some(motion) = vote(&mut copy) {
-            allowed.push((round, motion));
+    let mut attempt = |round, vote: &dyn Fn(&mut Agreement) -> Option<VoteKind>| {
+        if let Some(vote_kind) = vote(&mut copy) {
+            allowed.push((round, vote_kind));
             copy = agreement.clone();
         }
     };

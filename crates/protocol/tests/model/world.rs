@@ -6,12 +6,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, RwLock};
 
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::{BlockId, Epoch, Round};
 use stateright::{Model, Property};
 
 use crate::restore::Backup;
-use crate::voter::{Journal, extends, is_rival};
+use crate::voter::{Wal, extends, is_rival};
 
 pub const HONEST: usize = 4;
 
@@ -25,7 +25,7 @@ pub struct World {
     /// Whether one honest seat is kept to certifying the first block of a round, and another to skipping and the
     /// rival. Quorums then share only the liar and the third, which is as little as they can.
     pub is_split: bool,
-    /// How many motions may have one honest vote and still lack the second, if that is limited. A vote that
+    /// How many vote kinds may have one honest vote and still lack the second, if that is limited. A vote that
     /// waits changes nothing for anyone else, so it could as well have been cast later, unless a disk is emptied.
     pub waiting_max: Option<usize>,
     /// The peer whose disk may be emptied, once.
@@ -39,7 +39,7 @@ pub struct World {
     pub flaw: Option<Flaw>,
     /// What must be possible, to show that the check reached it.
     pub reaches: Vec<Property<World>>,
-    pub known_choices: RwLock<HashMap<(Journal, Vec<Statement>), Choices>>,
+    pub known_choices: RwLock<HashMap<(Wal, Vec<Statement>), Choices>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,7 +59,7 @@ pub enum Flaw {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    pub journals: [Arc<Journal>; HONEST],
+    pub wals: [Arc<Wal>; HONEST],
     pub votes: Vec<(Statement, u8)>,
     pub certificates: Arc<Vec<Statement>>,
     /// Certify certificates that clients hold, whether or not any peer still does.
@@ -80,8 +80,8 @@ pub enum Action {
     Resume(usize, Option<usize>),
 }
 
-fn founders() -> Journal {
-    Journal::voting_from(Epoch(1), Round(1))
+fn founders() -> Wal {
+    Wal::voting_from(Epoch(1), Round(1))
 }
 
 impl World {
@@ -94,9 +94,9 @@ impl World {
     }
 
     fn may_send(&self, peer: usize, statement: Statement) -> bool {
-        let side = match statement.motion {
-            Motion::Skip => 2,
-            Motion::Notarize(block) if is_rival(block) => 2,
+        let side = match statement.vote_kind {
+            VoteKind::Skip => 2,
+            VoteKind::Notarize(block) if is_rival(block) => 2,
             _ => 0,
         };
         // With no liar, the quorums share peers 1 and 2.
@@ -104,11 +104,11 @@ impl World {
         self.seat(peer, statement).map(place).is_some_and(|seat| !self.is_split || seat == 1 || seat == side)
     }
 
-    fn choices(&self, journal: &Journal, certificates: &[Statement]) -> Choices {
-        let key = (journal.clone(), certificates.to_vec());
+    fn choices(&self, wal: &Wal, certificates: &[Statement]) -> Choices {
+        let key = (wal.clone(), certificates.to_vec());
         let known = self.known_choices.read().unwrap().get(&key).cloned();
         known.unwrap_or_else(|| {
-            let choices = Arc::new(journal.choices(certificates, self.epoch_blocks));
+            let choices = Arc::new(wal.choices(certificates, self.epoch_blocks));
             self.known_choices.write().unwrap().entry(key).or_insert(choices).clone()
         })
     }
@@ -119,9 +119,9 @@ impl Model for World {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let journals = std::array::from_fn(|_| Arc::new(founders()));
+        let wals = std::array::from_fn(|_| Arc::new(founders()));
         vec![State {
-            journals,
+            wals,
             votes: Vec::new(),
             certificates: Arc::default(),
             receipts: BTreeSet::new(),
@@ -134,8 +134,8 @@ impl Model for World {
         let voted = state.votes.iter().map(|(statement, _)| statement);
         let waiting: Vec<_> = voted.filter(|statement| !state.certificates.contains(statement)).collect();
         let has_room = self.waiting_max.is_none_or(|max| waiting.len() < max);
-        for (peer, journal) in state.journals.iter().enumerate() {
-            for statement in self.choices(journal, &state.certificates).iter() {
+        for (peer, wal) in state.wals.iter().enumerate() {
+            for statement in self.choices(wal, &state.certificates).iter() {
                 // A vote for what has its certificate already could only tie the voter's hands.
                 let is_useful =
                     waiting.contains(&statement) || has_room && !state.certificates.contains(statement);
@@ -149,10 +149,10 @@ impl Model for World {
         actions.extend((!state.has_wiped).then_some(Action::Wipe(peer)));
         let covers_heartbeat = |certificate: &&Statement| {
             let is_fresh = |block| state.stale.as_ref().is_some_and(|stale| !stale.contains(&block));
-            match certificate.motion {
-                Motion::Certify(block) => is_fresh(block),
-                Motion::Notarize(block) => is_fresh(block) && self.flaw == Some(Flaw::NotarizedHeartbeat),
-                Motion::Skip => false,
+            match certificate.vote_kind {
+                VoteKind::Certify(block) => is_fresh(block),
+                VoteKind::Notarize(block) => is_fresh(block) && self.flaw == Some(Flaw::NotarizedHeartbeat),
+                VoteKind::Skip => false,
             }
         };
         actions.extend(
@@ -165,7 +165,7 @@ impl Model for World {
         match action {
             Action::Vote(peer, statement) => {
                 if self.flaw != Some(Flaw::ForgottenVote) {
-                    Arc::make_mut(&mut state.journals[peer]).votes.insert(statement);
+                    Arc::make_mut(&mut state.wals[peer]).votes.insert(statement);
                 }
                 let vote = (statement, peer as u8);
                 if let Err(place) = state.votes.binary_search(&vote) {
@@ -182,12 +182,12 @@ impl Model for World {
             Action::Resume(peer, dead) => self.resume(&mut state, peer, dead)?,
             Action::Wipe(peer) => {
                 let is_hasty = self.flaw == Some(Flaw::NoHeartbeat);
-                state.journals[peer] = Arc::new(if is_hasty { founders() } else { Journal::default() });
-                let stale = state.votes.iter().filter_map(|(statement, _)| statement.motion.block());
+                state.wals[peer] = Arc::new(if is_hasty { founders() } else { Wal::default() });
+                let stale = state.votes.iter().filter_map(|(statement, _)| statement.vote_kind.block());
                 (state.stale, state.has_wiped) = ((!is_hasty).then(|| stale.collect()), true);
             }
             Action::Heartbeat(peer, Statement { epoch, round, .. }) => {
-                state.journals[peer] = Arc::new(Journal::voting_from(epoch, round.next()));
+                state.wals[peer] = Arc::new(Wal::voting_from(epoch, round.next()));
                 state.stale = None;
             }
         }
@@ -199,7 +199,7 @@ impl Model for World {
             // Whatever is notarized in a certified round or after it extends the block that was certified.
             state.certified().all(|(when, saved)| {
                 let later = state.certificates.iter().filter(|each| (each.epoch, each.round) >= when);
-                later.filter_map(|each| each.motion.block()).all(|block| extends(block, saved))
+                later.filter_map(|each| each.vote_kind.block()).all(|block| extends(block, saved))
             })
         });
         self.reaches.iter().cloned().chain([safety]).collect()
@@ -210,14 +210,14 @@ pub const SAFE: &str = "a certified block is never reversed";
 
 impl State {
     pub fn certified(&self) -> impl Iterator<Item = ((Epoch, Round), BlockId)> {
-        self.certificates.iter().chain(&self.receipts).filter_map(|each| match each.motion {
-            Motion::Certify(block) => Some(((each.epoch, each.round), block)),
+        self.certificates.iter().chain(&self.receipts).filter_map(|each| match each.vote_kind {
+            VoteKind::Certify(block) => Some(((each.epoch, each.round), block)),
             _ => None,
         })
     }
 
     /// Whether `peer` has voted since its disk was emptied.
     pub fn has_returned(&self, peer: usize) -> bool {
-        self.has_wiped && !self.journals[peer].votes.is_empty()
+        self.has_wiped && !self.wals[peer].votes.is_empty()
     }
 }

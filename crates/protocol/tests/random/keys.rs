@@ -9,8 +9,8 @@ use proofs::codec::{List, decode, encode};
 use proofs::outcome::{Denial, Verdict};
 use proofs::read::{ChangesProof, HistoryProof, HolderProof, KnownRuns, ListProof, ReadProof, Watched};
 use proofs::registry::{
-    Action, Card, Decree, Namespace, Order, Orders, Registry, Report, Resolution, Sharing, Terms, Topic,
-    Voter, cosigned_digest,
+    Action, BrokerOp, Card, EpochSet, GovernanceOp, Namespace, Registry, Report, Resolution, Sharing, Terms,
+    Topic, Voter, cosigned_digest,
 };
 use proofs::row::Row;
 use proofs::settings::Settings;
@@ -164,15 +164,15 @@ impl World {
         let shard = Shard(self.dice.below(tip.table.shards().count() as u64 + 1) as u16);
         let sequence =
             registry.account(id).map_or(u64::MAX, |account| account.sequence + self.dice.below(5) / 3);
-        let order = |order| (root.clone(), Action::Order { broker: id, sequence, order });
+        let order = |order| (root.clone(), Action::BrokerOp { broker: id, sequence, order });
         let (signer, action) = match self.dice.below(24) {
-            0..3 => order(Order::Enrol { card: self.card(id), may_write: !self.dice.one_in(4) }),
-            3 => order(Order::Revoke(self.dice.pick(&own))),
-            4 => order(Order::Rotate(self.dice.pick(&own), self.card(id))),
+            0..3 => order(BrokerOp::Enrol { card: self.card(id), may_write: !self.dice.one_in(4) }),
+            3 => order(BrokerOp::Revoke(self.dice.pick(&own))),
+            4 => order(BrokerOp::Rotate(self.dice.pick(&own), self.card(id))),
             5 => {
                 let name = self.dice.pick(&self.witnesses);
                 let witness = Some(Voter::of(&voting(&name))).filter(|_| !self.dice.one_in(5));
-                order(Order::Rekey { root: None, witness })
+                order(BrokerOp::Rekey { root: None, witness })
             }
             6 => {
                 let name = format!("code{}", self.dice.below(9));
@@ -184,16 +184,18 @@ impl World {
             7 => {
                 let count = registry.brokers().count() as u32;
                 self.name(format!("b{count}"));
-                let decrees = self.dice.some(2, |dice| match dice.below(12) {
-                    0 => Decree::Remove(id),
+                let governance_ops = self.dice.some(2, |dice| match dice.below(12) {
+                    0 => GovernanceOp::Remove(id),
                     4 => {
                         let sharing = dice.pick(&[Sharing::Open, Sharing::Held { steward: None }]);
-                        Decree::Declare(Namespace { name: "late".parse().unwrap(), sharing })
+                        GovernanceOp::Declare(Namespace { name: "late".parse().unwrap(), sharing })
                     }
-                    _ => Decree::Stake(id, dice.pick(&[0, 1, 7, u32::MAX])),
+                    _ => GovernanceOp::Stake(id, dice.pick(&[0, 1, 7, u32::MAX])),
                 });
-                let resolution =
-                    Resolution { sequence: registry.resolutions(), decrees: List::first_of(decrees) };
+                let resolution = Resolution {
+                    sequence: registry.resolutions(),
+                    governance_ops: List::first_of(governance_ops),
+                };
                 let signers = Vec::from_iter((0..count).map(BrokerId).filter(|_| !self.dice.one_in(6)));
                 let approve = |id| resolution.approve(federation, id, &secret(&root_of(self, id)));
                 let approvals = List::first_of(signers.into_iter().map(approve));
@@ -203,7 +205,7 @@ impl World {
             9 => (peer, Action::Move(format!("h:{}", self.dice.below(3)).parse().unwrap())),
             10..13 => (peer, Action::Filled(List::first_of(tip.table.shards().all().chain([shard])))),
             13 => {
-                let at = self.log.genesis.federation().settings.landmark_by(height);
+                let at = self.log.genesis.federation().settings.checkpoint_by(height);
                 let state = if at.0 == 0 { tip.clone() } else { self.log.block(at.0).state.clone() };
                 let broker = registry.find(&secret(&peer).peer_key()).map_or(0, |(_, peer)| peer.broker.0);
                 let digest = cosigned_digest(federation, state.id, state.header().brokers);
@@ -211,17 +213,19 @@ impl World {
             }
             14..19 => {
                 let vault = registry.vault(shard).cloned().unwrap_or_default();
-                let posts =
-                    vault.posts.iter().filter_map(|post| Some((registry.peer(post.peer)?.key, post.since)));
-                let posts = Vec::from_iter(posts.chain([(secret(&peer).peer_key(), height)]));
-                let (key, post) = self.dice.pick(&posts);
+                let assignments = vault
+                    .assignments
+                    .iter()
+                    .filter_map(|assignment| Some((registry.peer(assignment.peer)?.key, assignment.since)));
+                let assignments = Vec::from_iter(assignments.chain([(secret(&peer).peer_key(), height)]));
+                let (key, assignment) = self.dice.pick(&assignments);
                 let since = vault.renewal.map_or(height, |renewal| renewal.since);
                 let edges =
                     List::<u32, 32>::first_of(self.dice.some(5, |dice| dice.pick(&[0, 1, 2, 5, u32::MAX])));
                 let epochs = if self.dice.one_in(5) {
                     decode(&encode(&edges)).unwrap()
                 } else {
-                    Orders::of(0..u32::MAX)
+                    EpochSet::of(0..u32::MAX)
                 };
                 let keeper = vault.renewal.and_then(|renewal| registry.peer(renewal.keeper));
                 let (key, report) = match self.dice.below(8) {
@@ -230,7 +234,7 @@ impl World {
                     2 => {
                         (key, Report::Faults(vault.audit.map_or(height, |audit| audit.0), (0..200).collect()))
                     }
-                    _ => (key, Report::Held { post, epochs, snapshots: List::first_of([since]) }),
+                    _ => (key, Report::Held { assignment, epochs, snapshots: List::first_of([since]) }),
                 };
                 (self.names[&key].clone(), Action::Archive(shard, report))
             }
@@ -463,7 +467,9 @@ fn check_registry(registry: &Registry, header: &CertifiedHeader, shards: Shards)
             let has_part = registry.vault(shard).unwrap().peers().any(|other| other == id);
             assert_eq!(has_part, entry.duties.iter().any(|duty| duty.vault == shard), "a duty is wrong");
         }
-        again(&registry.excerpt(Topic::Place(peer.key))).check(header, Topic::Place(peer.key)).unwrap();
+        again(&registry.registry_proof(Topic::Place(peer.key)))
+            .check(header, Topic::Place(peer.key))
+            .unwrap();
     }
     let vaults = Vec::from_iter(shards.all().map(|shard| registry.vault(shard).unwrap()));
     for vault in vaults {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fixtures::{Dice, Log};
-use harborline_protocol::ledger::{Ran, Snapshot, Sources, State, Step};
+use harborline_protocol::ledger::{Ran, Snapshot, Sources, State, StateDelta};
 use proofs::body::Body;
 use proofs::codec::{decode, encode};
 use proofs::pieces::Gathered;
@@ -34,7 +34,8 @@ impl Follower {
     /// Takes in the block that `log` is about to add.
     fn follow(&mut self, log: &Log, ran: &Ran, dice: &mut Dice) -> CertifiedHeader {
         let ((pool, _), state, step) = (log.opening(), &ran.block.state, &ran.block.step);
-        let step: Step = again(&if dice.one_in(2) { step.without_outcomes() } else { Step::clone(step) });
+        let step: StateDelta =
+            again(&if dice.one_in(2) { step.without_outcomes() } else { StateDelta::clone(step) });
         let mut gathered = Gathered::new(state.header().body);
         gathered.add(ran.coded.share(Seats::from_iter(120..170))).unwrap();
         let body: Body = decode(&gathered.rebuild().unwrap()).unwrap();
@@ -53,7 +54,7 @@ impl Follower {
         header
     }
 
-    fn apply(&mut self, log: &Log, ran: &Ran, step: &Step, dice: &mut Dice) {
+    fn apply(&mut self, log: &Log, ran: &Ran, step: &StateDelta, dice: &mut Dice) {
         let (state, old) = (&ran.block.state, self.state.clone());
         self.state = old.apply(&log.opening().0, step).unwrap().state;
         self.sources.push(state);

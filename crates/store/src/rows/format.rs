@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use proofs::row::{Lent, LentRow, Path};
+use proofs::row::{Borrowed, BorrowedRow, Path};
 use proofs::trie::{PATH_BYTES_MAX, start_of};
 use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Writer};
 
@@ -81,7 +81,7 @@ pub struct Line<'a> {
 impl<'a> Line<'a> {
     const HEAD_BYTES: usize = START_BYTES + LENGTHS_BYTES;
 
-    pub fn write(Lent { path, row, past }: Lent, bytes: &mut Vec<u8>) {
+    pub fn write(Borrowed { path, row, past }: Borrowed, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&path[..START_BYTES]);
         let lengths = bytes.len()..bytes.len() + LENGTHS_BYTES;
         bytes.extend_from_slice(&[0; LENGTHS_BYTES]);
@@ -111,11 +111,11 @@ impl<'a> Line<'a> {
         std::iter::from_fn(move || Self::first(bytes).inspect(|line| bytes = &bytes[line.bytes.len()..]))
     }
 
-    pub fn lend(self, paths: &'a mut Paths) -> Option<Lent<'a>> {
+    pub fn lend(self, paths: &'a mut Paths) -> Option<Borrowed<'a>> {
         let key = Some(self.place.1).filter(|key| key.len() <= Key::BYTES_MAX)?;
         let (((broker, peer), (height, index), value), past) =
             postcard::take_from_bytes::<Record>(&self.bytes[Self::HEAD_BYTES + key.len()..]).ok()?;
-        let row = LentRow {
+        let row = BorrowedRow {
             key,
             value,
             writer: Writer { broker: BrokerId(broker), peer: PeerId(peer) },
@@ -123,6 +123,6 @@ impl<'a> Line<'a> {
         };
         let path = paths.of(key);
         let fits = path.len() <= PATH_BYTES_MAX && value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
-        fits.then_some(Lent { path, row, past })
+        fits.then_some(Borrowed { path, row, past })
     }
 }

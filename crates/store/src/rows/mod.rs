@@ -5,8 +5,8 @@
 
 mod format;
 mod levels;
-mod sheet;
 mod space;
+mod sstable;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofs::codec::{decode, encode};
-use proofs::row::Lent;
+use proofs::row::Borrowed;
 use proofs::run::Run;
 use proofs::tree::{Damaged, Rows};
 use proofs::trie::{Span, start_of};
@@ -26,8 +26,8 @@ use protocol::keeper::{Change, Disk, Mark, Save};
 
 use self::format::Line;
 use self::levels::Levels;
-use self::sheet::Sheet;
 use self::space::{Extent, Space};
+use self::sstable::SsTable;
 use crate::{Directory, Files};
 
 pub struct RowFile {
@@ -65,7 +65,7 @@ impl Stored {
             .chain(levels.iter().flatten())
             .for_each(|extent| space.hold(extent));
         runs.iter().try_for_each(|runs| runs.extent.read(file).map(drop))?;
-        let level = |level: Vec<_>| level.into_iter().map(|extent| Sheet::read(file, extent)).collect();
+        let level = |level: Vec<_>| level.into_iter().map(|extent| SsTable::read(file, extent)).collect();
         Ok(Self { mark, runs, levels: Levels(levels.into_iter().map(level).collect::<io::Result<_>>()?) })
     }
 
@@ -180,7 +180,7 @@ struct Snapshot<'a> {
 }
 
 impl Rows for Snapshot<'_> {
-    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Borrowed) -> bool) -> Result<(), Damaged> {
         self.stored.levels.lend(self.file, span, visit).map_err(|_| Damaged)
     }
 }

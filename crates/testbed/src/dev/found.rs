@@ -215,7 +215,7 @@ fn registry(
     let broker = |number: u32| {
         let has_peer = (number as usize) < addresses.len();
         let card = seed.broker(number).card(name(&format!("b{number}")));
-        // A broker with no voter has stake too, since keepers are drawn by it, and so must witness landmarks.
+        // A broker with no voter has stake too, since keepers are drawn by it, and so must witness checkpoints.
         Broker { stake: has_peer.into(), witness: has_peer.then(|| voter(number)), ..card }
     };
     let peer = |(number, address): (u32, &String)| {

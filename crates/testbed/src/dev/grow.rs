@@ -13,7 +13,7 @@ use home::{Home, Settings};
 use operator::members::code::Rights;
 use operator::members::join;
 use operator::members::root::{Keys, ROOTS, Root};
-use proofs::registry::{Order, Refusal};
+use proofs::registry::{BrokerOp, Refusal};
 use proofs::{BrokerId, Contact, Epoch, PeerId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -197,7 +197,7 @@ impl Grower {
     /// epoch in which it can have seats.
     pub async fn revoke(&self, root: &Root, peer: PeerId) -> Epoch {
         loop {
-            match self.client.broker(root.keys.root()).order(root.broker, Order::Revoke(peer)).await {
+            match self.client.broker(root.keys.root()).order(root.broker, BrokerOp::Revoke(peer)).await {
                 Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => return self.client.tip().epoch.plus(2),
                 Err(_) => sleep(PAUSE).await,
             }

@@ -21,7 +21,7 @@ pub(crate) use operator::list::{self, Listed, homes, peer_home, writer};
 pub(crate) use operator::ports::{self, Claims};
 use operator::signals::Signals;
 use proofs::{BrokerId, Genesis, Height};
-use protocol::storage::Doubt;
+use protocol::storage::AbstainReason;
 
 pub use self::grow::Grower;
 use self::process::Processes;
@@ -266,8 +266,10 @@ fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
     let doubt =
         |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
     let doubts: Vec<_> = peers.iter().map(doubt).collect::<Option<_>>().unwrap_or_default();
-    let copies: BTreeSet<_> =
-        doubts.into_iter().filter_map(|(name, doubt)| (doubt == Doubt::Copied).then_some(name)).collect();
+    let copies: BTreeSet<_> = doubts
+        .into_iter()
+        .filter_map(|(name, doubt)| (doubt == AbstainReason::Copied).then_some(name))
+        .collect();
     if !copies.is_empty() {
         say!(
             "every peer's folder is a copy, so {} of {} get --trust-disk, for this start only. \

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use client::Error;
 use operator::members::root::Root;
-use proofs::registry::{Card, Order, Topic};
+use proofs::registry::{BrokerOp, Card, Topic};
 use proofs::{Height, Key, SecretKey};
 use tokio::time::sleep;
 
@@ -26,7 +26,7 @@ async fn revoke_one(root: &Root) -> Option<Result<()>> {
     let (client, secret) = (&root.client, SecretKey::from_seed(rand::random()));
     let name = format!("outcast-{:08x}", rand::random::<u32>());
     let card = Card::sign((client.genesis().id(), root.broker), &secret, name.parse().ok()?, None, None);
-    root.order(Order::Enrol { card, may_write: true }).await.ok()?;
+    root.order(BrokerOp::Enrol { card, may_write: true }).await.ok()?;
     let key = secret.peer_key();
     let (id, _) = client.known_registry(Topic::Peer(key)).await.ok()?.find(&key)?;
 
@@ -39,7 +39,7 @@ async fn revoke_one(root: &Root) -> Option<Result<()>> {
         std::future::pending::<Infallible>().await
     };
     let revoked_at = tokio::select! {
-        ordered = root.order(Order::Revoke(id)) => ordered.ok()?,
+        ordered = root.order(BrokerOp::Revoke(id)) => ordered.ok()?,
         never = keep_writing => match never {},
     };
     let (is_denied, mut last) = match write().await {

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use client::Client;
 use operator::members::root::{Keys, ROOTS};
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Registry, Resolution, Topic};
+use proofs::registry::{Action, GovernanceOp, Registry, Resolution, Topic};
 use proofs::{BrokerId, SecretKey};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -38,8 +38,9 @@ pub async fn change(client: &Client, federation: &Path, seed: u64, changed: &mut
         };
         let enough = Vec::from_iter(old.iter().take_while(is_needed).map(|(id, _)| *id));
         let is_saved = async |stakes: &[(BrokerId, u32)], signers: &[BrokerId]| {
-            let decrees = List::new(stakes.iter().map(|(id, stake)| Decree::Stake(*id, *stake)).collect())?;
-            let resolution = Resolution { sequence, decrees };
+            let governance_ops =
+                List::new(stakes.iter().map(|(id, stake)| GovernanceOp::Stake(*id, *stake)).collect())?;
+            let resolution = Resolution { sequence, governance_ops };
             let approve =
                 |id: &BrokerId| resolution.approve(client.genesis().id(), *id, &roots[id.0 as usize].root());
             let mut approvals = Vec::from_iter(signers.iter().map(approve));

@@ -47,13 +47,13 @@ impl Neighbours {
             _ = self.rival.request().submit(before, &[], &theft).await;
             let taking = self.rival.request().put(&[row(&open, "rival")?]).await;
             self.unheard = taking.ok().and_then(|done| Some((open, booked.height, done.position?)));
-            self.hear().await;
+            self.receive().await;
         }
         Ok(())
     }
 
     /// An error is no answer.
-    async fn hear(&mut self) {
+    async fn receive(&mut self) {
         while let Some((key, booked_at, taken)) = &self.unheard {
             let booked_at = self.holder.client().vouched_place(*booked_at);
             let (news, rival) = (self.holder.displaced(key.clone(), booked_at).await, self.rival.id().await);
@@ -71,7 +71,7 @@ impl Neighbours {
     }
 
     pub async fn violations(&mut self) -> Result<Vec<String>> {
-        timeout(PATIENCE, self.hear()).await.context("a broker is not told who took its slot")?;
+        timeout(PATIENCE, self.receive()).await.context("a broker is not told who took its slot")?;
         let own: Value = "holder".parse()?;
         for keys in self.held.chunks(64) {
             let rows = self.holder.client().get(keys, Height(0)).await?.rows;

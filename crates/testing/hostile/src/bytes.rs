@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use links::Incoming;
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::{decode, encode};
 use proofs::erasure::Code;
 use proofs::genesis::Founding;
@@ -13,7 +13,7 @@ use proofs::pass::Pass;
 use proofs::{Epoch, Genesis, Height, Round};
 use protocol::keeper::Lane;
 use protocol::runtime::{Disk, SyncId};
-use protocol::storage::{Record, Shelved};
+use protocol::storage::{BlockStoreItem, Record};
 use protocol::wire::Message;
 use store::{Files, Simulated, Store};
 
@@ -23,14 +23,14 @@ use crate::node::{self, Victim};
 /// However a stream is cut, the same messages come of it, and no more is held than was sent.
 pub fn frames(bytes: &[u8]) {
     let Some((cut, stream)) = bytes.split_first() else { return };
-    let hear = |cut| {
+    let receive = |cut| {
         let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
         let is_sound = stream.chunks(cut).all(|part| incoming.feed(part, 1000, &mut heard).is_ok());
         assert!(heard.iter().all(|message| message.len() <= 1000));
         assert!(incoming.unfinished_bytes() <= stream.len().min(2000));
         (is_sound, heard)
     };
-    assert_eq!(hear(usize::from(*cut) + 1), hear(usize::MAX));
+    assert_eq!(receive(usize::from(*cut) + 1), receive(usize::MAX));
 }
 
 pub fn frame_seeds() -> Vec<Vec<u8>> {
@@ -126,23 +126,24 @@ enum File {
     Founding(Founding),
     /// Bytes written over one of a store's files, at an offset.
     Damage(u8, u16, Vec<u8>),
-    /// A journal whose checksums are right, whatever it says.
-    Journal(Vec<Record>),
+    /// A WAL whose checksums are right, whatever it says.
+    Wal(Vec<Record>),
 }
 
-/// A store with the whole history on its shelf.
-pub fn shelved(journal: Vec<Record>) -> Simulated {
+/// A store with the whole history in its block store.
+pub fn persisted(wal: Vec<Record>) -> Simulated {
     let (disk, log) = (Simulated::default(), &HISTORY.log);
     let mut store = Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap().0;
-    let roster = Shelved::Roster(Box::new(log.pool(TIP).roster().clone()));
-    let headers = HISTORY.headers[1..].iter().map(|each| Shelved::Header(Box::new(each.sealed().clone())));
-    let writes = [roster].into_iter().chain(headers).map(Disk::Shelve);
-    writes.chain([Disk::Replace(journal), Disk::Sync(SyncId(1))]).for_each(|each| store.apply(each).unwrap());
+    let roster = BlockStoreItem::Roster(Box::new(log.pool(TIP).roster().clone()));
+    let headers =
+        HISTORY.headers[1..].iter().map(|each| BlockStoreItem::Header(Box::new(each.sealed().clone())));
+    let writes = [roster].into_iter().chain(headers).map(Disk::Persist);
+    writes.chain([Disk::Replace(wal), Disk::Sync(SyncId(1))]).for_each(|each| store.apply(each).unwrap());
     store.commit().unwrap();
     disk
 }
 
-pub fn journal() -> Vec<Record> {
+pub fn wal() -> Vec<Record> {
     let log = &HISTORY.log;
     let certificate = HISTORY.tip().sealed().votes;
     vec![
@@ -150,7 +151,7 @@ pub fn journal() -> Vec<Record> {
         Record::Vote(certificate.statement),
         Record::Certificate(certificate),
         Record::Snapshot(Box::new(log.block(TIP - 1).state.snapshot())),
-        Record::Step(log.block(TIP).step.clone()),
+        Record::StateDelta(log.block(TIP).step.clone()),
     ]
 }
 
@@ -166,12 +167,12 @@ pub fn files(bytes: &[u8]) {
             _ = (genesis.header(), settings.drawing(Epoch(u32::MAX)), settings.epoch_of(Height(u64::MAX)));
         }
         Ok(File::Damage(file, offset, bytes)) => {
-            let disk = shelved(journal());
+            let disk = persisted(wal());
             let names = disk.names().unwrap();
             disk.write(&names[usize::from(file) % names.len()], offset.into(), &bytes).unwrap();
             Victim::start(disk);
         }
-        Ok(File::Journal(records)) => _ = Victim::start(shelved(records)),
+        Ok(File::Wal(records)) => _ = Victim::start(persisted(records)),
         Err(_) => {}
     }
 }
@@ -179,12 +180,12 @@ pub fn files(bytes: &[u8]) {
 pub fn file_seeds() -> Vec<Vec<u8>> {
     let genesis = &HISTORY.log.genesis;
     let certify = HISTORY.tip().sealed().votes.statement;
-    let contradicted = [certify, Statement { motion: Motion::Skip, ..certify }].map(Record::Vote);
+    let contradicted = [certify, Statement { vote_kind: VoteKind::Skip, ..certify }].map(Record::Vote);
     let whole = [
         File::Genesis(genesis.to_file()),
         File::Founding(genesis.founding().clone()),
-        File::Journal(journal()),
-        File::Journal(contradicted.into()),
+        File::Wal(wal()),
+        File::Wal(contradicted.into()),
     ];
     let damage = (0..5).map(|file| File::Damage(file, 20, vec![0xff; 8]));
     whole.into_iter().chain(damage).map(|file| encode(&file)).collect()

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
 use proofs::body::Body;
-use proofs::certificate::{Evidence, Motion, Statement};
+use proofs::certificate::{Evidence, Statement, VoteKind};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::Fold;
@@ -17,7 +17,7 @@ use proofs::read::{
 use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
 use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
-use protocol::ledger::{Payload, Snapshot, Step};
+use protocol::ledger::{Payload, Snapshot, StateDelta};
 
 use crate::history::{HISTORY, KEY, TIP, key};
 
@@ -40,7 +40,7 @@ enum Claim {
     Chunk(Option<Key>, Chunk),
     Share(Share),
     Body(Body),
-    Step(Box<Step>),
+    StateDelta(Box<StateDelta>),
     Snapshot(Box<Snapshot>),
     Scan(Scan, Box<ScanProof>),
 }
@@ -180,7 +180,7 @@ fn accept(claim: Claim) -> Option<()> {
             assert_eq!(gathered.rebuild().is_some(), gathered.missing() == 0);
         }
         Claim::Body(body) => _ = body.runs(tip.height, federation.settings.shards),
-        Claim::Step(step) => {
+        Claim::StateDelta(step) => {
             let height = step.leaf.header.height.0.clamp(2, TIP);
             let applied = log.block(height - 1).state.apply(log.pool(height), &step).ok()?.state;
             let honest = &log.block(height).state;
@@ -207,8 +207,8 @@ fn seeds(claims: impl IntoIterator<Item = Claim>) -> Vec<Vec<u8>> {
 pub fn header_seeds() -> Vec<Vec<u8>> {
     let log = &HISTORY.log;
     let id = log.block(TIP).step.changes.outcomes.all()[0].id;
-    let votes = [Motion::Skip, Motion::Certify(log.tip.id)].map(|motion| {
-        Statement { epoch: Epoch(1), round: Round(1), motion }.sign(log.genesis.id(), &voting("b1.0"))
+    let votes = [VoteKind::Skip, VoteKind::Certify(log.tip.id)].map(|vote_kind| {
+        Statement { epoch: Epoch(1), round: Round(1), vote_kind }.sign(log.genesis.id(), &voting("b1.0"))
     });
     seeds([
         Claim::Header(Box::new(log.sealed(TIP))),
@@ -287,6 +287,9 @@ pub fn copy_seeds() -> Vec<Vec<u8>> {
 
 pub fn state_seeds() -> Vec<Vec<u8>> {
     seeds((2..=TIP).map(|height| HISTORY.log.block(height)).flat_map(|block| {
-        [Claim::Step(Box::new(Step::clone(&block.step))), Claim::Snapshot(Box::new(block.state.snapshot()))]
+        [
+            Claim::StateDelta(Box::new(StateDelta::clone(&block.step))),
+            Claim::Snapshot(Box::new(block.state.snapshot())),
+        ]
     }))
 }

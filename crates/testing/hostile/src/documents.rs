@@ -18,7 +18,7 @@ use protocol::keeper::MemoryDisk;
 use protocol::recovery::{Remains, Salvage};
 use store::{Simulated, Store};
 
-use crate::bytes::{journal, shelved};
+use crate::bytes::{persisted, wal};
 use crate::history::{HISTORY, TIP};
 
 const LEGACY_FILES: [&[u8]; 2] = [
@@ -29,7 +29,7 @@ const LEGACY_FILES: [&[u8]; 2] = [
 fn provenance() -> Provenance {
     let log = &HISTORY.log;
     let epochs = List::first_of([4, TIP].map(|last| (log.pool(last).roster().clone(), log.sealed(last))));
-    Provenance { landmark: None, epochs, leaf: log.tip.leaf.clone(), tie: log.extends(TIP, TIP) }
+    Provenance { checkpoint: None, epochs, leaf: log.tip.leaf.clone(), tie: log.extends(TIP, TIP) }
 }
 
 fn true_export() -> Vec<u8> {
@@ -37,7 +37,7 @@ fn true_export() -> Vec<u8> {
     let mut file = encode(&(
         export::MAGIC,
         provenance(),
-        log.tip.registry.excerpt(Topic::Accounts),
+        log.tip.registry.registry_proof(Topic::Accounts),
         proofs::Generation(0),
     ));
     for shard in log.tip.table.shards().all() {
@@ -142,16 +142,16 @@ pub fn export_seeds() -> Vec<Vec<u8>> {
 
 fn salvage(peer: &str, disk: Simulated) -> Salvage {
     let genesis = &HISTORY.log.genesis;
-    let (store, journal) = Store::open(Arc::new(disk), genesis.id()).unwrap();
-    let stored = Stored::new(genesis, store.shelf());
-    Salvage::gather(genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+    let (store, wal) = Store::open(Arc::new(disk), genesis.id()).unwrap();
+    let stored = Stored::new(genesis, store.block_store());
+    Salvage::gather(genesis, &secret(peer), &stored, wal, &MemoryDisk::default())
 }
 
 /// A drafter who has all of the history or none drafts from a rival's salvage, and keeps only true blocks. The rival
 /// can sign anything, so its signature is not looked at.
 pub fn salvages(bytes: &[u8]) {
     static OWN: LazyLock<[Salvage; 2]> =
-        LazyLock::new(|| [shelved(journal()), Simulated::default()].map(|disk| salvage("b0.0", disk)));
+        LazyLock::new(|| [persisted(wal()), Simulated::default()].map(|disk| salvage("b0.0", disk)));
     let (Ok(rival), genesis) = (decode::<Salvage>(bytes), &HISTORY.log.genesis) else { return };
     for own in &*OWN {
         let Ok(remains) = Remains::of(genesis, own, &[rival.clone(), own.clone()]) else { continue };
@@ -162,7 +162,7 @@ pub fn salvages(bytes: &[u8]) {
 }
 
 pub fn salvage_seeds() -> Vec<Vec<u8>> {
-    let seeds = [shelved(journal()), Simulated::default()].map(|disk| salvage("b1.0", disk));
+    let seeds = [persisted(wal()), Simulated::default()].map(|disk| salvage("b1.0", disk));
     assert_eq!(Remains::of(&HISTORY.log.genesis, &seeds[1], &seeds).unwrap().kept.id, HISTORY.log.tip.id);
     seeds.iter().map(encode).collect()
 }

@@ -6,7 +6,7 @@ use fixtures::Log;
 use proofs::codec::{List, decode, encode};
 use proofs::fresh::{NoncePath, NonceTree};
 use proofs::{CertifiedHeader, Epoch, Hash, Nonces, Round};
-use protocol::wire::{Advance, Answer, AskId, Message, NonceRoots, Question, RootsTaken, SeatMessage};
+use protocol::wire::{Advance, Answer, AskId, Message, NonceRoots, Query, RootsTaken, SeatMessage};
 
 const NONCES: [Hash; 2] = [Hash([1; 32]), Hash([2; 32])];
 
@@ -37,10 +37,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
 pub fn messages() -> [Message; 4] {
     let (epoch, round, roots) = (Epoch(1), Round(2), List::first_of(NONCES));
     let advance = Some(Box::new(Advance { header: HEADER.sealed().clone(), consistency: None }));
-    let (question, branch) =
-        (Question::Fresh { nonce: NONCES[0], is_urgent: true }, tree().branches().next().unwrap());
+    let (query, branch) =
+        (Query::Fresh { nonce: NONCES[0], is_urgent: true }, tree().branches().next().unwrap());
     [
-        Message::Ask { id: AskId(7), known: HEADER.height, question },
+        Message::Ask { id: AskId(7), known: HEADER.height, query },
         Message::Answer { id: AskId::of_root(1), advance, answer: Answer::Fresh(paths().remove(0)) },
         SeatMessage::NonceRoots(NonceRoots { epoch, round, roots: roots.clone(), is_urgent: true }).into(),
         SeatMessage::RootsTaken(RootsTaken { epoch, round, roots, branch }).into(),

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use fixtures::{Log, found, secret, settings, votes, voting};
 use proofs::body::Body;
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::{List, decode};
 use proofs::pieces::{Coded, Gathered};
 use proofs::settings::Settings;
@@ -49,15 +49,15 @@ impl History {
             let ((pool, opening), batches, parent) = (log.opening(), log.traffic(), log.tip.clone());
             let (epoch, round) = (pool.epoch(), opening.round);
             let mut say = |from, message: SeatMessage| said.push((from, message.into()));
-            let certificate = |round, motion| {
+            let certificate = |round, vote_kind| {
                 SeatMessage::Certificates(List::first_of([votes(
                     &pool,
-                    Statement { epoch, round, motion },
+                    Statement { epoch, round, vote_kind },
                     0..200,
                 )]))
             };
             if log.skipped > 0 {
-                say(peers[2], certificate(round.previous(), Motion::Skip));
+                say(peers[2], certificate(round.previous(), VoteKind::Skip));
             }
             let committee = pool.committee(round);
             let leader = pool.member(parent.leader(&committee));
@@ -82,16 +82,16 @@ impl History {
 
             let ran = log.decide(&batches);
             let id = ran.block.state.id;
-            say(peers[3], SeatMessage::Step(ran.block.step.clone()));
+            say(peers[3], SeatMessage::StateDelta(ran.block.step.clone()));
             for voter in 2..4 {
-                let statement = Statement { epoch, round, motion: Motion::Notarize(id) };
+                let statement = Statement { epoch, round, vote_kind: VoteKind::Notarize(id) };
                 let vote = statement.sign(log.genesis.id(), &voting(NAMES[voter]));
                 say(peers[voter], SeatMessage::Vote { vote, is_resent: false });
             }
-            say(peers[3], certificate(round, Motion::Notarize(id)));
+            say(peers[3], certificate(round, VoteKind::Notarize(id)));
             // The second block is saved only by the third.
             if height != 2 {
-                say(peers[3], certificate(round, Motion::Certify(id)));
+                say(peers[3], certificate(round, VoteKind::Certify(id)));
             }
             let mut gathered = Gathered::new(ran.coded.coding());
             gathered.add(ran.coded.share((0..50).collect())).unwrap();

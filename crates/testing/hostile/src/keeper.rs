@@ -13,7 +13,7 @@ use proofs::{Height, PeerId, PeerKey, Time};
 use protocol::keeper::{Effect, Input, Keeper, Lane, MemoryDisk};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire;
-use protocol::wire::keeper::{Answer, At, Feed, Question};
+use protocol::wire::keeper::{Answer, At, Feed, Query};
 use protocol::wire::{AskId, Message};
 
 use crate::history::{HISTORY, KEY, TIP, key};
@@ -27,7 +27,7 @@ enum Move {
     Restart(u8),
     Wait(u16),
     Feed(u8, Height, Feed),
-    Ask(Height, Question),
+    Ask(Height, Query),
     /// Whoever was asked anything gives this answer.
     Reply(Answer),
     /// The blocks that it asked for are rebuilt.
@@ -42,7 +42,7 @@ struct World {
     height: u64,
     asked: Vec<(PeerKey, AskId)>,
     rebuilding: Vec<Height>,
-    questions: BTreeMap<AskId, Question>,
+    queries: BTreeMap<AskId, Query>,
     answered: usize,
     /// What the last reads showed.
     runs: KnownRuns,
@@ -69,7 +69,7 @@ impl World {
             keeper.handle(Now { tick: self.tick, wall: Time(0) }, input, &mut effects);
             for effect in effects {
                 match effect {
-                    Effect::Send(to, message) => self.hear(to, message),
+                    Effect::Send(to, message) => self.receive(to, message),
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
                     Effect::Open => inputs.push_back(Input::Opened),
                     Effect::Rebuild(height) => self.rebuilding.push(height),
@@ -80,40 +80,39 @@ impl World {
         panic!("the keeper never comes to rest");
     }
 
-    fn hear(&mut self, to: PeerKey, message: Message) {
+    fn receive(&mut self, to: PeerKey, message: Message) {
         script::assert_sendable(&message);
         let table = |height: Height| HISTORY.headers[height.0 as usize].table;
         match message {
             Message::Ask { id, .. } => self.asked.push((to, id)),
             Message::Answer { id, answer: wire::Answer::Keeper(answer), .. } => {
                 self.answered += 1;
-                assert!(match (&self.questions[&id], answer) {
-                    (Question::Read { keys, known, .. }, Answer::Read(proof)) => {
+                assert!(match (&self.queries[&id], answer) {
+                    (Query::Read { keys, known, .. }, Answer::Read(proof)) => {
                         self.runs = Some(self.runs.clone())
                             .filter(|_| *known != Stretch::default())
                             .unwrap_or_default();
                         proof.check_knowing(table(proof.height()), keys, &mut self.runs).is_ok()
                     }
-                    (Question::List { folder, after, .. }, Answer::List(proof)) => {
+                    (Query::List { folder, after, .. }, Answer::List(proof)) => {
                         proof.check(table(proof.height()), folder, after.as_ref()).is_ok()
                     }
-                    (Question::Scan { scan, .. }, Answer::Scan(proof)) => {
+                    (Query::Scan { scan, .. }, Answer::Scan(proof)) => {
                         let shards = HISTORY.log.tip.table.shards();
                         let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
                         proof.check(table(proof.height()), scan).is_ok()
                             || scan.ranges().iter().any(|range| shard(range) != shard(&scan.ranges()[0]))
                     }
-                    (Question::History { key, .. }, Answer::History(proof)) => {
+                    (Query::History { key, .. }, Answer::History(proof)) => {
                         proof.check(table(proof.height()), key).is_ok()
                     }
-                    (Question::Changes { watched, from }, Answer::Changes(proof)) => {
+                    (Query::Changes { watched, from }, Answer::Changes(proof)) => {
                         proof.check(table(proof.height()), watched, *from).is_ok()
                     }
-                    (Question::Chunk { tree, after, .. }, Answer::Chunk(chunk)) => {
+                    (Query::Chunk { tree, after, .. }, Answer::Chunk(chunk)) => {
                         chunk.check(*tree, after.as_ref()).is_ok()
                     }
-                    (question, answer) =>
-                        matches!((question, answer), (Question::Runs { .. }, Answer::Runs { .. })),
+                    (query, answer) => matches!((query, answer), (Query::Runs { .. }, Answer::Runs { .. })),
                 });
             }
             _ => {}
@@ -147,30 +146,30 @@ impl World {
                 vec![Input::Woke]
             }
             Move::Feed(from, height, feed) => vec![Input::Fed { from: HISTORY.other(from), height, feed }],
-            Move::Ask(known, question) => {
+            Move::Ask(known, query) => {
                 // A reader that says it knows runs gets to know them first, from a read that passes them all.
                 let shards = HISTORY.log.tip.table.shards();
-                let first = match (&question, question.shard(shards)) {
-                    (&Question::Read { at, known, .. }, Some(shard)) if known != Stretch::default() => {
+                let first = match (&query, query.shard(shards)) {
+                    (&Query::Read { at, known, .. }, Some(shard)) if known != Stretch::default() => {
                         let keys = List::first_of([shards.probes().swap_remove(shard.0.into())]);
-                        Some(Question::Read { keys, at, known: Stretch::default() })
+                        Some(Query::Read { keys, at, known: Stretch::default() })
                     }
                     _ => None,
                 };
-                let ask = |question: Question| {
-                    let id = AskId(self.questions.len() as u64);
-                    self.questions.insert(id, question.clone());
-                    Input::Heard(
+                let ask = |query: Query| {
+                    let id = AskId(self.queries.len() as u64);
+                    self.queries.insert(id, query.clone());
+                    Input::Received(
                         Origin::of(HISTORY.other(3)),
-                        Message::Ask { id, known, question: wire::Question::Keeper(question) },
+                        Message::Ask { id, known, query: wire::Query::Keeper(query) },
                     )
                 };
-                first.into_iter().chain([question]).map(ask).collect()
+                first.into_iter().chain([query]).map(ask).collect()
             }
             Move::Reply(answer) => {
                 let answer = wire::Answer::Keeper(answer);
                 let reply = |(from, id)| {
-                    Input::Heard(
+                    Input::Received(
                         Origin::of(from),
                         Message::Answer { id, advance: None, answer: answer.clone() },
                     )
@@ -202,22 +201,22 @@ pub fn run(bytes: &[u8]) {
     play(bytes);
 }
 
-pub fn questions() -> Vec<Question> {
+pub fn queries() -> Vec<Query> {
     let (shard, at) = (HISTORY.log.shard(KEY), At::AtLeast(Height(0)));
     let entry = HISTORY.log.tip.table.entry(shard).unwrap();
     vec![
-        Question::Read {
+        Query::Read {
             keys: List::first_of([key()]),
             at: At::Exactly(Height(TIP - 1)),
             known: Default::default(),
         },
-        Question::List { folder: key().folder(), after: Some(key()), limit: 1, at },
-        Question::Scan { scan: scan(), at },
-        Question::History { key: key(), at },
-        Question::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
-        Question::Chunk { shard, tree: entry.tree, after: None },
-        Question::Runs { shard, after: entry.folded.height, last: entry.head },
-        Question::Changes {
+        Query::List { folder: key().folder(), after: Some(key()), limit: 1, at },
+        Query::Scan { scan: scan(), at },
+        Query::History { key: key(), at },
+        Query::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
+        Query::Chunk { shard, tree: entry.tree, after: None },
+        Query::Runs { shard, after: entry.folded.height, last: entry.head },
+        Query::Changes {
             watched: Watched::Copies {
                 holder: proofs::BrokerId(1),
                 owners: [proofs::BrokerId(0)].into_iter().collect(),
@@ -250,15 +249,15 @@ pub fn answers() -> Vec<Answer> {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     use Move::*;
-    let ask = |question| Ask(Height(1), question);
-    let asks: Vec<_> = questions().into_iter().map(ask).collect();
+    let ask = |query| Ask(Height(1), query);
+    let asks: Vec<_> = queries().into_iter().map(ask).collect();
     // A watch with no news is answered only when its time is up.
     let fed = [&[Certify(9, true)], &asks[..], &[Wait(30_000)]].concat();
     assert_eq!(play(&script::write(&fed)).answered, asks.len());
     let known = Stretch { after: Height(0), through: Height(TIP) };
     let knowing = vec![
         Certify(9, true),
-        ask(Question::Read { keys: List::first_of([key()]), at: At::AtLeast(Height(0)), known }),
+        ask(Query::Read { keys: List::first_of([key()]), at: At::AtLeast(Height(0)), known }),
     ];
     assert_eq!(play(&script::write(&knowing)).answered, 2);
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
-use proofs::bundle::Contents;
-use proofs::certificate::{Motion, Statement};
+use proofs::bundle::Manifest;
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
-use proofs::registry::{Action, Bundle, Decree, Order, Terms, Topic, cosigned_digest};
+use proofs::registry::{Action, BrokerOp, Bundle, GovernanceOp, Terms, Topic, cosigned_digest};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time};
 use protocol::ledger::{Gap, Patch};
@@ -20,8 +20,8 @@ use protocol::storage::archive::Volume;
 use protocol::wire::archive::Parcel;
 use protocol::wire::keeper::FeedRequest;
 use protocol::wire::{
-    Allowance, Answer, AskId, Message, Part, Proposal, Question, SeatMessage, Service, Submission, Taken,
-    TurnedBack, Window, archive,
+    Allowance, Answer, AskId, Message, Part, Proposal, Query, Rejection, SeatMessage, Service, Submission,
+    Taken, Window, archive,
 };
 use protocol::{Effect, Effects, Node};
 use store::{Simulated, Store};
@@ -68,25 +68,25 @@ impl Memory {
     }
 
     /// Notes what the node sent, and says what comes back at once.
-    fn hear(&mut self, to: PeerKey, message: &Message) -> Option<Input> {
+    fn receive(&mut self, to: PeerKey, message: &Message) -> Option<Input> {
         match *message {
             Message::Ask { id, .. } => self.asked.push((to, id)),
             Message::Seat(SeatMessage::Vote { vote, .. }) => {
-                let Statement { epoch, round, motion } = vote.statement;
+                let Statement { epoch, round, vote_kind } = vote.statement;
                 let mut earlier = self.votes.iter().filter(|each| (each.epoch, each.round) == (epoch, round));
-                assert!(!earlier.any(|each| each.motion.contradicts(&motion)));
+                assert!(!earlier.any(|each| each.vote_kind.contradicts(&vote_kind)));
                 self.votes.push(vote.statement);
             }
             Message::Seat(SeatMessage::Recall { epoch, nonce }) => {
                 let (certificates, yours) = Default::default();
-                return Some(Input::Heard(
+                return Some(Input::Received(
                     Origin::of(to),
                     SeatMessage::Recalled { epoch, nonce, certificates, yours }.into(),
                 ));
             }
             _ => {}
         }
-        (to == HISTORY.peers[0]).then(|| Input::Heard(Origin::of(to), message.clone()))
+        (to == HISTORY.peers[0]).then(|| Input::Received(Origin::of(to), message.clone()))
     }
 }
 
@@ -97,7 +97,7 @@ impl Victim {
 
     fn restart(disk: Simulated, memory: Memory) -> Option<Self> {
         let genesis = HISTORY.log.genesis.clone();
-        let (store, journal) = Store::open(Arc::new(disk.clone()), genesis.id()).ok()?;
+        let (store, wal) = Store::open(Arc::new(disk.clone()), genesis.id()).ok()?;
         let (secret, voting) = (secret("b0.0"), Some(voting("b0.0")));
         let (config, mut out) = (
             Config {
@@ -110,7 +110,7 @@ impl Victim {
             },
             Effects::default(),
         );
-        let node = Node::start(memory.now(), config, journal, store.shelf(), &mut out);
+        let node = Node::start(memory.now(), config, wal, store.block_store(), &mut out);
         let mut victim = Self { node, store, disk, memory };
         victim.settle(out);
         Some(victim)
@@ -129,7 +129,7 @@ impl Victim {
                 match effect {
                     Effect::Send(to, message) => {
                         script::assert_sendable(&message);
-                        inputs.extend(to.into_iter().filter_map(|to| self.memory.hear(to, &message)));
+                        inputs.extend(to.into_iter().filter_map(|to| self.memory.receive(to, &message)));
                     }
                     Effect::Disk(write) => self.store.apply(write).unwrap(),
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
@@ -146,8 +146,8 @@ impl Victim {
         panic!("the node never comes to rest");
     }
 
-    fn hear(&mut self, from: PeerKey, message: impl Into<Message>) {
-        self.take(Input::Heard(Origin::of(from), message.into()));
+    fn receive(&mut self, from: PeerKey, message: impl Into<Message>) {
+        self.take(Input::Received(Origin::of(from), message.into()));
     }
 }
 
@@ -158,34 +158,34 @@ fn play(bytes: &[u8]) -> Victim {
     for next in script::read(bytes) {
         match next {
             Move::Truth(count) => {
-                truth.by_ref().take(count.into()).for_each(|(from, said)| victim.hear(from, said))
+                truth.by_ref().take(count.into()).for_each(|(from, said)| victim.receive(from, said))
             }
             Move::Lose(count) => truth.by_ref().take(count.into()).for_each(drop),
             Move::Wait(time) => {
                 victim.memory.tick = victim.memory.tick + ms(time.into());
                 victim.take(Input::Woke);
             }
-            Move::Say(from, message) => victim.hear(HISTORY.other(from), message),
+            Move::Say(from, message) => victim.receive(HISTORY.other(from), message),
             Move::Reply(answer) => {
                 for (from, id) in std::mem::take(&mut victim.memory.asked) {
-                    victim.hear(from, Message::Answer { id, advance: None, answer: answer.clone() });
+                    victim.receive(from, Message::Answer { id, advance: None, answer: answer.clone() });
                 }
             }
             Move::Vote(statement) => {
                 let vote = statement.sign(log.genesis.id(), &voting("b1.0"));
-                victim.hear(liar, SeatMessage::Vote { vote, is_resent: true });
+                victim.receive(liar, SeatMessage::Vote { vote, is_resent: true });
             }
             Move::Propose(mut proposal) => {
                 let pool = victim.node.status().pool;
                 let committee = pool.committee(proposal.round);
-                let lot = voting(&pool.member(committee.drawn_leader()).name).sign(&committee.lot_digest());
+                let lot = voting(&pool.member(committee.drawn_leader()).name).sign(&committee.vrf_digest());
                 proposal.content.iter_mut().for_each(|content| content.lot = lot);
-                victim.hear(pool.key(committee.drawn_leader()), SeatMessage::Proposal(Arc::new(proposal)));
+                victim.receive(pool.key(committee.drawn_leader()), SeatMessage::Proposal(Arc::new(proposal)));
             }
             Move::Submit(offer) => {
                 let Ok(signed) = offer.sign(log.genesis.id(), &secret("b1.0")) else { continue };
                 let submission = Submission { transaction: signed.transaction().clone(), insist: false };
-                victim.hear(
+                victim.receive(
                     liar,
                     Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
                 );
@@ -212,7 +212,7 @@ fn answers() -> Vec<Answer> {
         Answer::Consistency(log.extends(1, 3)),
         Answer::Registry(
             Height(TIP),
-            Box::new(log.tip.registry.excerpt(Topic::Place(secret("b0.0").peer_key()))),
+            Box::new(log.tip.registry.registry_proof(Topic::Place(secret("b0.0").peer_key()))),
         ),
         Answer::Far,
         Answer::Outcome(log.search(id, 0, 1)),
@@ -220,7 +220,7 @@ fn answers() -> Vec<Answer> {
     ]
 }
 
-/// Each kind of action as a peer would relay it, and a route to a landmark by way of a change of brokers.
+/// Each kind of action as a peer would relay it, and a route to a checkpoint by way of a change of brokers.
 fn about_the_registry() -> Vec<Message> {
     let mut log = fixtures::Log::default();
     let (id, ann) = (log.genesis.id(), fixtures::card(&log.genesis, 1, "ann"));
@@ -232,11 +232,11 @@ fn about_the_registry() -> Vec<Message> {
         may_vote: true,
     };
     let mut acts = vec![
-        log.order(1, Order::Rotate(PeerId(1), ann.clone())),
+        log.order(1, BrokerOp::Rotate(PeerId(1), ann.clone())),
         log.act("code", Action::Join(terms.sign(id, &secret("b1")), ann)),
         log.act("b1.0", Action::Present(Epoch(1))),
         log.act("b1.0", Action::Filled(List::first_of([Shard(0)]))),
-        log.resolve(&[0, 1, 2], &[Decree::Stake(BrokerId(3), 2)]),
+        log.resolve(&[0, 1, 2], &[GovernanceOp::Stake(BrokerId(3), 2)]),
     ];
     log.add(&acts[4..]);
     log.idle(23);
@@ -248,7 +248,7 @@ fn about_the_registry() -> Vec<Message> {
     acts.insert(6, log.act("b1.0", Action::Ready(proofs::Protocol::NEWEST.next())));
     let route = log.tip.registry.route(Height(0)).map(|route| Box::new((route, closing.leaf.clone())));
     let answer =
-        Answer::Landmark { route, members: List::first_of(log.genesis.registry().keepers(Shard(0))) };
+        Answer::Checkpoint { route, members: List::first_of(log.genesis.registry().keepers(Shard(0))) };
     let others = [
         Message::Answer { id: AskId(4), advance: None, answer },
         Message::Filled(List::first_of([Shard(0)])),
@@ -267,35 +267,35 @@ pub fn samples() -> Vec<Message> {
         (Bundle::Epoch(epoch), proofs::body::Body::default().code().share([3].into_iter().collect()));
     let remnant = archive::Remnant::cut(vec![log.sealed(1).leaf], std::slice::from_ref(&share)).remove(0);
     let (volume, pieces) =
-        (Volume { vault: Shard(0), bundle, post: Height(1) }, List::first_of([(0, share)]));
+        (Volume { vault: Shard(0), bundle, assignment: Height(1) }, List::first_of([(0, share)]));
     let contents =
-        Contents::of_epoch(HISTORY.headers[0].leaf().clone(), log.pool(1).roster().clone(), [log.sealed(1)]);
-    let questions = [
-        Question::Tip,
-        Question::Header(Height(1)),
-        Question::Headers { from: Height(1) },
-        Question::Roster(epoch),
-        Question::Consistency { old: Height(0), new: Height(1) },
-        Question::Registry(Topic::Keepers(Shard(0))),
-        Question::Next,
-        Question::Forward(protocol::wire::forward::Forward {
+        Manifest::of_epoch(HISTORY.headers[0].leaf().clone(), log.pool(1).roster().clone(), [log.sealed(1)]);
+    let queries = [
+        Query::Tip,
+        Query::Header(Height(1)),
+        Query::Headers { from: Height(1) },
+        Query::Roster(epoch),
+        Query::Consistency { old: Height(0), new: Height(1) },
+        Query::Registry(Topic::Keepers(Shard(0))),
+        Query::Next,
+        Query::Forward(protocol::wire::forward::Forward {
             rank: 1,
-            question: protocol::wire::keeper::Question::History {
+            query: protocol::wire::keeper::Query::History {
                 key: KEY.parse().unwrap(),
                 at: protocol::wire::keeper::At::Preferably(Height(1)),
             },
         }),
-        Question::Landmark { from: Height(0) },
-        Question::Share(first),
-        Question::Registry(Topic::Archivists(Shard(0))),
-        Question::Archive(archive::Question::Contents(bundle)),
-        Question::Archive(archive::Question::Pieces { bundle, first: 0, count: 2 }),
-        Question::Archive(archive::Question::Former { block: first, with_pieces: true }),
-        Question::Handover(archive::Handover::Wants(volume)),
-        Question::Handover(archive::Handover::Keep(volume, remnant.into())),
-        Question::Outcome { id, after: Height(0) },
-        Question::Segments { after: Height(0), height: Height(2), shards: List::first_of([log.shard(KEY)]) },
-        Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
+        Query::Checkpoint { from: Height(0) },
+        Query::Share(first),
+        Query::Registry(Topic::Archivists(Shard(0))),
+        Query::Archive(archive::Query::Manifest(bundle)),
+        Query::Archive(archive::Query::Pieces { bundle, first: 0, count: 2 }),
+        Query::Archive(archive::Query::PreRecovery { block: first, with_pieces: true }),
+        Query::Handover(archive::Handover::Wants(volume)),
+        Query::Handover(archive::Handover::Keep(volume, remnant.into())),
+        Query::Outcome { id, after: Height(0) },
+        Query::Segments { after: Height(0), height: Height(2), shards: List::first_of([log.shard(KEY)]) },
+        Query::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];
     let certificate = Box::new(log.certify_fold(log.fold(KEY, TIP).check().unwrap()));
     let seat = [
@@ -329,13 +329,13 @@ pub fn samples() -> Vec<Message> {
         }),
         SeatMessage::WantShreds { epoch, round, held: Default::default() },
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
-        SeatMessage::WantSteps { after: Height(0), to: first },
+        SeatMessage::WantDeltas { after: Height(0), to: first },
         SeatMessage::WantRows(Height(1), Gap::Registry(Default::default())),
         SeatMessage::WantRows(Height(2), Gap::Window(Height(1))),
         SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
-        SeatMessage::Abstaining { epoch, doubt: protocol::storage::Doubt::Copied },
+        SeatMessage::Abstaining { epoch, doubt: protocol::storage::AbstainReason::Copied },
     ];
     let submission = Submission { transaction, insist: true };
     let others = [
@@ -345,7 +345,7 @@ pub fn samples() -> Vec<Message> {
         Message::Restore(Shard(0), Default::default()),
         Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(1.5))),
         Message::WantAllowance(None),
-        Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
+        Message::Rejection(List::first_of([(id, Rejection::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
         Message::WantFeed(FeedRequest::Backlog { after: Height(1) }),
         Message::WantFeed(FeedRequest::Subscribe { nth: 0 }),
@@ -355,13 +355,13 @@ pub fn samples() -> Vec<Message> {
             changed: Height(1),
         },
     ];
-    let questions = questions.into_iter().chain(keeper::questions().into_iter().map(Question::Keeper));
+    let queries = queries.into_iter().chain(keeper::queries().into_iter().map(Query::Keeper));
     let answers = answers()
         .into_iter()
         .chain(keeper::answers().into_iter().map(Answer::Keeper))
-        .chain([Answer::Contents(contents.into()), Answer::Pieces(pieces)])
+        .chain([Answer::Manifest(contents.into()), Answer::Pieces(pieces)])
         .chain([Answer::Wants(List::first_of([(Height(1), Some(Default::default()))])), Answer::Kept]);
-    (questions.map(|question| Message::Ask { id: AskId(7), known: Height(0), question }))
+    (queries.map(|query| Message::Ask { id: AskId(7), known: Height(0), query }))
         .chain(answers.map(|answer| Message::Answer { id: AskId(1), advance: Some(advance.clone()), answer }))
         .chain(about_the_registry())
         .chain(seat.map(Message::Seat))
@@ -384,8 +384,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Seat(SeatMessage::Proposal(proposal)) => Some(Propose(Proposal::clone(proposal))),
         _ => None,
     });
-    let vote = |motion| Vote(Statement { epoch: Epoch(1), round: Round(2), motion });
-    let signed = [vote(Motion::Skip), vote(Motion::Certify(HISTORY.headers[2].id())), LinkDown(1), Restart];
+    let vote = |vote_kind| Vote(Statement { epoch: Epoch(1), round: Round(2), vote_kind });
+    let signed =
+        [vote(VoteKind::Skip), vote(VoteKind::Certify(HISTORY.headers[2].id())), LinkDown(1), Restart];
     let offer = Submit(HISTORY.log.draft(1, "dock/a:=1").read_at(1).offer);
     let lies = samples()
         .into_iter()

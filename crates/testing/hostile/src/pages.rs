@@ -8,7 +8,7 @@ use proofs::claims::{
 use proofs::codec::{List, decode, encode};
 use proofs::row::Row;
 use proofs::{Height, Time};
-use protocol::ledger::Step;
+use protocol::ledger::StateDelta;
 
 use crate::history::{HISTORY, TIP};
 
@@ -18,17 +18,17 @@ enum Input {
     Signed(List<(u8, Claims), 4>),
     Rows(List<Row, 16>),
     /// A delta with footprints.
-    Step(Box<Step>),
+    StateDelta(Box<StateDelta>),
 }
 
 pub fn run(bytes: &[u8]) {
     let Ok(input) = decode::<Input>(bytes) else { return };
     // Marks may come in any order.
-    assert!(matches!(input, Input::Step(_)) || encode(&input) == bytes, "a value has two encodings");
+    assert!(matches!(input, Input::StateDelta(_)) || encode(&input) == bytes, "a value has two encodings");
     match input {
         Input::Signed(all) => read(&decide(all)),
         Input::Rows(rows) => read(&rows),
-        Input::Step(step) => _ = HISTORY.log.tip.apply(HISTORY.log.pool(TIP), &step),
+        Input::StateDelta(step) => _ = HISTORY.log.tip.apply(HISTORY.log.pool(TIP), &step),
     }
 }
 
@@ -80,7 +80,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let amended =
         Claims { takes: takes.takes.clone(), ..amending(edits.map(|edit| amendment(1, first, edit))) };
     let log = &HISTORY.log;
-    let step = Step::clone(&log.decide(&[log.batch(&[log.claim(1, amended.clone()).sign()])]).block.step);
+    let step =
+        StateDelta::clone(&log.decide(&[log.batch(&[log.claim(1, amended.clone()).sign()])]).block.step);
     let blocks = [
         vec![(1, amended)],
         vec![(1, takes.clone()), (2, takes), (0, amending([eviction(1)]))],
@@ -91,7 +92,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .map(List::first_of)
         .into_iter()
         .flat_map(both)
-        .chain([Input::Step(step.into())])
+        .chain([Input::StateDelta(step.into())])
         .map(|input| encode(&input))
         .collect()
 }

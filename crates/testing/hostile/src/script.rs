@@ -13,8 +13,8 @@ pub fn write<Move: BorshSerialize>(moves: &[Move]) -> Vec<u8> {
 }
 
 pub fn read<Move: BorshDeserialize>(bytes: &[u8]) -> impl Iterator<Item = Move> {
-    let marks = bytes.windows(MARK.len()).enumerate().filter(|(_, window)| *window == MARK);
-    let starts = std::iter::once(0).chain(marks.map(|(at, _)| at + MARK.len()));
+    let fingerprints = bytes.windows(MARK.len()).enumerate().filter(|(_, window)| *window == MARK);
+    let starts = std::iter::once(0).chain(fingerprints.map(|(at, _)| at + MARK.len()));
     starts.take(MOVES_MAX).filter_map(|start| Move::deserialize(&mut &bytes[start..]).ok())
 }
 

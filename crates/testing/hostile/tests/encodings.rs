@@ -5,7 +5,7 @@ use fixtures::Log;
 use harborline_hostile::TARGETS;
 use proofs::codec::encode;
 use proofs::{Hash, Protocol};
-use protocol::storage::{Record, Shelved};
+use protocol::storage::{BlockStoreItem, Record};
 
 const PINNED: &str = "tests/encodings.txt";
 
@@ -41,17 +41,17 @@ fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
     let votes = log.sealed(7).votes;
     let records = [
         Record::Complete,
-        Record::Doubted(protocol::storage::Doubt::Lost),
+        Record::Doubted(protocol::storage::AbstainReason::Lost),
         Record::Floor(proofs::Height(7)),
         Record::Vote(votes.statement),
         Record::Certificate(votes),
         Record::Snapshot(Box::new(block.state.snapshot())),
-        Record::Step(block.step.clone()),
+        Record::StateDelta(block.step.clone()),
     ];
-    let shelved = [
-        Shelved::Header(Box::new(log.sealed_by(5, 7))),
-        Shelved::Roster(Box::new(log.pool(7).roster().clone())),
-        Shelved::Share(
+    let persisted = [
+        BlockStoreItem::Header(Box::new(log.sealed_by(5, 7))),
+        BlockStoreItem::Roster(Box::new(log.pool(7).roster().clone())),
+        BlockStoreItem::Share(
             Box::new(ran.block.state.leaf.clone()),
             ran.coded.share([3, 150].into_iter().collect()),
         ),
@@ -60,7 +60,7 @@ fn stored(protocol: Protocol) -> Vec<(&'static str, Vec<u8>)> {
         ("genesis", log.genesis.to_file()),
         ("transaction", encode(offer.sign().transaction())),
         ("journal records", encode(&records)),
-        ("shelved items", encode(&shelved)),
+        ("shelved items", encode(&persisted)),
         ("body", encode(&ran.coded.coding())),
         ("search", encode(&log.search(block.step.changes.outcomes.all()[0].id, 5, 7))),
         ("read proof", encode(&log.prove("dock/1"))),

@@ -9,7 +9,7 @@ use proofs::{Height, SealedHeader};
 use protocol::node::{Config, Effect, Input};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::Feed;
-use protocol::wire::{Answer, AskId, Message, Question};
+use protocol::wire::{Answer, AskId, Message, Query};
 use protocol::{Effects, Node};
 use store::{Simulated, Store};
 
@@ -25,11 +25,11 @@ impl Outsider {
     fn start() -> Self {
         let mut log = Log::new(found(&[(1, 1), (0, 1)], Settings { epoch_blocks: 100, ..settings() }));
         log.idle(5);
-        let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+        let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
         let (genesis, secret, options) = (log.genesis.clone(), secret("b1.0"), Default::default());
         let config = Config { genesis, secret, voting: None, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
-        let node = Node::start(now, config, journal, store.shelf(), &mut Effects::default());
+        let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
         Self { node, log, store, shown: Vec::new() }
     }
 
@@ -57,9 +57,9 @@ impl Outsider {
     }
 
     /// The headers in its answer.
-    fn ask(&mut self, question: Question) -> Vec<SealedHeader> {
-        let ask = Message::Ask { id: AskId(9), known: Height(0), question };
-        self.take(0, Input::Heard(Origin::of(secret("a stranger").peer_key()), ask));
+    fn ask(&mut self, query: Query) -> Vec<SealedHeader> {
+        let ask = Message::Ask { id: AskId(9), known: Height(0), query };
+        self.take(0, Input::Received(Origin::of(secret("a stranger").peer_key()), ask));
         std::mem::take(&mut self.shown)
     }
 
@@ -73,7 +73,7 @@ impl Outsider {
         let (header, feed) = (Box::new(header), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
         self.take(
             0,
-            Input::Heard(
+            Input::Received(
                 Origin::of(secret("b0.0").peer_key()),
                 Message::Feed { header, feed, changed: Height(0) },
             ),
@@ -119,15 +119,16 @@ fn an_older_header_is_shown_with_its_votes_only_if_they_are_true() {
         peer.feed(header);
     }
     assert_eq!(peer.take(0, Input::Open), 5);
-    let is_unchecked =
-        |peer: &Outsider, height| peer.store.shelf().certified(Height(height)).unwrap().unchecked().is_some();
+    let is_unchecked = |peer: &Outsider, height| {
+        peer.store.block_store().certified(Height(height)).unwrap().unchecked().is_some()
+    };
     assert!([2, 3, 4].iter().all(|height| is_unchecked(&peer, *height)));
-    // The second time, the answers come from what the first has shelved.
+    // The second time, the answers come from what the first has persisted.
     for _ in 0..2 {
-        assert_eq!(peer.ask(Question::Headers { from: Height(2) }), std::slice::from_ref(&second));
-        assert_eq!(peer.ask(Question::Header(Height(3))), []);
-        assert_eq!(peer.ask(Question::Header(Height(4))), std::slice::from_ref(&fourth));
-        assert_eq!(peer.ask(Question::Headers { from: Height(4) }), [fourth.clone(), fifth.clone()]);
+        assert_eq!(peer.ask(Query::Headers { from: Height(2) }), std::slice::from_ref(&second));
+        assert_eq!(peer.ask(Query::Header(Height(3))), []);
+        assert_eq!(peer.ask(Query::Header(Height(4))), std::slice::from_ref(&fourth));
+        assert_eq!(peer.ask(Query::Headers { from: Height(4) }), [fourth.clone(), fifth.clone()]);
         assert!([2, 3, 4].iter().all(|height| !is_unchecked(&peer, *height)));
     }
 }

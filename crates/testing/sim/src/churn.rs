@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::{Client, Error};
 use futures::future::select;
-use proofs::registry::{Action, Card, Invitation, Order, Refusal, Registry, Terms, Topic, Voter};
+use proofs::registry::{Action, BrokerOp, Card, Invitation, Refusal, Registry, Terms, Topic, Voter};
 use proofs::{BrokerId, Contact, Epoch, Hash, PeerId, PeerKey, SecretKey, Shards, Time};
 use tokio::time::sleep;
 
@@ -81,7 +81,7 @@ pub async fn replace(sim: &Sim, new: usize, old: usize) {
     sim.wait_until("a newcomer to serve", is_serving).await;
 
     with_new_clients(sim, async |client| {
-        let (root, revoke) = (client.broker(sim.plan.root(broker)), Order::Revoke(PeerId(old as u32)));
+        let (root, revoke) = (client.broker(sim.plan.root(broker)), BrokerOp::Revoke(PeerId(old as u32)));
         // It is gone if an earlier try was saved.
         matches!(
             root.order(BrokerId(broker as u32), revoke).await,

@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
-use proofs::registry::{Action, Bundle, Card, Order, Orders, Post, Renewal, Report, Vault, panel};
+use proofs::registry::{Action, Assignment, BrokerOp, Bundle, Card, EpochSet, Renewal, Report, Vault, panel};
 use proofs::row::{Kept, Path};
 use proofs::table::EntryProof;
 use proofs::transaction::Offer;
 use proofs::tree::Tree;
 use proofs::{BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards};
 use protocol::keeper::Disk as _;
-use protocol::wire::{Answer, Message, Question, Submission, archive};
+use protocol::wire::{Answer, Message, Query, Submission, archive};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -33,7 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 fn calm(brokers: usize, peers: usize, liars: &[Place]) -> Plan {
     let mut plan = Plan::new(1);
     (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
-    (plan.settings.shards, plan.settings.landmark_epochs) = (Shards::new(1).unwrap(), 2);
+    (plan.settings.shards, plan.settings.checkpoint_epochs) = (Shards::new(1).unwrap(), 2);
     let peer =
         |peer| Character { broker: peer % brokers, is_faulty: liars.contains(&peer), ..Character::default() };
     Plan {
@@ -105,24 +105,22 @@ fn vault(world: &World) -> Vault {
     world.outside.oracle.registry().vault(Shard(0)).cloned().unwrap_or_default()
 }
 
-/// Has `keeper` offer a snapshot of `entry` whose only chunk is empty, and `posts` say that they hold it.
+/// Has `keeper` offer a snapshot of `entry` whose only chunk is empty, and `assignments` say that they hold it.
 async fn offer_no_rows(
     sim: &Sim,
     (keeper, since): (PeerId, Height),
     entry: Box<EntryProof>,
-    posts: &[Post],
+    assignments: &[Assignment],
 ) -> Hash {
     let chunk = Chunk::prove(&Tree::default(), &BTreeMap::<Path, Kept>::new(), None, 1).unwrap();
     let coded = Coded::new(encode(&chunk));
-    let contents = Contents::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
+    let contents = Manifest::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
     let (digest, bundle, keeper) = (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as Place);
     answer_as(sim, &[keeper], move |_, message| {
-        let Message::Ask { id, question: Question::Archive(question), .. } = message else { return None };
-        let answer = match question {
-            archive::Question::Contents(asked) if *asked == bundle => {
-                Answer::Contents(contents.clone().into())
-            }
-            archive::Question::Pieces { bundle: asked, .. } if *asked == bundle => {
+        let Message::Ask { id, query: Query::Archive(query), .. } = message else { return None };
+        let answer = match query {
+            archive::Query::Manifest(asked) if *asked == bundle => Answer::Manifest(contents.clone().into()),
+            archive::Query::Pieces { bundle: asked, .. } if *asked == bundle => {
                 Answer::Pieces(List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]))
             }
             _ => return None,
@@ -131,9 +129,13 @@ async fn offer_no_rows(
     });
     for _ in 0..20 {
         report(sim, keeper, Report::Snapshot(since, digest));
-        for post in posts {
-            let (epochs, snapshots) = (Orders::default(), List::first_of([since]));
-            report(sim, post.peer.0 as Place, Report::Held { post: post.since, epochs, snapshots });
+        for assignment in assignments {
+            let (epochs, snapshots) = (EpochSet::default(), List::first_of([since]));
+            report(
+                sim,
+                assignment.peer.0 as Place,
+                Report::Held { assignment: assignment.since, epochs, snapshots },
+            );
         }
         sleep(Duration::from_secs(2)).await;
     }
@@ -156,13 +158,18 @@ fn eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish() {
     play(plan, async |sim| {
         let office = Office::open(sim, 0, Rc::default(), PATIENCE);
         let mut good = within(sim, 600, |world| vault(world).snapshot).await.expect("it has a snapshot");
-        let (Renewal { keeper, since, .. }, posts) = loop {
+        let (Renewal { keeper, since, .. }, assignments) = loop {
             sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = true));
             let asked = within(sim, 600, |world| vault(world).renewal).await.expect("another is asked for");
-            let mut posts = sim.with(|world| vault(world).posts.into_vec());
-            posts.retain(|post| liars.contains(&(post.peer.0 as usize)));
-            if posts.iter().filter(|post| (post.places & panel(asked.since)).count() > 0).count() > 10 {
-                break (asked, posts);
+            let mut assignments = sim.with(|world| vault(world).assignments.into_vec());
+            assignments.retain(|assignment| liars.contains(&(assignment.peer.0 as usize)));
+            if assignments
+                .iter()
+                .filter(|assignment| (assignment.places & panel(asked.since)).count() > 0)
+                .count()
+                > 10
+            {
+                break (asked, assignments);
             }
             // The panel is known beforehand, so the keepers are honest until it is the liars'.
             sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = false));
@@ -173,7 +180,7 @@ fn eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish() {
         // The entry is true. The only chunk has none of the rows.
         sleep(Duration::from_secs(2)).await;
         let entry = Box::new(office.client.entries().await.unwrap().2.remove(0));
-        let digest = offer_no_rows(sim, (keeper, since), entry, &posts).await;
+        let digest = offer_no_rows(sim, (keeper, since), entry, &assignments).await;
         assert_ne!(
             sim.with(|world| vault(world).snapshot),
             Some((since, digest)),
@@ -195,7 +202,8 @@ fn a_keeper_takes_no_rows_from_a_safe_snapshot_whose_tree_no_header_certifies() 
         sleep(Duration::from_secs(2)).await;
         let mut entry = Box::new(office.client.entries().await.unwrap().2.remove(0));
         entry.entry.tree = Tree::default().root();
-        let digest = offer_no_rows(sim, (keeper, since), entry, &sim.with(|world| vault(world).posts)).await;
+        let digest =
+            offer_no_rows(sim, (keeper, since), entry, &sim.with(|world| vault(world).assignments)).await;
         assert_eq!(sim.with(|world| vault(world).snapshot), Some((since, digest)));
 
         sim.with(|World { hosts, outside, .. }| {
@@ -212,7 +220,7 @@ fn a_keeper_takes_no_rows_from_a_safe_snapshot_whose_tree_no_header_certifies() 
 #[test]
 fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_their_audits() {
     let (liars, mut plan) = eleven_of_forty();
-    // With one vault, whoever had all of it would be relieved for having over twice its share.
+    // With one vault, whoever had all of it would be set to drain for having over twice its share.
     (plan.settings.epoch_blocks, plan.settings.shards) = (6, Shards::new(4).unwrap());
     play(plan, async |sim| {
         let is_filled = |world: &mut World| (vault(world).safe >= 1).then_some(());
@@ -237,9 +245,10 @@ fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_
         for _ in 0..6 {
             let next = |world: &mut World| vault(world).audit.filter(|(since, _)| Some(*since) != last);
             let (since, _) = within(sim, 600, next).await.expect("an audit begins");
-            let posts = sim.with(|world| vault(world).posts.into_vec());
-            let honest = posts.iter().filter(|post| !liars.contains(&(post.peer.0 as usize)));
-            let faulty = honest.flat_map(|post| post.places.iter()).collect();
+            let assignments = sim.with(|world| vault(world).assignments.into_vec());
+            let honest =
+                assignments.iter().filter(|assignment| !liars.contains(&(assignment.peer.0 as usize)));
+            let faulty = honest.flat_map(|assignment| assignment.places.iter()).collect();
             sleep(Duration::from_millis(200)).await;
             liars.iter().for_each(|liar| report(sim, *liar, Report::Faults(since, faulty)));
             last = Some(since);
@@ -253,14 +262,15 @@ fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_
 }
 
 /// Peer 3 loses its number by `order`, and is enrolled again. It has a new number then, while the vault lists its pieces
-/// under the old one. No heir has room for them.
-fn enrol_again_after(order: impl FnOnce(FederationId) -> Order) {
+/// under the old one. No successor has room for them.
+fn enrol_again_after(order: impl FnOnce(FederationId) -> BrokerOp) {
     let mut plan = calm(4, 4, &[]);
     plan.settings.epoch_blocks = 8;
     play(plan, async |sim| {
         let is_held = |world: &mut World| {
             let vault = vault(world);
-            (vault.safe > 0 && vault.posts.iter().all(|post| post.epochs.has(0))).then_some(())
+            (vault.safe > 0 && vault.assignments.iter().all(|assignment| assignment.epochs.has(0)))
+                .then_some(())
         };
         within(sim, 600, is_held).await.expect("the first epoch is archived");
         sim.with(|World { hosts, outside, .. }| {
@@ -275,7 +285,11 @@ fn enrol_again_after(order: impl FnOnce(FederationId) -> Order) {
         let (code, invitation, card) = invite(sim, &client, 3);
         client.broker(code).join(invitation, card).await.unwrap();
         let is_back = |world: &mut World| {
-            vault(world).posts.iter().find(|post| post.broker.0 == 3 && post.peer.0 != 3).cloned()
+            vault(world)
+                .assignments
+                .iter()
+                .find(|assignment| assignment.broker.0 == 3 && assignment.peer.0 != 3)
+                .cloned()
         };
         within(sim, 600, is_back).await.expect("it is given its broker's places");
         sleep(PATIENCE).await;
@@ -288,7 +302,7 @@ fn enrol_again_after(order: impl FnOnce(FederationId) -> Order) {
 
 #[test]
 fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
-    enrol_again_after(|_| Order::Revoke(PeerId(3)));
+    enrol_again_after(|_| BrokerOp::Revoke(PeerId(3)));
 }
 
 /// The machine with the new key never starts, so the broker goes back to the old one.
@@ -296,7 +310,7 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_han
 fn a_replaced_key_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
     enrol_again_after(|federation| {
         let (secret, name) = (SecretKey::from_seed([7; 32]), "spare".parse().unwrap());
-        Order::Rotate(PeerId(3), Card::sign((federation, BrokerId(3)), &secret, name, None, None))
+        BrokerOp::Rotate(PeerId(3), Card::sign((federation, BrokerId(3)), &secret, name, None, None))
     });
 }
 
@@ -320,7 +334,7 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards()
             }
         });
         let client = sim.connect(WRITERS, PATIENCE);
-        client.broker(sim.plan.root(3)).order(BrokerId(3), Order::Revoke(PeerId(3))).await.unwrap();
+        client.broker(sim.plan.root(3)).order(BrokerId(3), BrokerOp::Revoke(PeerId(3))).await.unwrap();
         let (code, invitation, card) = invite(sim, &client, 3);
         client.broker(code).join(invitation, card).await.unwrap();
         let lost = |world: &mut World| {

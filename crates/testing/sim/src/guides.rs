@@ -1,4 +1,4 @@
-//! Those who show a client or a peer the way when it is behind, and lie: with forged landmarks, or by leading it on.
+//! Those who show a client or a peer the way when it is behind, and lie: with forged checkpoints, or by leading it on.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use client::{Booked, Booking, Client, Error};
 use proofs::bls::{BlsSignature, VotingSecret};
-use proofs::certificate::{Aggregate, Motion, Statement};
+use proofs::certificate::{Aggregate, Statement, VoteKind};
+use proofs::checkpoint::Route;
 use proofs::codec::{List, decode, encode};
-use proofs::landmark::Route;
 use proofs::log::{ConsistencyProof, Subtree};
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::pool::{MemberId, Pool, Roster};
@@ -24,7 +24,7 @@ use proofs::{
     CertifiedHeader, Contact, Epoch, Genesis, Hash, Header, Height, Key, Leaf, PeerKey, Round, SealedHeader,
     Shard, Shards, Time,
 };
-use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Question, SeatMessage, keeper};
+use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, SeatMessage, keeper};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -41,7 +41,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 fn calm(brokers: usize, peers: usize, liars: &[Place]) -> Plan {
     let mut plan = Plan::new(1);
     (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
-    (plan.settings.shards, plan.settings.landmark_epochs) = (Shards::new(1).unwrap(), 2);
+    (plan.settings.shards, plan.settings.checkpoint_epochs) = (Shards::new(1).unwrap(), 2);
     let peer =
         |peer| Character { broker: peer % brokers, is_faulty: liars.contains(&peer), ..Character::default() };
     Plan {
@@ -108,12 +108,12 @@ fn answer_as(
     });
 }
 
-/// A log that goes on from a true header to the next landmark, where a pool of one liar takes over an empty store.
+/// A log that goes on from a true header to the next checkpoint, where a pool of one liar takes over an empty store.
 /// It is signed with nothing but the keys that the liars' own peers are started with.
 struct Forgery {
     genesis: Arc<Genesis>,
     leaves: Vec<Leaf>,
-    landmark: (Route, Leaf),
+    checkpoint: (Route, Leaf),
     pool: Arc<Pool>,
     voting: VotingSecret,
 }
@@ -130,8 +130,9 @@ impl Forgery {
         let (genesis, (secret, voting)) =
             (sim.with(|world| world.outside.genesis.clone()), sim.plan.secrets(liars[0]));
         let (federation, real) = (genesis.federation(), genesis.pool());
-        let height =
-            federation.settings.landmark_by(base.header.height.plus(federation.settings.landmark_blocks()));
+        let height = federation
+            .settings
+            .checkpoint_by(base.header.height.plus(federation.settings.checkpoint_blocks()));
         let leaves = std::iter::successors(Some(base.clone()), |parent| Some(child(parent, &genesis)));
         let mut leaves = Vec::from_iter(leaves.take_while(|leaf| leaf.header.height <= height));
         let roster = Roster {
@@ -157,7 +158,7 @@ impl Forgery {
         let route = decode(&encode(&(0u16, 1u8, hop))).unwrap();
 
         let pool = Pool::verify(federation, roster, &CertifiedHeader::vouched(last.clone(), id).unwrap());
-        let mut forgery = Self { genesis, leaves, landmark: (route, last), pool: pool.unwrap(), voting };
+        let mut forgery = Self { genesis, leaves, checkpoint: (route, last), pool: pool.unwrap(), voting };
         forgery.grow(FOUNDED + Duration::from_millis(sim.now_ms()), Hash::ZERO, None);
         forgery
     }
@@ -187,7 +188,8 @@ impl Forgery {
 
     fn advance(&self, known: Height) -> Box<Advance> {
         let (leaf, round) = (self.tip().clone(), Round(1));
-        let statement = Statement { epoch: self.pool.epoch(), round, motion: Motion::Certify(leaf.id()) };
+        let statement =
+            Statement { epoch: self.pool.epoch(), round, vote_kind: VoteKind::Certify(leaf.id()) };
         let vote = (MemberId(0), statement.sign(self.genesis.id(), &self.voting).signature);
         let votes = Aggregate::of(statement, &self.pool.committee(round), &[vote]).unwrap();
         let proof = self.prove(known, leaf.header.height);
@@ -197,8 +199,8 @@ impl Forgery {
 
     fn answer(&mut self, message: &Message) -> Option<Message> {
         let tip = self.tip().header.height;
-        let (id, known, question) = match message {
-            Message::Ask { id, known, question } => (*id, *known, question),
+        let (id, known, query) = match message {
+            Message::Ask { id, known, query } => (*id, *known, query),
             Message::Submit { known, transactions } => {
                 let id = transactions[0].transaction.id(self.genesis.id());
                 let outcome = Outcome { id, index: 0, verdict: Verdict::Committed { choice: 0 } };
@@ -211,26 +213,27 @@ impl Forgery {
             }
             _ => return None,
         };
-        let answer = match question {
-            Question::Next => Answer::Far,
-            Question::Fresh { nonce, is_urgent } => {
+        let answer = match query {
+            Query::Next => Answer::Far,
+            Query::Fresh { nonce, is_urgent } => {
                 let nonces = proofs::Nonces { root: *nonce, is_urgent: *is_urgent };
                 self.grow(self.tip().header.time, Hash::ZERO, Some(nonces));
                 Answer::Fresh(Default::default())
             }
-            Question::Landmark { .. } => {
-                Answer::Landmark { route: Some(Box::new(self.landmark.clone())), members: List::default() }
-            }
-            Question::Roster(epoch) if *epoch != self.pool.epoch() => Answer::Cannot(Cannot::NotHeld),
-            Question::Roster(_) => Answer::Roster(Box::new(self.pool.roster().clone())),
-            Question::Header(height) if *height > tip => Answer::Cannot(Cannot::Behind(tip)),
-            // So its asker cannot walk, and must leap.
-            Question::Header(height) if *height <= self.landmark.1.header.height => {
+            Query::Checkpoint { .. } => Answer::Checkpoint {
+                route: Some(Box::new(self.checkpoint.clone())),
+                members: List::default(),
+            },
+            Query::Roster(epoch) if *epoch != self.pool.epoch() => Answer::Cannot(Cannot::NotHeld),
+            Query::Roster(_) => Answer::Roster(Box::new(self.pool.roster().clone())),
+            Query::Header(height) if *height > tip => Answer::Cannot(Cannot::Behind(tip)),
+            // So its asker cannot walk, and must skip ahead.
+            Query::Header(height) if *height <= self.checkpoint.1.header.height => {
                 Answer::Cannot(Cannot::NotHeld)
             }
-            Question::Header(_) | Question::Tip => Answer::Header,
-            Question::Consistency { old, new } => Answer::Consistency(self.prove(*old, *new)?),
-            Question::Keeper(keeper::Question::Read { keys, .. }) => {
+            Query::Header(_) | Query::Tip => Answer::Header,
+            Query::Consistency { old, new } => Answer::Consistency(self.prove(*old, *new)?),
+            Query::Keeper(keeper::Query::Read { keys, .. }) => {
                 let (entry, rows) = (self.table(tip).prove(Shard(0))?, BTreeMap::<Path, Kept>::new());
                 let view = View { entry: &entry, runs: &[], tree: &Tree::default(), rows: &rows };
                 Answer::Keeper(keeper::Answer::Read(Box::new(ReadProof::prove(view, keys).ok()?)))
@@ -245,11 +248,11 @@ impl Forgery {
 /// One peer each of three brokers. The oracle holds them to 66 seats.
 const THREE_PEERS: [Place; 3] = [0, 1, 2];
 
-/// Plays `script` when the next landmark is under 10 s of blocks away, so that no clock can show it to be too early.
-fn near_a_landmark(script: impl AsyncFnOnce(&Sim)) {
+/// Plays `script` when the next checkpoint is under 10 s of blocks away, so that no clock can show it to be too early.
+fn near_a_checkpoint(script: impl AsyncFnOnce(&Sim)) {
     let mut plan = calm(4, 16, &THREE_PEERS);
     plan.settings.epoch_blocks = 40;
-    let near = Height(plan.settings.landmark_blocks() - 35);
+    let near = Height(plan.settings.checkpoint_blocks() - 35);
     play(plan, async |sim| {
         within(sim, 600, |world| (world.outside.oracle.saved >= near).then_some(())).await.unwrap();
         script(sim).await
@@ -258,14 +261,14 @@ fn near_a_landmark(script: impl AsyncFnOnce(&Sim)) {
 
 /// The rival's client has its own header, from `idle` ago. It can reach all 13 honest peers.
 fn a_landmark_books_no_slot_twice(idle: Duration) {
-    near_a_landmark(async |sim| {
+    near_a_checkpoint(async |sim| {
         let [first, rival] = [0, 1].map(|number| Office::open(sim, number, Rc::default(), PATIENCE));
         assert_eq!(book(&first, "dock/door-1/0800").await, Ok(Booked::Choice(0)));
         assert_eq!(book(&rival, "dock/door-1/0900").await, Ok(Booked::Choice(0)));
         assert_eq!(is_there(&rival.client, text("dock/door-1/0800")).await, Ok(true));
         sleep(idle).await;
 
-        // Each question tells the liars how far its asker has got, and they have that header as well as it has.
+        // Each query tells the liars how far its asker has got, and they have that header as well as it has.
         let (asker, mut forgery) = (sim.plan.peers.len() + rival.number, None::<Forgery>);
         let spare = Rc::new(RefCell::new(None));
         let forged = spare.clone();
@@ -312,7 +315,7 @@ fn three_peers_of_sixteen_cannot_do_so_to_a_client_that_has_been_idle_either() {
 
 #[test]
 fn three_peers_of_sixteen_cannot_lead_a_client_that_has_only_genesis_to_a_forged_log() {
-    near_a_landmark(async |sim| {
+    near_a_checkpoint(async |sim| {
         let office = Office::open(sim, 0, Rc::default(), PATIENCE);
         assert_eq!(book(&office, "dock/door-1/0800").await, Ok(Booked::Choice(0)));
         let (mut forgery, asker) =
@@ -353,7 +356,7 @@ fn boast() -> Message {
 }
 
 fn a_peer_keeps_to_the_true_log(prepare: impl Fn(&mut World)) {
-    near_a_landmark(async |sim| {
+    near_a_checkpoint(async |sim| {
         let office = Office::open(sim, 0, Rc::default(), PATIENCE);
         assert_eq!(book(&office, "dock/door-1/0800").await, Ok(Booked::Choice(0)));
         tempt(sim, &THREE_PEERS, Forgery::new(sim, &THREE_PEERS, office.client.tip().leaf()), prepare).await;
@@ -407,7 +410,7 @@ fn all_of_its_contacts_cannot_lead_an_empty_disk_to_a_forged_log_while_the_hones
 /// That is more lying than any promise allows for, and the peer must still not go back on what it has seen saved.
 #[test]
 fn a_peer_does_not_leap_to_a_log_that_leaves_out_its_own_blocks_though_every_other_vouches_for_it() {
-    near_a_landmark(async |sim| {
+    near_a_checkpoint(async |sim| {
         let early = sim.connect(0, PATIENCE).header(Height(5)).await.unwrap();
         let others = Vec::from_iter((0..sim.plan.peers.len()).filter(|peer| *peer != VICTIM));
         // Nothing else reaches it, so it does not keep up by its seat.
@@ -420,11 +423,11 @@ fn a_peer_does_not_leap_to_a_log_that_leaves_out_its_own_blocks_though_every_oth
 
 /// `guide` keeps telling peer 0 that it is far behind, and has only ever reached the block before the one asked for.
 fn lead_on(sim: &Sim, guide: (Place, PeerKey)) {
-    let asked = Rc::<RefCell<Vec<(AskId, Question)>>>::default();
+    let asked = Rc::<RefCell<Vec<(AskId, Query)>>>::default();
     let heard = asked.clone();
     let tap = move |from: Place, to: &[PeerKey], message: &Message| {
-        let Message::Ask { id, question, .. } = message else { return None };
-        (from == 0 && to == [guide.1]).then(|| heard.borrow_mut().push((*id, question.clone())))?;
+        let Message::Ask { id, query, .. } = message else { return None };
+        (from == 0 && to == [guide.1]).then(|| heard.borrow_mut().push((*id, query.clone())))?;
         Some(Vec::new())
     };
     sim.with(|world| world.outside.tap = Some(Box::new(tap)));
@@ -432,11 +435,9 @@ fn lead_on(sim: &Sim, guide: (Place, PeerKey)) {
     spawn_local(async move {
         let answer = |id, answer| Message::Answer { id, advance: None, answer };
         loop {
-            let replies = asked.take().into_iter().filter_map(|(id, question)| match question {
-                Question::Next => None,
-                Question::Header(height) => {
-                    Some(answer(id, Answer::Cannot(Cannot::Behind(height.previous()))))
-                }
+            let replies = asked.take().into_iter().filter_map(|(id, query)| match query {
+                Query::Next => None,
+                Query::Header(height) => Some(answer(id, Answer::Cannot(Cannot::Behind(height.previous())))),
                 _ => Some(answer(id, Answer::Cannot(Cannot::NotHeld))),
             });
             for message in replies.chain([boast(), answer(AskId(2), Answer::Far)]).map(Rc::new) {

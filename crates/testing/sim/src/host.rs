@@ -31,7 +31,7 @@ use crate::{Plan, Scheme};
 /// How long a peer whose disk has failed waits before it tries again.
 const DISK_RETRY_MS: u64 = 1000;
 
-pub enum Chore {
+pub enum HostTask {
     Start,
     Wake,
     Write,
@@ -246,7 +246,7 @@ impl Host {
 
     pub fn release(&mut self, outside: &mut Outside, after_ms: u64) {
         self.holds -= 1;
-        self.chore(outside, after_ms, Chore::Start);
+        self.host_task(outside, after_ms, HostTask::Start);
     }
 
     /// Restarts it without `shard`'s rows.
@@ -265,12 +265,12 @@ impl Host {
 
     pub fn consent(&mut self, outside: &mut Outside) {
         self.has_consent = true;
-        self.chore(outside, 0, Chore::Ready);
+        self.host_task(outside, 0, HostTask::Ready);
     }
 
     /// Tells its node that it is about to stop.
     pub fn leave(&mut self, outside: &mut Outside) {
-        self.chore(outside, 0, Chore::Leave);
+        self.host_task(outside, 0, HostTask::Leave);
     }
 
     /// Restarts it with new keys.
@@ -282,19 +282,19 @@ impl Host {
         self.release(outside, 0);
     }
 
-    fn chore(&self, outside: &mut Outside, after_ms: u64, chore: Chore) {
-        outside.after(after_ms, self.place, Event::Chore(self.life, chore));
+    fn host_task(&self, outside: &mut Outside, after_ms: u64, host_task: HostTask) {
+        outside.after(after_ms, self.place, Event::HostTask(self.life, host_task));
     }
 
-    fn slow_chore(&self, outside: &mut Outside, chore: Chore) {
+    fn slow_task(&self, outside: &mut Outside, host_task: HostTask) {
         let takes = outside.rng.random_range(0..=self.slowness_ms);
-        self.chore(outside, takes, chore);
+        self.host_task(outside, takes, host_task);
     }
 
-    fn job(&self, outside: &mut Outside, job: Chore) {
+    fn job(&self, outside: &mut Outside, job: HostTask) {
         match &mut outside.machines {
             Some(machines) => machines.work(self.place, self.life, job),
-            None => self.slow_chore(outside, job),
+            None => self.slow_task(outside, job),
         }
     }
 
@@ -311,7 +311,7 @@ impl Host {
         let _span = tracing::debug_span!("", ms = outside.now, place = self.place).entered();
         match event {
             Event::Arrives { from: (_, from), message, since_ms, .. } => {
-                if let Some(scheme) = outside.cabal.hear(&self.schemes, from, &message) {
+                if let Some(scheme) = outside.cabal.receive(&self.schemes, from, &message) {
                     return outside.report.add(format!("scheme: {scheme:?}"), 1);
                 }
                 let waited = |since_ms| Duration::from_millis(outside.now.saturating_sub(since_ms));
@@ -319,26 +319,26 @@ impl Host {
                 let (origin, message) =
                     (runtime::Origin { arrived, ..outside.origin(from) }, Rc::unwrap_or_clone(message));
                 match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
-                    Some(_) => self.tell_keeper(outside, keeper::Input::Heard(origin, message)),
-                    None => self.tell_node(outside, Input::Heard(origin, message)),
+                    Some(_) => self.tell_keeper(outside, keeper::Input::Received(origin, message)),
+                    None => self.tell_node(outside, Input::Received(origin, message)),
                 }
             }
             Event::LinkDown(peer) => {
                 self.tell_node(outside, Input::LinkDown(peer));
                 self.tell_keeper(outside, keeper::Input::LinkDown(peer));
             }
-            Event::Chore(life, _) if life != self.life => {}
-            Event::Chore(_, chore) => match chore {
-                Chore::Start => self.start(outside),
-                Chore::Wake => self.wake(outside),
-                Chore::Write => self.write(outside),
-                Chore::Job(job) => self.tell_node(outside, Input::Done(job.run())),
-                Chore::Done(done) => self.tell_node(outside, Input::Done(done)),
-                Chore::KeeperJob(job) => self.tell_keeper(outside, keeper::Input::Done(job.run())),
-                Chore::Leave => self.tell_node(outside, Input::Leave),
-                Chore::Ready => self.tell_node(outside, Input::Ready(proofs::Protocol::NEWEST)),
-                Chore::Open => self.tell_node(outside, Input::Open),
-                Chore::Rebuild(height) => self.tell_node(outside, Input::Rebuild(height)),
+            Event::HostTask(life, _) if life != self.life => {}
+            Event::HostTask(_, host_task) => match host_task {
+                HostTask::Start => self.start(outside),
+                HostTask::Wake => self.wake(outside),
+                HostTask::Write => self.write(outside),
+                HostTask::Job(job) => self.tell_node(outside, Input::Done(job.run())),
+                HostTask::Done(done) => self.tell_node(outside, Input::Done(done)),
+                HostTask::KeeperJob(job) => self.tell_keeper(outside, keeper::Input::Done(job.run())),
+                HostTask::Leave => self.tell_node(outside, Input::Leave),
+                HostTask::Ready => self.tell_node(outside, Input::Ready(proofs::Protocol::NEWEST)),
+                HostTask::Open => self.tell_node(outside, Input::Open),
+                HostTask::Rebuild(height) => self.tell_node(outside, Input::Rebuild(height)),
             },
         }
         self.set_alarm(outside);
@@ -348,14 +348,14 @@ impl Host {
         if self.holds > 0 || self.is_up() {
             return;
         }
-        let (store, journal) = match Store::open(Arc::new(self.disks.files.clone()), outside.genesis.id()) {
+        let (store, wal) = match Store::open(Arc::new(self.disks.files.clone()), outside.genesis.id()) {
             Ok(opened) => opened,
             Err(error) => {
                 tracing::debug!(%error, "cannot start");
-                return self.chore(outside, DISK_RETRY_MS, Chore::Start);
+                return self.host_task(outside, DISK_RETRY_MS, HostTask::Start);
             }
         };
-        outside.oracle.reopened(self.place, &journal, &*store.shelf());
+        outside.oracle.reopened(self.place, &wal, &*store.block_store());
         if self.trusts_disk {
             outside.oracle.trust(self.place);
         }
@@ -375,12 +375,12 @@ impl Host {
         };
         let liar = self.habits.clone().map(|habits| Liar::new(&config, habits).expect("it is for tests"));
         let mut effects = Effects::default();
-        let shelf = match self.prunes_early {
-            true => Arc::new(Bare(store.shelf(), self.disks.pruned.clone())),
-            false => store.shelf(),
+        let block_store = match self.prunes_early {
+            true => Arc::new(Bare(store.block_store(), self.disks.pruned.clone())),
+            false => store.block_store(),
         };
         self.process = Some(Process {
-            node: Node::start(self.now(outside), config, journal, shelf, &mut effects),
+            node: Node::start(self.now(outside), config, wal, block_store, &mut effects),
             keeper: Keeper::new(&outside.genesis, self.key, Lane::ONLY, self.disks.rows.clone()),
             writes: Vec::new(),
             started: outside.now,
@@ -400,7 +400,7 @@ impl Host {
         let at = (process.started + tick.0.as_nanos().div_ceil(1_000_000) as u64).max(outside.now);
         if at < process.alarm {
             process.alarm = at;
-            self.chore(outside, at - outside.now, Chore::Wake);
+            self.host_task(outside, at - outside.now, HostTask::Wake);
         }
     }
 
@@ -474,10 +474,10 @@ impl Host {
                 Effect::Disk(write) => {
                     process.writes.push(write);
                     if process.writes.len() == 1 {
-                        self.slow_chore(outside, Chore::Write);
+                        self.slow_task(outside, HostTask::Write);
                     }
                 }
-                Effect::Work(job) => self.job(outside, Chore::Job(job)),
+                Effect::Work(job) => self.job(outside, HostTask::Job(job)),
                 Effect::Keeper(input) => self.tell_keeper(outside, input),
             }
         }
@@ -497,9 +497,9 @@ impl Host {
             match effect {
                 keeper::Effect::Send(to, message) => outside.send((self.place, self.key), &[to], &message),
                 keeper::Effect::Learn(_) => {}
-                keeper::Effect::Work(job) => self.job(outside, Chore::KeeperJob(job)),
-                keeper::Effect::Open => self.chore(outside, 0, Chore::Open),
-                keeper::Effect::Rebuild(height) => self.chore(outside, 0, Chore::Rebuild(height)),
+                keeper::Effect::Work(job) => self.job(outside, HostTask::KeeperJob(job)),
+                keeper::Effect::Open => self.host_task(outside, 0, HostTask::Open),
+                keeper::Effect::Rebuild(height) => self.host_task(outside, 0, HostTask::Rebuild(height)),
             }
         }
     }

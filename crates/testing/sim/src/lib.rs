@@ -5,7 +5,7 @@
 //!
 //! To add a fault, give it an arm in `faults.rs`. To add work, give it one in `work.rs`. Trouble that takes
 //! several steps goes in `ordeals.rs`. A new role runs in `host.rs`, and has its promises checked in `oracle/`.
-//! The plans of `lifetime.rs` outlast heartbeats, keepers' terms and shelves, and change stakes and keys.
+//! The plans of `lifetime.rs` outlast heartbeats, keepers' terms and block stores, and change stakes and keys.
 //! Liars that plan are in `schemes/`. A [`Load`] runs on the cores and links of `limits/`, where `costs.rs` prices
 //! each kind of message and job.
 

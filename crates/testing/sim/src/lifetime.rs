@@ -1,5 +1,5 @@
-//! A federation's first month, compressed: heartbeats lapse, keepers are drawn, shelves are pruned, peers sleep and
-//! leave, and brokers change their stakes and keys, all amid the usual faults and liars.
+//! A federation's first month, compressed: heartbeats lapse, keepers are drawn, block stores are pruned, peers sleep
+//! and leave, and brokers change their stakes and keys, all amid the usual faults and liars.
 //!
 //! A plan's [`Episode`]s each begin at a height, and may overlap. One that would take more seats than the log can
 //! spare waits until it would not, and is left out if that takes too long.
@@ -16,7 +16,7 @@ use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Action, Card, Decree, Order, Orders, Presence, Report, Resolution, Voter};
+use proofs::registry::{Action, BrokerOp, Card, EpochSet, GovernanceOp, Presence, Report, Resolution, Voter};
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
 use proofs::transaction::Offer;
@@ -24,7 +24,7 @@ use proofs::{
     BlockId, BrokerId, CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, SealedHeader, SecretKey, Shards,
 };
 use protocol::liar::{Habits, Lie};
-use protocol::storage::Shelf;
+use protocol::storage::BlockStore;
 use protocol::wire::{Message, Submission};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,7 +45,7 @@ const SCHEMES: &[Scheme] = &[Scheme::CensorHeartbeats, Scheme::StarveKeepers, Sc
 pub struct Life {
     /// Each with the height at which it begins.
     pub episodes: Vec<(u64, Episode)>,
-    /// Whether a shelf drops at once all that its node lets it drop. The store waits until height 3,072.
+    /// Whether a block store drops at once all that its node lets it drop. The store waits until height 3,072.
     pub prunes_early: bool,
     /// Whether the faulty peers store none of the archive, and tell the log that they hold all of it.
     pub liars_boast: bool,
@@ -79,7 +79,7 @@ pub enum Episode {
         broker: usize,
         stake: u32,
     },
-    /// A broker replaces its key for landmarks, and restarts its peers with the new one.
+    /// A broker replaces its key for checkpoints, and restarts its peers with the new one.
     Rekey {
         broker: usize,
     },
@@ -107,7 +107,7 @@ impl Plan {
             keepers_per_shard: one_of(&[1, 2, 2, 3, 3, 20], rng),
             keeper_term_blocks: one_of(&[16, 40, 100, 300], rng),
             presence_epochs: one_of(&[2, 2, 3, 6], rng),
-            landmark_epochs: one_of(&[1, 2, 4], rng),
+            checkpoint_epochs: one_of(&[1, 2, 4], rng),
             for_tests: true,
             origin: Height(0),
         };
@@ -135,7 +135,7 @@ impl Plan {
             ordeal: None,
             has_long_outage: false,
             life: Some(Life::default()),
-            // No shelf is pruned before height 1,024.
+            // No block store is pruned before height 1,024.
             blocks: one_of(&[300, 300, 300, 500, 500, 1400, 1600, 2300], rng),
             churn_from: 0,
             awaits_first_block: false,
@@ -342,8 +342,10 @@ impl Episode {
                 // Another resolution may take this one's turn.
                 for _ in 0..4 {
                     let sequence = sim.oracle().registry().resolutions();
-                    let resolution =
-                        Resolution { sequence, decrees: List::first_of([Decree::Stake(id, stake)]) };
+                    let resolution = Resolution {
+                        sequence,
+                        governance_ops: List::first_of([GovernanceOp::Stake(id, stake)]),
+                    };
                     let approve =
                         |broker| resolution.approve(federation, BrokerId(broker as u32), &plan.root(broker));
                     let approvals = List::first_of((0..plan.stakes.len()).map(approve));
@@ -359,7 +361,7 @@ impl Episode {
             Self::Rekey { broker } => {
                 let witness = VotingSecret::from_seed(Hash::of("new witness", &(broker as u64, at)).0);
                 let (root, voter) = (plan.root(broker), Some(Voter::of(&witness)));
-                let (order, root) = (Order::Rekey { root: None, witness: voter }, client.broker(root));
+                let (order, root) = (BrokerOp::Rekey { root: None, witness: voter }, client.broker(root));
                 insist(async || root.order(BrokerId(broker as u32), order.clone()).await).await.ok()?;
                 sim.with(|World { hosts, outside, .. }| {
                     for host in hosts.iter_mut().filter(|host| plan.peers[host.peer].broker == broker) {
@@ -378,7 +380,7 @@ impl Episode {
                 let (id, root) = (BrokerId(broker as u32), client.broker(plan.root(broker)));
                 let name = text(if is_renamed { format!("renamed{peer}") } else { format!("p{peer}") });
                 let address = Some(text(format!("p{peer}:1")));
-                let order = Order::Rotate(
+                let order = BrokerOp::Rotate(
                     PeerId(peer as u32),
                     Card::sign((federation, id), &secret, name, address, voter),
                 );
@@ -447,7 +449,7 @@ async fn stop(sim: &Sim, peer: usize, is_polite: bool) {
     sim.with(|World { hosts, outside, .. }| hosts[peer].kill(outside, !is_polite));
 }
 
-/// For ever, each faulty peer says that it holds all of each vault in which it has a post.
+/// For ever, each faulty peer says that it holds all of each vault in which it has an assignment.
 pub async fn boast(sim: Sim) {
     loop {
         sim.rest_ms(1000..=3000).await;
@@ -459,11 +461,15 @@ pub async fn boast(sim: Sim) {
                 for (number, vault) in
                     sim.plan.settings.shards.all().filter_map(|at| Some((at, registry.vault(at)?)))
                 {
-                    for post in vault.posts.iter().filter(|post| post.peer == id && !post.is_relieved) {
+                    for assignment in vault
+                        .assignments
+                        .iter()
+                        .filter(|assignment| assignment.peer == id && !assignment.is_draining)
+                    {
                         let snapshots = List::first_of(vault.snapshots().map(|(since, _)| since));
                         let report = Report::Held {
-                            post: post.since,
-                            epochs: Orders::of(0..vault.epochs()),
+                            assignment: assignment.since,
+                            epochs: EpochSet::of(0..vault.epochs()),
                             snapshots,
                         };
                         let offer =
@@ -521,10 +527,15 @@ impl World {
             let (id, _) = registry.find(&host.key).expect("it is enrolled");
             let entry = registry.entry(id)?;
             for vault in entry.duties.iter().filter_map(|duty| registry.vault(duty.vault)) {
-                let old = Orders::of(0..vault.safe.saturating_sub(4));
-                let mut own = vault.posts.iter().filter(|post| post.peer == id && !post.is_relieved);
-                if let Some(post) = own.find(|post| is_long_ago(post.since) && !post.epochs.has_all(&old)) {
-                    return Some(format!("{post:?} lacks some of {} epochs", vault.safe));
+                let old = EpochSet::of(0..vault.safe.saturating_sub(4));
+                let mut own = vault
+                    .assignments
+                    .iter()
+                    .filter(|assignment| assignment.peer == id && !assignment.is_draining);
+                if let Some(assignment) =
+                    own.find(|assignment| is_long_ago(assignment.since) && !assignment.epochs.has_all(&old))
+                {
+                    return Some(format!("{assignment:?} lacks some of {} epochs", vault.safe));
                 }
             }
             if !matches!(entry.presence, Presence::Present(_)) {
@@ -534,11 +545,11 @@ impl World {
                 return Some(format!("peer {} has been filling shard {shard} since {since}", host.place));
             }
         }
-        let goal = plan.settings.landmark_by(healed);
+        let goal = plan.settings.checkpoint_by(healed);
         let from = self.outside.oracle.first_leading_to(goal);
-        let landmark = registry.route(from).and_then(|route| Some(route.end()?.height));
-        if landmark.unwrap_or_default() < goal {
-            return Some(format!("the last landmark that block {from} leads to is {landmark:?}"));
+        let checkpoint = registry.route(from).and_then(|route| Some(route.end()?.height));
+        if checkpoint.unwrap_or_default() < goal {
+            return Some(format!("the last landmark that block {from} leads to is {checkpoint:?}"));
         }
         // The new client of `look_back` must walk that far.
         if from > Height(0) {
@@ -548,7 +559,7 @@ impl World {
     }
 }
 
-/// How far a node has let its shelf be pruned.
+/// How far a node has let its block store be pruned.
 #[derive(Default)]
 pub struct Pruned(AtomicU64, AtomicU32);
 
@@ -563,8 +574,8 @@ impl Pruned {
     }
 }
 
-/// A shelf that has nothing that it was free to drop.
-pub struct Bare(pub Arc<dyn Shelf>, pub Arc<Pruned>);
+/// A block store that has nothing that it was free to drop.
+pub struct Bare(pub Arc<dyn BlockStore>, pub Arc<Pruned>);
 
 impl Bare {
     fn keeps(&self, height: Height) -> Option<()> {
@@ -572,7 +583,7 @@ impl Bare {
     }
 }
 
-impl Shelf for Bare {
+impl BlockStore for Bare {
     fn tip(&self) -> Height {
         self.0.tip()
     }

@@ -29,7 +29,8 @@ struct Args {
     /// Have no faults but liars and distance, and say how long bookings wait.
     #[arg(long, conflicts_with = "churn")]
     timed: bool,
-    /// Run plans in which heartbeats lapse, keepers are drawn, shelves are pruned, peers sleep, and stakes and keys change.
+    /// Run plans in which heartbeats lapse, keepers are drawn, block stores are pruned, peers sleep, and stakes and keys
+    /// change.
     #[arg(long, conflicts_with_all = ["churn", "timed", "load"])]
     lifetime: bool,
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.

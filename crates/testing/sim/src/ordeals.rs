@@ -10,7 +10,8 @@ use futures::future::select;
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Bundle, Card, Decree, Order, Orders, Refusal, Registry, Report, Resolution, Topic, Voter,
+    Action, BrokerOp, Bundle, Card, EpochSet, GovernanceOp, Refusal, Registry, Report, Resolution, Topic,
+    Voter,
 };
 use proofs::seats::SEATS;
 use proofs::transaction::Offer;
@@ -33,8 +34,8 @@ pub enum Ordeal {
     Sleep,
     /// The same, and it comes back with an empty disk.
     Amnesia,
-    /// This many brokers replace their keys together, and their peers cosign landmarks with the new ones at once.
-    /// The log then goes on until every shelf has dropped those blocks. If asked, a peer then loses its disk.
+    /// This many brokers replace their keys together, and their peers cosign checkpoints with the new ones at once.
+    /// The log then goes on until every block store has dropped those blocks. If asked, a peer then loses its disk.
     Rekey { brokers: usize, loses_disk: bool },
     /// A peer starts on an old disk with its clock an hour behind, and sees the log stand still for 25 s. It must
     /// not call itself mended until it has its pieces of the last blocks before that.
@@ -46,7 +47,7 @@ pub enum Ordeal {
     LateReport,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
-    /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their heirs must take all the
+    /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their successors must take all the
     /// other epochs, and new ones must be archived. The plan needs churn, so that no one has a seat's pieces.
     LostEpochs,
     /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
@@ -134,11 +135,11 @@ async fn rekey(sim: &Sim, client: &Client, brokers: usize, loses_disk: bool) {
     let reach = async |height| {
         sim.wait_until("more blocks", |world| world.outside.oracle.saved >= Height(height)).await
     };
-    // Half way between two landmarks, so that each is signed by every broker.
-    reach(5 * sim.plan.settings.landmark_blocks() / 2).await;
+    // Half way between two checkpoints, so that each is signed by every broker.
+    reach(5 * sim.plan.settings.checkpoint_blocks() / 2).await;
     for broker in 0..brokers {
         let witness = VotingSecret::from_seed(Hash::of("new witness", &(broker as u64)).0);
-        let order = Order::Rekey { root: None, witness: Some(Voter::of(&witness)) };
+        let order = BrokerOp::Rekey { root: None, witness: Some(Voter::of(&witness)) };
         let root = client.broker(sim.plan.root(broker));
         insist(async || root.order(BrokerId(broker as u32), order.clone()).await).await.expect("it may");
         sim.with(|World { hosts, outside, .. }| {
@@ -191,7 +192,7 @@ async fn stall(sim: &Sim, is_dripped: bool) {
 fn show_next_header(World { hosts, outside, .. }: &mut World) {
     let next = hosts[0].status().expect("it is up").0.tip.height.next();
     let opened = Store::open(Arc::new(hosts[1].disks.files.copy()), outside.genesis.id());
-    let header = opened.expect("the disk works").0.shelf().header(next).expect("it is an old one");
+    let header = opened.expect("the disk works").0.block_store().header(next).expect("it is an old one");
     let answer = Answer::Headers(List::first_of([header]));
     let message = Message::Answer { id: AskId(0), advance: None, answer };
     hosts[1..].iter().for_each(|host| outside.send((host.place, host.key), &[hosts[0].key], &message));
@@ -210,16 +211,16 @@ async fn report_late(sim: &Sim) {
             host.release(outside, 0);
         })
     };
-    let post = |world: &mut World| {
+    let assignment = |world: &mut World| {
         let vault = world.outside.oracle.registry().vault(Shard(0)).filter(|vault| vault.safe > 0)?;
-        vault.posts.iter().find(|post| post.peer == PeerId(0)).cloned()
+        vault.assignments.iter().find(|assignment| assignment.peer == PeerId(0)).cloned()
     };
     // With no room it makes no report of its own, so the one that is held back is made here.
     restart(None, Some(0));
-    sim.wait_until("a safe epoch", |world| post(world).is_some()).await;
+    sim.wait_until("a safe epoch", |world| assignment(world).is_some()).await;
     let (lost, since) =
-        sim.with(|world| (world.outside.oracle.saved, post(world).expect("it has one").since));
-    let report = Report::Held { post: since, epochs: Orders::of(0..1), snapshots: List::default() };
+        sim.with(|world| (world.outside.oracle.saved, assignment(world).expect("it has one").since));
+    let report = Report::Held { assignment: since, epochs: EpochSet::of(0..1), snapshots: List::default() };
     let offer = Offer::to_act([0; 16], lost, Action::Archive(Shard(0), report));
     let signed = offer.sign(sim.plan.genesis().id(), &sim.plan.secrets(0).0).expect("it is well formed");
     restart(Some(Disks::default()), Some(0));
@@ -239,7 +240,10 @@ async fn report_late(sim: &Sim) {
         outside.send((0, hosts[0].key), &[hosts[1].key], &Message::Submit { known: lost, transactions })
     });
     sim.wait_until("100 more", |world| is_at(world, 150)).await;
-    assert!(sim.with(post).is_some_and(|post| post.epochs.has(0)), "the report was not saved");
+    assert!(
+        sim.with(assignment).is_some_and(|assignment| assignment.epochs.has(0)),
+        "the report was not saved"
+    );
     restart(None, None);
 }
 
@@ -347,7 +351,7 @@ async fn lose_epochs(sim: &Sim, client: &Client) {
     (1..=2).for_each(|epoch| destroy(sim, Bundle::Epoch(Epoch(epoch))));
     for (id, peer) in registry.peers().filter(|(_, peer)| peer.voter.is_some()).take(2) {
         let root = client.broker(sim.plan.root(peer.broker.0 as usize));
-        let revoke = insist(async || root.order(peer.broker, Order::Revoke(id)).await);
+        let revoke = insist(async || root.order(peer.broker, BrokerOp::Revoke(id)).await);
         _ = tokio::time::timeout(Duration::from_secs(200), revoke).await.expect("no new client catches up");
         sim.with(|world| world.hosts.iter_mut().for_each(|host| host.is_wanted &= host.key != peer.key));
     }
@@ -355,9 +359,11 @@ async fn lose_epochs(sim: &Sim, client: &Client) {
     let lies = |id| registry.peer(id).is_some_and(|peer| sim.plan.peers[peer.broker.0 as usize].is_faulty);
     let has_the_rest = |registry: &Registry| {
         let vault = registry.vault(Shard(0)).filter(|vault| vault.safe >= epochs)?;
-        let mut posts = vault.posts.iter().filter(|post| !post.is_relieved && !lies(post.peer));
-        let has_heirs = posts.clone().any(|post| post.since > since);
-        (has_heirs && posts.all(|post| post.epochs.has_all(&Orders::of(2..epochs)))).then_some(())
+        let mut assignments =
+            vault.assignments.iter().filter(|assignment| !assignment.is_draining && !lies(assignment.peer));
+        let has_successors = assignments.clone().any(|assignment| assignment.since > since);
+        (has_successors && assignments.all(|assignment| assignment.epochs.has_all(&EpochSet::of(2..epochs))))
+            .then_some(())
     };
     await_registry((sim, client), ("the other epochs", 600), Topic::Vault(Shard(0)), has_the_rest).await;
 }
@@ -369,9 +375,9 @@ fn destroy(sim: &Sim, bundle: Bundle) {
         for host in hosts {
             host.kill(outside, false);
             let opened = Store::open(Arc::new(host.disks.files.clone()), outside.genesis.id());
-            let shelf = opened.expect("the disk works").0.shelf();
-            for volume in shelf.archive().volumes(Shard(0), Some(bundle)) {
-                shelf.archive().remove(volume).expect("the disk works");
+            let block_store = opened.expect("the disk works").0.block_store();
+            for volume in block_store.archive().volumes(Shard(0), Some(bundle)) {
+                block_store.archive().remove(volume).expect("the disk works");
             }
             host.release(outside, 0);
         }
@@ -420,8 +426,9 @@ async fn write_off_the_dead(sim: &Sim, client: &Client, sequence: u64) {
     let (plan, federation) = (&sim.plan, client.genesis().id());
     let (alive, dead): (Vec<_>, Vec<_>) =
         (0..plan.peers.len()).partition(|peer| sim.with(|world| world.hosts[*peer].is_wanted));
-    let decrees = List::first_of(dead.iter().map(|broker| Decree::Stake(BrokerId(*broker as u32), 0)));
-    let (resolution, root) = (Resolution { sequence, decrees }, client.broker(plan.root(alive[0])));
+    let governance_ops =
+        List::first_of(dead.iter().map(|broker| GovernanceOp::Stake(BrokerId(*broker as u32), 0)));
+    let (resolution, root) = (Resolution { sequence, governance_ops }, client.broker(plan.root(alive[0])));
     let approve =
         |broker: &usize| resolution.approve(federation, BrokerId(*broker as u32), &plan.root(*broker));
     let resolve = Action::Resolve(resolution.clone(), List::first_of(alive.iter().map(approve)));
@@ -438,11 +445,13 @@ async fn await_whole_archive(sim: &Sim, client: &Client) {
     for shard in sim.plan.settings.shards.all() {
         let is_whole = |registry: &Registry| {
             let vault = registry.vault(shard)?;
-            let sound = vault
-                .posts
-                .iter()
-                .filter(|post| is_alive(post.peer) && post.epochs.has_all(&Orders::of(0..vault.safe)));
-            let places: usize = sound.filter(|post| !post.is_relieved).map(|post| post.places.count()).sum();
+            let sound = vault.assignments.iter().filter(|assignment| {
+                is_alive(assignment.peer) && assignment.epochs.has_all(&EpochSet::of(0..vault.safe))
+            });
+            let places: usize = sound
+                .filter(|assignment| !assignment.is_draining)
+                .map(|assignment| assignment.places.count())
+                .sum();
             (vault.safe > 0 && places + 30 > SEATS).then_some(())
         };
         await_registry((sim, client), ("the archive's repair", 1000), Topic::Vault(shard), is_whole).await;
@@ -476,7 +485,8 @@ async fn govern(sim: &Sim, client: &Client) {
     let (plan, federation) = (&sim.plan, client.genesis().id());
     // More for an honest broker, so that the liars' seats stay within their bound.
     let (stake, root) = (2 * plan.stakes[1], client.broker(plan.root(0)));
-    let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(BrokerId(1), stake)]) };
+    let resolution =
+        Resolution { sequence: 0, governance_ops: List::first_of([GovernanceOp::Stake(BrokerId(1), stake)]) };
     let resolve = |brokers: usize| {
         let approve = |broker| resolution.approve(federation, BrokerId(broker as u32), &plan.root(broker));
         Action::Resolve(resolution.clone(), List::first_of((0..brokers).map(approve)))
@@ -492,7 +502,7 @@ async fn govern(sim: &Sim, client: &Client) {
     let voting = VotingSecret::from_seed(Hash::of("new voting", &plan.seed).0);
     let voter = Some(Voter::of(&voting));
     let card = Card::sign((federation, BrokerId(0)), &secret, text("p0"), Some(text("p0:1")), voter);
-    _ = insist(async || root.order(BrokerId(0), Order::Rotate(PeerId(0), card.clone())).await).await;
+    _ = insist(async || root.order(BrokerId(0), BrokerOp::Rotate(PeerId(0), card.clone())).await).await;
     // The old key's seats are empty from now until the next draws, so the plan must have that many to spare.
     sim.with(|World { hosts, outside, .. }| hosts[0].rekey(outside, (secret, voting)));
     let is_seated =

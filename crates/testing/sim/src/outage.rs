@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofs::PeerKey;
-use proofs::certificate::Motion;
+use proofs::certificate::VoteKind;
 use protocol::wire::{Message, SeatMessage};
 use tokio::time::sleep;
 
@@ -48,7 +48,7 @@ fn lose_notarize_votes(sim: &Sim, mute: Option<Place>, deaf: Option<PeerKey>) {
     let tap = move |from, to: &[PeerKey], message: &Message| match message {
         _ if mute == Some(from) => Some(Vec::new()),
         Message::Seat(SeatMessage::Vote { vote, .. })
-            if matches!(vote.statement.motion, Motion::Notarize(_)) =>
+            if matches!(vote.statement.vote_kind, VoteKind::Notarize(_)) =>
         {
             Some(Vec::new())
         }

@@ -61,7 +61,7 @@ pub struct Plan {
     pub churn_from: u64,
     /// Whether brokers begin only once there is a block. The first takes longer than the least patient will wait.
     pub awaits_first_block: bool,
-    /// Whether each client has an honest peer of its own to second landmarks, as a gateway or a command has.
+    /// Whether each client has an honest peer of its own to second checkpoints, as a gateway or a command has.
     pub has_own_peers: bool,
     /// The most that a message usually takes, and a job or a sync.
     pub latency_ms: u64,
@@ -125,7 +125,7 @@ impl Plan {
             keeper_term_blocks: Settings::default().keeper_term_blocks,
             // The liars' seats are counted from the stakes, which holds only while no honest broker lapses.
             presence_epochs: u8::MAX,
-            landmark_epochs: 1,
+            checkpoint_epochs: 1,
             for_tests: true,
             origin: proofs::Height(0),
         };
@@ -154,7 +154,7 @@ impl Plan {
             ordeal: None,
             has_long_outage: seed % 23 == 22 && size <= 10,
             life: None,
-            // Some runs outlast the window, and some the journal's first checkpoint.
+            // Some runs outlast the window, and some the WAL's first snapshot.
             blocks: (3 * epoch_blocks + 1).max(if size > 16 {
                 0
             } else {

@@ -272,7 +272,7 @@ impl World {
                 Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {
                     format!("is at height {}", status.tip.height)
                 }
-                // Outside the pool, a journal is enough: its peer can vote by that even if the log is stuck.
+                // Outside the pool, a WAL is enough: its peer can vote by that even if the log is stuck.
                 Some((protocol::node::Status { seat, .. }, _))
                     if !seat.may_vote && (seat.round.is_some() || seat.doubt.is_some()) =>
                 {
@@ -296,7 +296,7 @@ impl World {
 
     /// Cuts the power to all, and checks what their disks then hold.
     fn report(&mut self) -> Report {
-        let (archive, mut shelves, mut living) = (self.archive(), Vec::new(), Vec::new());
+        let (archive, mut block_stores, mut living) = (self.archive(), Vec::new(), Vec::new());
         let Self { hosts, outside, .. } = self;
         if hosts.iter().filter_map(|host| host.status()).any(|(node, _)| node.tip.protocol_since > Height(0))
         {
@@ -305,10 +305,12 @@ impl World {
         for host in hosts.iter_mut() {
             host.kill(outside, true);
             let files = Arc::new(host.disks.files.clone());
-            let (store, journal) = store::Store::open(files, outside.genesis.id()).expect("the disk works");
-            outside.oracle.reopened(host.place, &journal, &*store.shelf());
-            shelves.extend((!outside.oracle.is_faulty(host.place)).then(|| store.shelf()));
-            living.extend((!outside.oracle.is_faulty(host.place) && host.is_wanted).then(|| store.shelf()));
+            let (store, wal) = store::Store::open(files, outside.genesis.id()).expect("the disk works");
+            outside.oracle.reopened(host.place, &wal, &*store.block_store());
+            block_stores.extend((!outside.oracle.is_faulty(host.place)).then(|| store.block_store()));
+            living.extend(
+                (!outside.oracle.is_faulty(host.place) && host.is_wanted).then(|| store.block_store()),
+            );
         }
         let federation = outside.genesis.id();
         outside
@@ -316,11 +318,14 @@ impl World {
             .audit_vaults(&|place| hosts[place].is_wanted.then(|| hosts[place].disks.archive(federation)));
         let (oracle, mut report) = (&outside.oracle, std::mem::take(&mut outside.report));
         oracle.audit();
-        oracle.audit_archive(archive.archived, &Vec::from_iter(living.iter().map(|shelf| shelf.archive())));
+        oracle.audit_archive(
+            archive.archived,
+            &Vec::from_iter(living.iter().map(|block_store| block_store.archive())),
+        );
         report.add("epochs archived", archive.archived.0.into());
         report.add(
             "shelves pruned",
-            shelves.iter().filter(|shelf| shelf.header(Height(1)).is_none()).count() as u64,
+            block_stores.iter().filter(|block_store| block_store.header(Height(1)).is_none()).count() as u64,
         );
         report.add("most epochs that were not safe", oracle.archive_lag_max().into());
         report.add("snapshots", archive.snapshots.into());

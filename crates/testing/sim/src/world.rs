@@ -12,14 +12,14 @@ use proofs::caller::Caller;
 use proofs::pass::Pass;
 use proofs::{Contact, Genesis, PeerKey, Time, codec};
 use protocol::runtime::Origin;
-use protocol::wire::{Answer, Message, SeatMessage, TurnedBack, keeper};
+use protocol::wire::{Answer, Message, Rejection, SeatMessage, keeper};
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::host::{Chore, Host};
+use crate::host::{Host, HostTask};
 use crate::limits::Machines;
 use crate::network::{Network, Place, Weather};
 use crate::oracle::Oracle;
@@ -45,7 +45,7 @@ pub enum Event {
     },
     LinkDown(PeerKey),
     /// For the host's process with this number. It dies with it.
-    Chore(u64, Chore),
+    HostTask(u64, HostTask),
 }
 
 /// All that a host acts on.
@@ -178,14 +178,12 @@ impl Outside {
 fn rarity(message: &Message) -> Option<&'static str> {
     match message {
         Message::Seat(SeatMessage::Snapshot(_)) => Some("sent: snapshot"),
-        Message::Seat(SeatMessage::WantSteps { .. }) => Some("sent: a call for steps"),
+        Message::Seat(SeatMessage::WantDeltas { .. }) => Some("sent: a call for steps"),
         Message::Seat(SeatMessage::Rows(_)) => Some("sent: rows"),
         Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } => Some("sent: chunk"),
         Message::Answer { answer: Answer::Share(_), .. } => Some("sent: pieces"),
         Message::Restore(..) => Some("chunks sought in the archive"),
-        Message::TurnedBack(all) if matches!(all[..], [(_, TurnedBack::Busy { .. }), ..]) => {
-            Some("sent: busy")
-        }
+        Message::Rejection(all) if matches!(all[..], [(_, Rejection::Busy { .. }), ..]) => Some("sent: busy"),
         _ => None,
     }
 }

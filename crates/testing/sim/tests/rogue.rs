@@ -8,7 +8,7 @@ fn plan(honest: usize, (stake, peers): (u32, usize), epoch_blocks: u64) -> Plan 
     let mut plan = Plan::new(1);
     let settings = &mut plan.settings;
     (settings.epoch_blocks, settings.presence_epochs, settings.crew) = (epoch_blocks, 6, 5);
-    (settings.fold_period, settings.keepers_per_shard, settings.landmark_epochs) = (32, 20, 2);
+    (settings.fold_period, settings.keepers_per_shard, settings.checkpoint_epochs) = (32, 20, 2);
     settings.shards = proofs::Shards::new(4).unwrap();
     let rogue = Character { broker: honest, is_faulty: true, ..Character::default() };
     let honest_peers = (0..honest).map(|broker| Character { broker, ..Character::default() });

@@ -433,13 +433,13 @@ fn headers_that_every_disk_lost_are_sealed_again() {
     replay(Plan::new(3286));
 }
 
-/// A peer that had leapt came back at a tip from before the leap, without its votes since.
+/// A peer that had skipped ahead came back at a tip from before the checkpoint sync, without its votes since.
 #[test]
 fn a_leap_is_not_forgotten() {
     replay(Plan::new(4336));
 }
 
-/// A flipped bit lengthened the shelf's last item, which read well until the next was added.
+/// A flipped bit lengthened the block store's last item, which read well until the next was added.
 #[test]
 fn a_piece_that_seems_whole_after_a_flipped_bit_stays_whole() {
     replay(Plan::new(8588));
@@ -466,7 +466,7 @@ fn with_shortest_epochs(seed: u64) -> Plan {
     plan
 }
 
-/// Seed 6802. Each epoch whose courier lied cost the archive a wait that was longer than three epochs.
+/// Seed 6802. Each epoch whose repairer lied cost the archive a wait that was longer than three epochs.
 #[test]
 fn the_archive_keeps_pace_with_the_shortest_epochs_though_a_courier_lies() {
     let report = pass(with_shortest_epochs(1));
@@ -482,15 +482,15 @@ fn a_new_epoch_does_not_wait_for_the_last_report_to_be_confirmed() {
     }
 }
 
-/// Seed 7099. At every epoch on its way, a peer waited a second for a silent guide to show it a landmark.
+/// Seed 7099. At every epoch on its way, a peer waited a second for a silent guide to show it a checkpoint.
 #[test]
 fn a_silent_guide_does_not_slow_a_peer_that_catches_up_with_no_landmark() {
     let mut plan = Plan { ordeal: Some(Ordeal::Sleep), ..equals(1, 7, &[Lie::Garbled]) };
-    (plan.settings.epoch_blocks, plan.settings.landmark_epochs) = (3, 200);
+    (plan.settings.epoch_blocks, plan.settings.checkpoint_epochs) = (3, 200);
     pass(plan);
 }
 
-/// No landmark bridges the change, and only the archive has the headers and rosters that would.
+/// No checkpoint bridges the change, and only the archive has the headers and rosters that would.
 fn after_two_brokers_of_four_replace_their_keys(loses_disk: bool) {
     let ordeal = Some(Ordeal::Rekey { brokers: 2, loses_disk });
     let mut plan = Plan { ordeal, work: vec![Work::Book], rest_ms: 20_000, ..calm(1) };
@@ -637,8 +637,8 @@ fn every_founder_is_replaced_amid_faults_and_a_liar_and_nothing_is_lost() {
     }
 }
 
-/// Half of the founders and of their heirs have honest seats, and tell every lie as keepers. Every peer keeps every
-/// shard, so one honest keeper is always left. The faulty founder and its heir each run on two machines.
+/// Half of the founders and of their successors have honest seats, and tell every lie as keepers. Every peer keeps
+/// every shard, so one honest keeper is always left. The faulty founder and its successor each run on two machines.
 #[test]
 fn every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie() {
     for seed in 1..=2 {
@@ -656,7 +656,7 @@ fn every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie() {
     }
 }
 
-/// Seed 151, with churn. A revoked peer's address left the registry with it, so its heirs never asked it for its
+/// Seed 151, with churn. A revoked peer's address left the registry with it, so its successors never asked it for its
 /// pieces. The 28 places of the two that go before it are too few to be repaired, which leaves only the liar's.
 #[test]
 fn a_revoked_peer_with_half_of_the_stake_hands_on_its_part_of_the_archive() {
@@ -680,13 +680,13 @@ fn with_lost_epochs() -> Plan {
     plan
 }
 
-/// The same seed. A post held its vault's epochs only from the first on.
+/// The same seed. An assignment held its vault's epochs only from the first on.
 #[test]
 fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
     pass(Plan { has_own_peers: true, ..with_lost_epochs() });
 }
 
-/// No one can walk through a lost epoch, and the founders who could second a leap have gone.
+/// No one can walk through a lost epoch, and the founders who could second a checkpoint sync have gone.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
     let miss = "no new client catches up";
@@ -735,7 +735,8 @@ fn hand_on_500_epochs(has_own_peers: bool) {
     assert!(report.count("most epochs that were not safe") < 30, "{report:?}");
 }
 
-/// Heirs took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe meanwhile.
+/// Successors took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe
+/// meanwhile.
 #[test]
 fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
     hand_on_500_epochs(true);

@@ -199,7 +199,7 @@ async fn dial(federation: FederationId, contacts: &[Contact]) -> Vec<Result<(), 
         match timeout(2 * BLOCK_TIME_MAX, events.recv()).await {
             Ok(Some(Event::Up(key))) => answers.insert(key, Ok(())),
             Ok(Some(Event::Down(key, fault))) => answers.insert(key, Err(fault)),
-            Ok(Some(Event::Heard { .. })) => None,
+            Ok(Some(Event::Received { .. })) => None,
             _ => break,
         };
     }

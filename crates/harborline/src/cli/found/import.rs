@@ -19,7 +19,8 @@ pub struct Origin {
     /// with no network. Use your own copy, not one that came with the export
     #[arg(long, value_name = "FILE", requires = "import")]
     exported_from: Option<PathBuf>,
-    /// Believe an export that rests on a landmark. One machine each of brokers with over half of the stake can forge it
+    /// Believe an export that rests on a checkpoint. One machine each of brokers with over half of the stake can forge
+    /// it
     #[arg(long, requires = "exported_from")]
     trust_witnesses: bool,
     /// Import an export despite this loss, which a run without this flag names
@@ -57,7 +58,7 @@ impl Origin {
         );
         let (name, federation, block, words) = verify_export(file, old).context("nothing changed")?;
         ensure!(
-            block.landmark.is_none() || self.trust_witnesses,
+            block.checkpoint.is_none() || self.trust_witnesses,
             "nothing changed: {shown} rests on a landmark, which a few machines can sign. If the old log still answers, \
              have its own release's `harborline verify` ask it. Then, or to rest on those machines, add --trust-witnesses"
         );

@@ -4,38 +4,38 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use client::Client;
-use proofs::registry::{Applicant, Broker, Decree, Namespace, Refusal, Registry, Topic, is_plain};
+use proofs::registry::{Applicant, Broker, GovernanceOp, Namespace, Refusal, Registry, Topic, is_plain};
 
 /// `registry` must show every broker.
-pub async fn check(client: &Client, registry: &Registry, decrees: &[Decree]) -> Result<()> {
+pub async fn check(client: &Client, registry: &Registry, governance_ops: &[GovernanceOp]) -> Result<()> {
     let mut brokers = Vec::from_iter(registry.brokers().map(|(_, broker)| broker));
     let mut namespaces = BTreeSet::from_iter(registry.namespaces().iter().map(|each| &*each.name));
     let (mut removed, mut stakes) = (BTreeSet::new(), BTreeMap::new());
-    for decree in decrees {
-        if let Decree::Remove(id) | Decree::Stake(id, _) = decree {
+    for governance_op in governance_ops {
+        if let GovernanceOp::Remove(id) | GovernanceOp::Stake(id, _) = governance_op {
             let own = client.known_registry(Topic::Broker(*id)).await?;
             let is_member = own.account(*id).is_some_and(|it| !it.is_removed) && !removed.contains(id);
             ensure!(is_member, "{} is removed already", home::broker_name(registry, *id));
         }
-        if let Decree::Admit(Applicant { broker: Broker { name, .. }, .. })
-        | Decree::Declare(Namespace { name, .. }) = decree
+        if let GovernanceOp::Admit(Applicant { broker: Broker { name, .. }, .. })
+        | GovernanceOp::Declare(Namespace { name, .. }) = governance_op
         {
             ensure!(is_plain(name), "the name {:?} may have only letters, digits, '-', '_' and '.'", &**name);
         }
-        if let Decree::Admit(applicant @ Applicant { broker, .. }) = decree {
+        if let GovernanceOp::Admit(applicant @ Applicant { broker, .. }) = governance_op {
             ensure!(applicant.is_signed(), "the card of {} is forged", broker.name);
             if let Some(other) = brokers.iter().find(|it| it.name == broker.name || it.root == broker.root) {
                 bail!("the name or the root key of {} is taken by the broker {}", broker.name, other.name);
             }
             brokers.push(broker);
-        } else if let Decree::Declare(Namespace { name, .. }) = decree {
+        } else if let GovernanceOp::Declare(Namespace { name, .. }) = governance_op {
             ensure!(
                 namespaces.insert(name),
                 "{name}/ is declared already, and a namespace cannot be changed"
             );
-        } else if let Decree::Remove(id) = decree {
+        } else if let GovernanceOp::Remove(id) = governance_op {
             removed.insert(*id);
-        } else if let Decree::Stake(id, stake) = decree {
+        } else if let GovernanceOp::Stake(id, stake) = governance_op {
             stakes.insert(*id, *stake);
         }
     }

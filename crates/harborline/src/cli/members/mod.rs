@@ -17,7 +17,7 @@ use operator::members::root::{Root, Signer};
 use operator::members::{PROOF_TIME_MAX, code, join, retire, root, sibling};
 use operator::{Newest, Unfinished, newest};
 use proofs::PeerId;
-use proofs::registry::{Applicant, Card, Order, Peer, Topic};
+use proofs::registry::{Applicant, BrokerOp, Card, Peer, Topic};
 
 use self::pending::PendingRevocation;
 
@@ -196,10 +196,10 @@ pub async fn run(command: Command) -> Result<()> {
                         root.check_rows_outlive(id).await?;
                     }
                     may_write = own.peer(id).is_some_and(|peer| peer.may_write);
-                    Some(Order::Rotate(id, card))
+                    Some(BrokerOp::Rotate(id, card))
                 }
                 None if is_enrolled => None,
-                None => Some(Order::Enrol { card, may_write: !read_only }),
+                None => Some(BrokerOp::Enrol { card, may_write: !read_only }),
             };
             let height = match order {
                 order if may_write => root.enrol(key, order).await?,
@@ -303,7 +303,7 @@ impl Removal {
         let Self { peer, force, .. } = self;
         let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
         let height = match force {
-            true => root.client.broker(root.keys.root()).revoke(root.broker, id, Order::Revoke).await?,
+            true => root.client.broker(root.keys.root()).revoke(root.broker, id, BrokerOp::Revoke).await?,
             false => root.retire(id).await?,
         };
         say!("{peer} is revoked: nothing that it signs is saved after height {height}");

@@ -10,8 +10,8 @@ use operator::members::root::Signer;
 use operator::{Unfinished, broker_named};
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, Decree, Name, Namespace, Refusal, Resolution,
-    Sharing, Topic,
+    Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, GovernanceOp, Name, Namespace, Refusal,
+    Resolution, Sharing, Topic,
 };
 use proofs::{BrokerId, SecretKey};
 
@@ -106,35 +106,42 @@ pub async fn run(command: Command) -> Result<()> {
             at,
         } => {
             home::check_absent(&file)?;
-            let ((client, _), mut decrees) = (operator::caught_up(&at.dir).await?, Vec::new());
+            let ((client, _), mut governance_ops) = (operator::caught_up(&at.dir).await?, Vec::new());
             for (card, stake) in admit {
                 let mut applicant: Applicant = code::read(&card)?;
                 applicant.broker.stake = stake;
-                decrees.push(Decree::Admit(applicant));
+                governance_ops.push(GovernanceOp::Admit(applicant));
             }
             for (name, stake) in stake {
-                decrees.push(Decree::Stake(broker_named(&client, &name).await?, stake));
+                governance_ops.push(GovernanceOp::Stake(broker_named(&client, &name).await?, stake));
             }
             for name in remove {
-                decrees.push(Decree::Remove(broker_named(&client, &name).await?));
+                governance_ops.push(GovernanceOp::Remove(broker_named(&client, &name).await?));
             }
             let steward =
                 if let Some(name) = steward { Some(broker_named(&client, &name).await?) } else { None };
             for (names, sharing) in [(declare, Sharing::Open), (declare_held, Sharing::Held { steward })] {
-                decrees.extend(names.into_iter().map(|name| Decree::Declare(Namespace { name, sharing })));
+                governance_ops
+                    .extend(names.into_iter().map(|name| GovernanceOp::Declare(Namespace { name, sharing })));
             }
-            decrees.extend(budget.map(Decree::Budget));
-            decrees.extend(close.then_some(Decree::Close));
+            governance_ops.extend(budget.map(GovernanceOp::Budget));
+            governance_ops.extend(close.then_some(GovernanceOp::Close));
             ensure!(
-                !decrees.is_empty(),
+                !governance_ops.is_empty(),
                 "it would change nothing: give --admit, --stake, --remove, --declare, --budget or --close"
             );
-            check_applicants(&decrees)?;
+            check_applicants(&governance_ops)?;
             let registry = client.registry(Topic::Brokers).await?;
-            super::feasible::check(&client, &registry, &decrees).await.context("nothing was proposed")?;
-            let sequence = registry.resolutions();
-            save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
+            super::feasible::check(&client, &registry, &governance_ops)
                 .await
+                .context("nothing was proposed")?;
+            let sequence = registry.resolutions();
+            save(
+                &client,
+                &file,
+                (Resolution { sequence, governance_ops: List::new(governance_ops)? }, List::default()),
+            )
+            .await
         }
         Command::Show { file, at } => show(&operator::caught_up(&at.dir).await?.0, &load(&file)?).await,
         Command::Sign { file, signer } => {
@@ -176,13 +183,13 @@ pub async fn run(command: Command) -> Result<()> {
 
 fn load(file: &Path) -> Result<Paper> {
     let paper: Paper = code::read(&home::read_text(file)?)?;
-    check_applicants(&paper.0.decrees).map(|()| paper)
+    check_applicants(&paper.0.governance_ops).map(|()| paper)
 }
 
-/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign landmarks with its stake.
-fn check_applicants(decrees: &[Decree]) -> Result<()> {
-    for decree in decrees {
-        if let Decree::Admit(Applicant { broker, .. }) = decree {
+/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign checkpoints with its stake.
+fn check_applicants(governance_ops: &[GovernanceOp]) -> Result<()> {
+    for governance_op in governance_ops {
+        if let GovernanceOp::Admit(Applicant { broker, .. }) = governance_op {
             ensure!(
                 broker.witness.is_none(),
                 "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
@@ -203,20 +210,20 @@ async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
 async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
     let registry = client.registry(Topic::Brokers).await?;
     let name = |id: &BrokerId| home::broker_name(&registry, *id);
-    for decree in &resolution.decrees {
-        let words = match decree {
-            Decree::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
+    for governance_op in &resolution.governance_ops {
+        let words = match governance_op {
+            GovernanceOp::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
                 format!("admit {name}, whose root key is {root}, with stake {stake}")
             }
-            Decree::Budget(Budget { floor_mib, shared_mib }) => {
+            GovernanceOp::Budget(Budget { floor_mib, shared_mib }) => {
                 format!(
                     "let each broker add {floor_mib} MiB a day, and its share by stake of {shared_mib} MiB"
                 )
             }
-            Decree::Close => "close the log, so that no broker can ever write to it again".into(),
-            Decree::Remove(id) => format!("remove {}", name(id)),
-            Decree::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
-            Decree::Declare(Namespace { name: space, sharing }) => match sharing {
+            GovernanceOp::Close => "close the log, so that no broker can ever write to it again".into(),
+            GovernanceOp::Remove(id) => format!("remove {}", name(id)),
+            GovernanceOp::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
+            GovernanceOp::Declare(Namespace { name: space, sharing }) => match sharing {
                 Sharing::Open => format!("declare {space}/, open to all"),
                 Sharing::Held { steward } => format!(
                     "declare {space}/, held, with steward {}",

@@ -1,5 +1,5 @@
 //! Floods and slow callers. Each goes on until honest brokers have been through a whole workload, and until one that
-//! calls for the first time has had a write saved by each peer without once being turned back.
+//! calls for the first time has had a write saved by each peer without once being rejected.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use links::Lane;
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::{self, List};
 use proofs::outcome::Verdict;
 use proofs::transaction::{Offer, Transaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Height, Time};
 use protocol::wire::keeper::At;
-use protocol::wire::{AskId, Message, Question, SeatMessage, keeper};
+use protocol::wire::{AskId, Message, Query, SeatMessage, keeper};
 
 use super::forgeries::parts;
 use super::{Caller, Finish, HONEST, ROGUE, Siege, allow_many_files, anyone, false_child, feed, submit};
@@ -96,9 +96,9 @@ fn a_broker_that_has_been_believed_crowds_out_no_other_with_forgeries() {
     for (caller, peer) in callers.iter().flat_map(|caller| (0..HONEST).map(move |peer| (caller, peer))) {
         caller.send(peer, &submit([siege.write(&rogue, "@b4/a/b", None)]));
     }
-    callers
-        .iter()
-        .for_each(|caller| caller.hear(|message| matches!(message, Message::Receipts { .. }).then_some(())));
+    callers.iter().for_each(|caller| {
+        caller.receive(|message| matches!(message, Message::Receipts { .. }).then_some(()))
+    });
     siege.flood(&callers, || vec![submit(siege.forgeries(1024))]);
 }
 
@@ -148,24 +148,24 @@ fn a_spent_invitation_does_not_use_up_its_brokers_share() {
 }
 
 /// Each of these is a few bytes to ask, and as dear to answer as anything is.
-fn dear_questions(siege: &Siege) -> Vec<Message> {
+fn dear_queries(siege: &Siege) -> Vec<Message> {
     let folder = "dock/past/000000000/".parse::<proofs::Folder>().unwrap();
-    let list = keeper::Question::List { folder, after: None, limit: u16::MAX, at: At::AtLeast(Height(0)) };
-    let chunk = keeper::Question::Chunk {
+    let list = keeper::Query::List { folder, after: None, limit: u16::MAX, at: At::AtLeast(Height(0)) };
+    let chunk = keeper::Query::Chunk {
         shard: proofs::Shard(0),
         tree: siege.genesis.founding().imported[0],
         after: None,
     };
     let sought = siege.write(&anyone(), "dock/a", None).id(siege.genesis.id());
-    let questions = [
-        Question::Keeper(list),
-        Question::Keeper(chunk),
-        Question::Headers { from: Height(1) },
-        Question::Roster(Epoch(1)),
-        Question::Genesis,
-        Question::Outcome { id: sought, after: Height(1) },
+    let queries = [
+        Query::Keeper(list),
+        Query::Keeper(chunk),
+        Query::Headers { from: Height(1) },
+        Query::Roster(Epoch(1)),
+        Query::Genesis,
+        Query::Outcome { id: sought, after: Height(1) },
     ];
-    questions.map(|question| Message::Ask { id: AskId(0), known: Height(0), question }).into()
+    queries.map(|query| Message::Ask { id: AskId(0), known: Height(0), query }).into()
 }
 
 #[test]
@@ -188,24 +188,20 @@ fn strangers_who_ask_for_much_and_read_nothing_keep_no_one_waiting() {
         );
         let (reader, keys) =
             (siege.stranger().reading_as(&siege, &siege.writer(0)), ["@b0/large/a".parse().unwrap()]);
-        let read = keeper::Question::Read {
+        let read = keeper::Query::Read {
             keys: List::first_of(keys),
             at: At::AtLeast(Height(0)),
             known: Default::default(),
         };
-        let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
+        let ask = Message::Ask { id: AskId(0), known: Height(0), query: Query::Keeper(read) };
         (0..40).for_each(|_| reader.send(peer, &ask));
         let mut answers = 0;
-        reader.hear(|_| {
+        reader.receive(|_| {
             answers += 1;
             (answers == 40).then_some(())
         });
     };
-    siege.flood_and(
-        &Vec::from_iter((0..STRANGERS).map(deaf)),
-        || dear_questions(&siege),
-        write_and_read_much,
-    );
+    siege.flood_and(&Vec::from_iter((0..STRANGERS).map(deaf)), || dear_queries(&siege), write_and_read_much);
 }
 
 #[test]
@@ -239,9 +235,9 @@ fn false_claims(siege: &Siege, asker: &Caller) -> Vec<Message> {
     let mut child = false_child(&asker.tip(0));
     child.votes.statement.round = child.votes.statement.round.next();
     let grandchild = false_child(&child);
-    let mut vote = Statement { motion: Motion::Skip, ..child.votes.statement }
+    let mut vote = Statement { vote_kind: VoteKind::Skip, ..child.votes.statement }
         .sign(siege.genesis.id(), &siege.voting(ROGUE));
-    vote.statement.motion = Motion::Notarize(child.leaf.id());
+    vote.statement.vote_kind = VoteKind::Notarize(child.leaf.id());
     let headers = protocol::wire::Answer::Headers(List::first_of([child.clone()]));
     vec![
         SeatMessage::Certificates(List::first_of([child.votes; 8])).into(),

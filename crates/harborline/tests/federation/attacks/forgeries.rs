@@ -5,26 +5,26 @@ use std::time::Duration;
 
 use links::{Event, Fault, Lane};
 use proofs::bls::{BlsSignature, VotingSecret};
-use proofs::certificate::{Aggregate, Motion, Statement};
+use proofs::certificate::{Aggregate, Statement, VoteKind};
 use proofs::codec::{self, List};
 use proofs::outcome::{Denial, Verdict};
-use proofs::registry::{Action, Approval, Card, Decree, Order, Refusal, Resolution, Terms, Voter};
+use proofs::registry::{Action, Approval, BrokerOp, Card, GovernanceOp, Refusal, Resolution, Terms, Voter};
 use proofs::transaction::{BadTransaction, Offer, TRANSACTION_BYTES_MAX, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Epoch, FederationId, Hash, PeerId, Round, SecretKey};
-use protocol::wire::{Message, Part, SeatMessage, TurnedBack};
+use protocol::wire::{Message, Part, Rejection, SeatMessage};
 use serde_json::json;
 
 use super::{Caller, HONEST, ROGUE, Siege, anyone, false_child, feed, submit};
 use crate::harness::{eventually, has};
 
-const COMMITTED: Result<Verdict, TurnedBack> = Ok(Verdict::Committed { choice: 0 });
+const COMMITTED: Result<Verdict, Rejection> = Ok(Verdict::Committed { choice: 0 });
 const GATE: &str = "@b0/gate/state";
 
-fn invalid(why: BadTransaction) -> Result<Verdict, TurnedBack> {
-    Err(TurnedBack::Invalid(why))
+fn invalid(why: BadTransaction) -> Result<Verdict, Rejection> {
+    Err(Rejection::Invalid(why))
 }
 
-fn refused(why: Refusal) -> Result<Verdict, TurnedBack> {
+fn refused(why: Refusal) -> Result<Verdict, Rejection> {
     Ok(Verdict::Denied(Denial::Action(why)))
 }
 
@@ -125,7 +125,7 @@ fn a_voting_key_is_taken_only_from_whoever_holds_its_secret() {
         let mut negative_proof = honest.possession;
         negative_proof.0[0] ^= 0x20;
         let identity = |at| if at == 0 { 0xc0 } else { 0 };
-        let order = |order| Action::Order { broker: BrokerId(ROGUE as u32), sequence: 0, order };
+        let order = |order| Action::BrokerOp { broker: BrokerId(ROGUE as u32), sequence: 0, order };
         for voter in [
             Voter { key: key(negative), possession: own.possession },
             Voter { key: key(negative), possession: negative_proof },
@@ -137,17 +137,17 @@ fn a_voting_key_is_taken_only_from_whoever_holds_its_secret() {
         ] {
             let (card, code) = (siege.card(ROGUE, Some(voter.clone())), anyone());
             for (signer, action) in [
-                (&root, order(Order::Enrol { card: card.clone(), may_write: true })),
-                (&root, order(Order::Rotate(PeerId(ROGUE as u32), card.clone()))),
-                (&root, order(Order::Rekey { root: None, witness: Some(voter) })),
+                (&root, order(BrokerOp::Enrol { card: card.clone(), may_write: true })),
+                (&root, order(BrokerOp::Rotate(PeerId(ROGUE as u32), card.clone()))),
+                (&root, order(BrokerOp::Rekey { root: None, witness: Some(voter) })),
                 (&code, Action::Join(siege.terms(ROGUE, &code).sign(siege.genesis.id(), &root), card)),
             ] {
                 assert_eq!(siege.verdict(0, &siege.act(signer, action)), invalid(BadTransaction::BadAction));
             }
         }
-        let theirs = order(Order::Rotate(PeerId(0), siege.card(ROGUE, Some(own.clone()))));
+        let theirs = order(BrokerOp::Rotate(PeerId(0), siege.card(ROGUE, Some(own.clone()))));
         assert_eq!(siege.verdict(0, &siege.act(&root, theirs)), refused(Refusal::NoSuch));
-        let sound = order(Order::Enrol { card: siege.card(ROGUE, Some(own)), may_write: true });
+        let sound = order(BrokerOp::Enrol { card: siege.card(ROGUE, Some(own)), may_write: true });
         assert_eq!(siege.verdict(0, &siege.act(&root, sound)), COMMITTED);
     });
 }
@@ -215,7 +215,7 @@ fn a_resolution_takes_no_approval_that_was_not_given_for_it() {
         let (own, rogue) = (siege.genesis.id(), siege.root(ROGUE));
         let raise = |sequence, stake| Resolution {
             sequence,
-            decrees: List::first_of([Decree::Stake(BrokerId(ROGUE as u32), stake)]),
+            governance_ops: List::first_of([GovernanceOp::Stake(BrokerId(ROGUE as u32), stake)]),
         };
         let wanted = raise(0, 1_000_000);
         let answer = |approve: &dyn Fn(BrokerId, &SecretKey) -> Approval| {
@@ -254,7 +254,7 @@ impl Caller {
     fn last_round(&self, peer: usize) -> Round {
         let asked = rand::random();
         self.send(peer, &SeatMessage::Recall { epoch: Epoch(1), nonce: asked }.into());
-        self.hear(|message| match message {
+        self.receive(|message| match message {
             Message::Seat(SeatMessage::Recalled { nonce, certificates, .. }) if nonce == asked => {
                 certificates.iter().map(|each| each.statement.round).max()
             }
@@ -284,7 +284,7 @@ fn a_certificate_of_another_round_epoch_or_federation_certifies_nothing() {
         2 => siege.certificate(FederationId(Hash::ZERO), shown, shown),
         _ => siege.certificate(own, shown, shown),
     };
-    let skip = Statement { epoch: Epoch(1), round: FAR, motion: Motion::Skip };
+    let skip = Statement { epoch: Epoch(1), round: FAR, vote_kind: VoteKind::Skip };
     let show = |peer, kind| {
         rogue.send(peer, &SeatMessage::Certificates(List::first_of([moved(kind, skip)])).into());
         rogue.last_round(peer)
@@ -292,7 +292,7 @@ fn a_certificate_of_another_round_epoch_or_federation_certifies_nothing() {
     let show_child = |peer, kind| {
         let mut child = false_child(&rogue.tip(peer));
         child.votes =
-            moved(kind, Statement { motion: Motion::Certify(child.leaf.id()), ..child.votes.statement });
+            moved(kind, Statement { vote_kind: VoteKind::Certify(child.leaf.id()), ..child.votes.statement });
         rogue.send(peer, &feed(child.clone()));
         // A question ranks below a feed.
         rogue.tip(peer).leaf == child.leaf

@@ -12,7 +12,7 @@ use std::time::Duration;
 use client::{Client, Config};
 use freight::{Freight, SealingKey, Secret};
 use futures::future::join_all;
-use proofs::registry::{Card, NewRoot, Order, Terms};
+use proofs::registry::{BrokerOp, Card, NewRoot, Terms};
 use proofs::{BrokerId, Genesis, Hash, Height, Key, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -101,7 +101,7 @@ fn a_request_that_was_begun_before_its_token_was_revoked_does_nothing() {
 }
 
 /// Broker b0 names b1's public root key as its own.
-fn take_anothers_root_key(federation: &Federation, first: Option<Order>) {
+fn take_anothers_root_key(federation: &Federation, first: Option<BrokerOp>) {
     Runtime::new().unwrap().block_on(async {
         let rogue = connect(federation).broker(root(federation, 0));
         if let Some(order) = first {
@@ -109,7 +109,7 @@ fn take_anothers_root_key(federation: &Federation, first: Option<Order>) {
         }
         // It is refused even if b1's key should sign it.
         let signed = NewRoot::sign((rogue.client().genesis().id(), BrokerId(0)), &root(federation, 1));
-        _ = rogue.order(BrokerId(0), Order::Rekey { root: Some(signed), witness: None }).await;
+        _ = rogue.order(BrokerId(0), BrokerOp::Rekey { root: Some(signed), witness: None }).await;
     });
     federation.settle();
 }
@@ -120,7 +120,7 @@ fn a_revocation_bites_though_a_rival_has_named_the_same_root_key_as_its_own() {
     let whose = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap().id();
     // Peers' names are public.
     let card = Card::sign((whose, BrokerId(0)), &anyone(), "b1-writer".parse().unwrap(), None, None);
-    take_anothers_root_key(&federation, Some(Order::Enrol { card, may_write: false }));
+    take_anothers_root_key(&federation, Some(BrokerOp::Enrol { card, may_write: false }));
 
     federation.run("revoke b1-writer --broker b1").says(0, "is revoked");
     let written = Runtime::new().unwrap().block_on(async {
@@ -288,7 +288,7 @@ fn enrol_with_b0(federation: &Federation, key: &SecretKey) {
         let client = connect(federation);
         let card =
             Card::sign((client.genesis().id(), BrokerId(0)), key, "stray".parse().unwrap(), None, None);
-        let order = Order::Enrol { card, may_write: true };
+        let order = BrokerOp::Enrol { card, may_write: true };
         client.broker(root(federation, 0)).order(BrokerId(0), order).await.unwrap();
     });
     federation.settle();
@@ -386,7 +386,7 @@ fn an_owner_whose_sealing_key_is_rubbish_has_bookings_refused_in_its_name() {
         let card =
             Card::sign((client.genesis().id(), BrokerId(1)), &root, "grant".parse().unwrap(), None, None);
         let rogue = client.twin_reading_as(root.clone()).unwrap().broker(root);
-        rogue.order(BrokerId(1), Order::Enrol { card, may_write: true }).await.unwrap();
+        rogue.order(BrokerId(1), BrokerOp::Enrol { card, may_write: true }).await.unwrap();
         let announcement = ("@b1/.keys/seal-to".parse().unwrap(), Some("00".repeat(32).parse().unwrap()));
         rogue.request().put(&[announcement]).await.unwrap();
     });
@@ -581,7 +581,7 @@ fn replace_the_stolen_key(federation: &Federation) {
         let (id, _) = client.genesis().registry().find(&writer(federation, 0).peer_key()).unwrap();
         let whose = (client.genesis().id(), BrokerId(0));
         let card = Card::sign(whose, &anyone(), "b0-writer".parse().unwrap(), None, None);
-        client.broker(root(federation, 0)).order(BrokerId(0), Order::Rotate(id, card)).await.unwrap();
+        client.broker(root(federation, 0)).order(BrokerId(0), BrokerOp::Rotate(id, card)).await.unwrap();
     });
     federation.settle();
 }
@@ -620,7 +620,7 @@ fn a_marker_that_a_thief_planted_tells_of_no_booking_after_its_key_is_replaced_a
         let (id, _) = client.genesis().registry().find(&writer(&federation, 0).peer_key()).unwrap();
         let card =
             Card::sign((client.genesis().id(), BrokerId(0)), &anyone(), "heir".parse().unwrap(), None, None);
-        client.broker(root(&federation, 0)).order(BrokerId(0), Order::Rotate(id, card)).await.unwrap();
+        client.broker(root(&federation, 0)).order(BrokerId(0), BrokerOp::Rotate(id, card)).await.unwrap();
     });
     federation.stop(Signal::TERM);
     federation.run("dev recover").says(0, "resumes it");
@@ -634,7 +634,7 @@ fn the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thief
     let booking = |slot: &str| client::Booking::new(vec![vec![slot.parse().unwrap()]], "L1".parse().unwrap());
     tamper(&federation, "planted", Some(marker_of(&("book", booking(SLOT)), &[0; 9])));
     Runtime::new().unwrap().block_on(async {
-        let (client, heir) = (connect(&federation), SecretKey::from_seed([9; 32]));
+        let (client, successor) = (connect(&federation), SecretKey::from_seed([9; 32]));
         let (id, _) = client.genesis().registry().find(&writer(&federation, 0).peer_key()).unwrap();
         // A client reads as its first key, so this one outlasts the old key.
         let other = client.broker(SecretKey::from_seed(federation.peers[0].secret("identity")));
@@ -642,12 +642,12 @@ fn the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thief
         let honest = old.request().key("honest").book(&booking("dock/D/1")).await.unwrap().position;
         old.request().put(&[("dock/D/1".parse().unwrap(), None)]).await.unwrap();
         let whose = (client.genesis().id(), BrokerId(0));
-        let card = |name: &str| Card::sign(whose, &heir, name.parse().unwrap(), None, None);
-        root.order(BrokerId(0), Order::Rotate(id, card("heir"))).await.unwrap();
-        let new = client.broker(heir.clone());
+        let card = |name: &str| Card::sign(whose, &successor, name.parse().unwrap(), None, None);
+        root.order(BrokerId(0), BrokerOp::Rotate(id, card("heir"))).await.unwrap();
+        let new = client.broker(successor.clone());
         new.request().key("own").transact(async |_| Ok(1u8)).await.unwrap();
         // Its entry changes, and its key does not.
-        root.order(BrokerId(0), Order::Rotate(id, card("renamed"))).await.unwrap();
+        root.order(BrokerId(0), BrokerOp::Rotate(id, card("renamed"))).await.unwrap();
 
         let planted = new.request().key("planted").book(&booking(SLOT)).await;
         assert!(matches!(planted, Err(client::Error::KeyReused { .. })), "{planted:?}");
@@ -767,11 +767,11 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
         [("deleted", "09:00"), ("overwritten", "10:00")].map(|(key, clock)| (key, clock, book(key, clock)));
     acme.book(SLOT, "load L1");
 
-    // With the token, it leaves an heir, a webhook and requests that are all but sent.
+    // With the token, it leaves a successor, a webhook and requests that are all but sent.
     let token = federation.token("stolen", "admin");
     token.post("/v1/webhooks", json!({"name": "spy", "url": "http://127.0.0.1:1/"}));
     let made = token.post("/v1/tokens", json!({"name": "heir", "scope": "admin"}));
-    let heir = Peer { token: made["token"].as_str().unwrap().into(), ..token.clone() };
+    let successor = Peer { token: made["token"].as_str().unwrap().into(), ..token.clone() };
 
     // With the peer's keys, it goes for the sealing keys, and for request keys that are used or can be guessed.
     let (runtime, sealing) = (Runtime::new().unwrap(), stolen.secret("sealing"));
@@ -792,7 +792,7 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
     assert!(write(former.unwrap(), Some("rubbish".parse().unwrap())));
     let held = [
         begin(&token, "/v1/tokens", &json!({"name": "late", "scope": "admin"})),
-        begin(&heir, "/v1/transactions", &json!({"writes": {SLOT: null}})),
+        begin(&successor, "/v1/transactions", &json!({"writes": {SLOT: null}})),
     ];
 
     // It writes without a pause while the runbook is followed.
@@ -822,7 +822,7 @@ fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_afte
     });
 
     held.into_iter().for_each(|socket| drop(finish(socket)));
-    assert_eq!([&token, &heir].map(|peer| peer.ask("GET /v1/me", &[], "").0), [401; 2]);
+    assert_eq!([&token, &successor].map(|peer| peer.ask("GET /v1/me", &[], "").0), [401; 2]);
     assert_eq!(federation.out("token list") + &federation.out("webhook list"), "");
     let late = [(SLOT.parse().unwrap(), None)];
     let late = runtime.block_on(async { timeout(Duration::from_secs(5), thief.request().put(&late)).await });
@@ -898,13 +898,13 @@ fn a_change_of_tokens_whose_answer_is_lost_does_not_say_that_it_saved_nothing() 
 fn a_revoked_token_leaves_no_token_and_no_webhook_behind() {
     let mut federation = Federation::start("--peers 1");
     let (thief, honest) = (federation.token("stolen", "admin"), federation.token("ann", "admin"));
-    let heir = |by: &Peer, name| {
+    let successor = |by: &Peer, name| {
         by.post("/v1/webhooks", json!({"name": name, "url": "http://127.0.0.1:1/"}));
         let made = by.post("/v1/tokens", json!({"name": name, "scope": "admin"}));
         Peer { token: made["token"].as_str().unwrap().into(), ..by.clone() }
     };
-    heir(&heir(&thief, "first"), "second");
-    heir(&honest, "tms");
+    successor(&successor(&thief, "first"), "second");
+    successor(&honest, "tms");
     federation.stop(Signal::TERM);
     federation.resume();
 

@@ -10,7 +10,7 @@ use crate::harness::{Federation, Peer, has};
 use crate::upgrade::fixture::Version1;
 
 /// `old` must be closed.
-pub fn heir_of(old: &Federation) -> Federation {
+pub fn successor_of(old: &Federation) -> Federation {
     old.out("export last.snapshot");
     Federation::start(&format!("--peers 4 --shards 2 --import {}", old.path("last.snapshot").display()))
 }
@@ -48,9 +48,9 @@ fn appointments_that_race_the_closing_are_restored_exactly_if_they_were_confirme
         Vec::from_iter(bookers.into_iter().map(|booker| booker.join().unwrap()))
     });
     assert_eq!(counts[..4], counts[4..], "one caller was denied what the other had confirmed");
-    let heir = heir_of(&old);
-    assert_eq!(holdings(&heir), holdings(&old));
-    assert_eq!(holdings(&heir).as_array().unwrap().len(), counts[..4].iter().sum::<usize>());
+    let successor = successor_of(&old);
+    assert_eq!(holdings(&successor), holdings(&old));
+    assert_eq!(holdings(&successor).as_array().unwrap().len(), counts[..4].iter().sum::<usize>());
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn claims_their_amendments_bars_and_expulsions_outlast_two_restores() {
         has(&refused, json!({"result": "denied"}));
         federation.peers[0].refuses(403, "PUT /v1/facilities/G", plan(&["A"]), "closed");
 
-        federation = heir_of(&federation);
+        federation = successor_of(&federation);
         let [_, acme, barred, rival] = &federation.peers[..] else { panic!() };
         assert_eq!(holdings(&federation), before);
         rival.refuses(403, "PUT /v1/facilities/F", plan(&["B"]), "belongs to b0");
@@ -108,10 +108,10 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
     owner.put(json!({"facility/g/plan": old_plan("G"), "facility/h/plan": old_plan("H"), deeds[0]: null, deeds[1]: null}));
     rogue.put(json!({"facility/g/plan/deed": "{}", deeds[0]: "{}", deeds[1]: "{}"}));
     old.federation.switch();
-    let first = heir_of(old.federation.close());
+    let first = successor_of(old.federation.close());
     drop(old);
-    let check = |heir: &Federation, clock| {
-        let [_, acme, rogue, _] = &heir.peers[..] else { panic!() };
+    let check = |successor: &Federation, clock| {
+        let [_, acme, rogue, _] = &successor.peers[..] else { panic!() };
         for facility in ["G", "ORD-17"] {
             rogue.ask(
                 &format!("PUT /v1/facilities/{facility}?strand=true"),
@@ -138,7 +138,7 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
         acme.appoint(wish("H", clock, 30, "L"));
     };
     check(&first, "08:00");
-    check(&heir_of(first.close()), "09:00");
+    check(&successor_of(first.close()), "09:00");
 }
 
 #[test]
@@ -172,15 +172,15 @@ fn no_load_is_sealed_to_a_rival_that_took_a_deleted_plan_and_deed_before_a_resto
     rogue.refuses(403, "PUT /v1/facilities/I", plan(&["A"]), "belongs to b0");
     owner.expect(200, "PUT /v1/facilities/I", plan(&["A"]));
     assert_ne!(book_once(&old.federation.peers[1], "08:00", "L1")["result"], "booked");
-    let heir = heir_of(old.federation.close());
+    let successor = successor_of(old.federation.close());
     assert_ne!(
-        book_once(&heir.peers[1], "08:00", "L2")["result"],
+        book_once(&successor.peers[1], "08:00", "L2")["result"],
         "booked",
         "the load is sealed to the rival"
     );
-    refuses_each(&heir, "its maker is not known");
+    refuses_each(&successor, "its maker is not known");
     for facility in ["I", "ORD-17"] {
-        heir.peers[1].appoint(wish(facility, "17:00", 30, "L"));
+        successor.peers[1].appoint(wish(facility, "17:00", 30, "L"));
     }
 }
 
@@ -219,5 +219,5 @@ fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
         assert_eq!([0, 2].map(load), [json!("L"), Value::Null]);
     };
     check(&old.federation, "09:00");
-    check(&heir_of(old.federation.close()), "08:00");
+    check(&successor_of(old.federation.close()), "08:00");
 }

@@ -8,7 +8,7 @@ use freight::{Replaces, Stranding};
 use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Position, Resource, Tag, Take, Target, Wish};
 use proofs::codec::List;
 use proofs::{BrokerId, Height, Key};
-use protocol::wire::{Message, Question, keeper};
+use protocol::wire::{Message, Query, keeper};
 use serde_json::{Value, json};
 
 use super::frozen::{as_text, old_appointment, old_facility};
@@ -258,11 +258,11 @@ fn a_feed_fetches_no_notes_from_an_owner_with_whom_its_broker_has_no_claim() {
         let (client, sent) = federation.tapped_client(Duration::ZERO);
         let (_, freight) = federation.program(&client, 1).await;
         assert_eq!(freight.changes(Height(0)).next().await.unwrap().changes.len(), 1);
-        // The tap sees only questions, so the feed's first question is asked again.
+        // The tap sees only queries, so the feed's first query is asked again.
         let asked = sent.lock().iter().find_map(|(_, message)| match message {
-            Message::Ask {
-                question: Question::Keeper(keeper::Question::Changes { watched, from }), ..
-            } => Some((watched.clone(), *from)),
+            Message::Ask { query: Query::Keeper(keeper::Query::Changes { watched, from }), .. } => {
+                Some((watched.clone(), *from))
+            }
             _ => None,
         });
         let (watched, from) = asked.unwrap();

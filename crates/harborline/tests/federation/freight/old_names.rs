@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use super::closed::{heir_of, old_plan};
+use super::closed::{old_plan, successor_of};
 use super::{DAY, plan, wish};
 use crate::harness::Federation;
 use crate::upgrade::fixture::Version1;
@@ -144,7 +144,7 @@ fn no_history_of_a_name_seals_a_load_to_a_rival_or_loses_a_booking_in_a_restore(
     old.federation.switch();
     let before = book_everywhere(&old.federation, &all, "08:00");
     all.retain(|id, history| !before[id].is_empty() || !history.is_hidden_by_an_export());
-    for (id, after) in book_everywhere(&heir_of(old.federation.close()), &all, "09:00") {
+    for (id, after) in book_everywhere(&successor_of(old.federation.close()), &all, "09:00") {
         assert!(after.starts_with(&before[&id]), "a restore lost a booking: {:?}", all[&id]);
     }
 }

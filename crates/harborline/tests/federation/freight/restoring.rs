@@ -537,7 +537,7 @@ fn an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another() {
     edits_only_revisions_of_its_own_log(&restored_peer(&old, &ran, "b0"), &kept, &lost);
 }
 
-/// Many lost changes bring a sequence that far, and so does a lost log that made the same leap.
+/// Many lost changes bring a sequence that far, and so does a lost log that made the same checkpoint sync.
 #[test]
 fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_sequence() {
     let (mut old, kept) = with_things_to_restore();
@@ -545,7 +545,7 @@ fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_seq
     let peer = restored_peer(&old, &{ ran }, "b0");
     let (_, moved) = move_over(&peer, &kept, &json!(null), "12:00");
 
-    // The old log is recovered too, and makes the same leap.
+    // The old log is recovered too, and makes the same checkpoint sync.
     old.stop(Signal::TERM);
     let roots = ["roots", "b0.root"].map(|name| fs::read_to_string(old.path(name)).unwrap());
     fs::write(old.path("roots"), roots.concat()).unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use client::{Client, Config, Transport};
 use freight::{Error, Freight, Stranding};
 use proofs::{Contact, Time};
-use protocol::wire::{Message, Question, keeper};
+use protocol::wire::{Message, Query, keeper};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -47,7 +47,7 @@ impl Transport for Failing {
         let is_listing = matches!(
             message,
             Message::Ask {
-                question: Question::Keeper(keeper::Question::List { .. } | keeper::Question::Scan { .. }),
+                query: Query::Keeper(keeper::Query::List { .. } | keeper::Query::Scan { .. }),
                 ..
             }
         );
@@ -87,10 +87,8 @@ impl Transport for Slow {
     fn send(&self, to: &Contact, message: Message) {
         let (is_set, barrier) = &*self.1;
         let keys = match &message {
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
-                keys.to_vec()
-            }
-            Message::Ask { question: Question::Keeper(keeper::Question::Scan { scan, .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { keys, .. }), .. } => keys.to_vec(),
+            Message::Ask { query: Query::Keeper(keeper::Query::Scan { scan, .. }), .. } => {
                 scan.ranges().iter().filter_map(|(range, _)| range.only_key()).collect()
             }
             _ => Vec::new(),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use proofs::transaction::Offer;
 use proofs::{Contact, Height, Time};
 use protocol::wire::keeper::At;
-use protocol::wire::{Message, Question, keeper};
+use protocol::wire::{Message, Query, keeper};
 
 use crate::harness::Federation;
 
@@ -68,15 +68,14 @@ impl Transport for Lag {
     fn send(&self, to: &Contact, mut message: Message) {
         match &mut message {
             Message::Ask {
-                question:
-                    Question::Keeper(keeper::Question::Read { at, .. } | keeper::Question::Scan { at, .. }),
+                query: Query::Keeper(keeper::Query::Read { at, .. } | keeper::Query::Scan { at, .. }),
                 ..
             } => {
                 *at = self.1.lock().map_or(*at, At::Exactly);
             }
-            Message::Ask { question: question @ Question::Tip, known, .. } => {
+            Message::Ask { query: query @ Query::Tip, known, .. } => {
                 if let Some(height) = *self.1.lock() {
-                    (*question, *known) = (Question::Header(height), height.previous());
+                    (*query, *known) = (Query::Header(height), height.previous());
                 }
             }
             sent if fixtures::needs_block(sent) => *self.1.lock() = None,
@@ -102,7 +101,7 @@ struct Sleeper(Tap, Arc<Mutex<Sleep>>);
 
 impl Transport for Sleeper {
     fn send(&self, to: &Contact, message: Message) {
-        if let Message::Ask { question: Question::Keeper(_), .. } = message {
+        if let Message::Ask { query: Query::Keeper(_), .. } = message {
             let sleep = &mut *self.1.lock();
             sleep.slept += std::mem::take(&mut sleep.at_next_read);
         }

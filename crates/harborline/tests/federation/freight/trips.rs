@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use proofs::Height;
 use proofs::codec::encode;
 use proofs::transaction::Offer;
-use protocol::wire::{Message, Question, keeper};
+use protocol::wire::{Message, Query, keeper};
 
 use super::tap::Sent;
 use super::{DAY, at, plan, wish};
@@ -29,14 +29,14 @@ async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
         book(attempt).await;
         let (mut asked, mut trips, mut began) = (BTreeSet::new(), 0, None::<Instant>);
         for (time, message) in sent.lock().iter() {
-            // The same question to a second peer is no new trip, and following the log goes on in the background.
+            // The same query to a second peer is no new trip, and following the log goes on in the background.
             let (is_new, is_last) = match message {
-                Message::Ask {
-                    question: Question::Keeper(keeper::Question::Read { keys, at, .. }), ..
-                } => (asked.insert(encode(&(keys, at))), false),
-                Message::Ask {
-                    question: question @ (Question::Keeper(_) | Question::Registry(_)), ..
-                } => (asked.insert(encode(question)), false),
+                Message::Ask { query: Query::Keeper(keeper::Query::Read { keys, at, .. }), .. } => {
+                    (asked.insert(encode(&(keys, at))), false)
+                }
+                Message::Ask { query: query @ (Query::Keeper(_) | Query::Registry(_)), .. } => {
+                    (asked.insert(encode(query)), false)
+                }
                 Message::Submit { transactions, .. } => {
                     (false, transactions.iter().any(|each| each.transaction.name_count() > 0))
                 }
@@ -156,7 +156,7 @@ async fn has_urgent_nonce(client: &Client, after: Height, last: Height) -> bool 
 async fn rests_on_a_later_proof(client: &Client, sent: &Sent, slept_at_first_read: bool) -> bool {
     let sent = Vec::from_iter(sent.lock().drain(..).map(|(_, message)| message));
     let read_height = sent.iter().flat_map(offers).next().unwrap().read_height;
-    let is_read = |message: &Message| matches!(message, Message::Ask { question: Question::Keeper(_), .. });
+    let is_read = |message: &Message| matches!(message, Message::Ask { query: Query::Keeper(_), .. });
     let earlier = sent.iter().take_while(|message| offers(message).next().is_none());
     let mut awake = earlier.skip_while(|message| slept_at_first_read && !is_read(message));
     match awake.find(|message| fixtures::is_nonce(message)) {

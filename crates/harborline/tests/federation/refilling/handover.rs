@@ -6,14 +6,15 @@ use proofs::codec::decode;
 use proofs::pieces::Share;
 use proofs::{Leaf, PeerKey};
 use protocol::wire::archive::{Handover, Remnant};
-use protocol::wire::{Cannot, Question, archive};
+use protocol::wire::{Cannot, Query, archive};
 
 use super::*;
 use crate::readers::{Asker, anyone, contact};
 
-fn wait_until_all_have_gleaned(federation: &Federation) -> Vault {
+fn wait_for_partial_repairs(federation: &Federation) -> Vault {
     wait_for_vault(federation, "p0", "all have gleaned", |it| {
-        !it.posts.is_empty() && it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+        !it.assignments.is_empty()
+            && it.assignments.iter().all(|assignment| it.former.lacked_by(assignment).is_some())
     })
 }
 
@@ -21,30 +22,32 @@ fn open_volumes(genesis: &Genesis, data: &Path) -> Volumes {
     Volumes::open(Arc::new(Directory(data.into())), genesis.id()).unwrap()
 }
 
-/// How many pieces `peer` has of the block at `height`, which is in the first former epoch.
+/// How many pieces `peer` has of the block at `height`, which is in the first pre-recovery epoch.
 fn count_pieces(genesis: &Genesis, peer: &Peer, height: u64) -> usize {
     let disk = open_volumes(genesis, &peer.data);
-    let all = disk.volumes(Shard(0), Some(Bundle::Former(0))).into_iter();
+    let all = disk.volumes(Shard(0), Some(Bundle::PreRecovery(0))).into_iter();
     let pages = all.filter_map(|volume| disk.read(volume, Page::Block(height as u32)));
     pages.map(|page| decode::<(Leaf, Share)>(&page).unwrap().1.seats().count()).sum()
 }
 
-/// A holder that its broker's later ones have crowded out has no post, and is neither an elder nor in a pool, so no one
-/// asks it. A kiosk is just that. It plays three such holders in turn, none of which has enough to rebuild the block.
+/// A holder that its broker's later ones have crowded out has no assignment, and is neither an elder nor in a pool, so
+/// no one asks it. A kiosk is just that. It plays three such holders in turn, none of which has enough to rebuild the
+/// block.
 #[test]
 fn holders_that_no_list_names_hand_over_a_block_though_they_are_never_up_together() {
     let (federation, old, booked) = recovered_without_old_disks();
-    let (genesis, vault) = (genesis_of(&federation), wait_until_all_have_gleaned(&federation));
+    let (genesis, vault) = (genesis_of(&federation), wait_for_partial_repairs(&federation));
     drop(federation.join("kiosk", "--kiosk"));
     let holder = Peer { data: federation.path("kiosk/data"), ..federation.peers[0].clone() };
     for places in [0..20, 20..40, 40..50] {
         federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
         volumes(&holder).for_each(|volume| fs::remove_file(volume).unwrap());
-        write_pages(&genesis, &holder, &with_places(&vault.posts[0], places.clone()), &old, booked);
+        write_pages(&genesis, &holder, &with_places(&vault.assignments[0], places.clone()), &old, booked);
         let _running = federation.serving("peer --dir kiosk --progress");
         eventually("a quorum has its pieces", || {
-            let heirs = federation.peers.iter().filter(|it| count_pieces(&genesis, it, booked) >= places.end);
-            (heirs.count() >= 3).then_some(())
+            let successors =
+                federation.peers.iter().filter(|it| count_pieces(&genesis, it, booked) >= places.end);
+            (successors.count() >= 3).then_some(())
         });
     }
     wait_until_all_have_the_booking(&federation, booked);
@@ -55,9 +58,9 @@ fn holders_that_no_list_names_hand_over_a_block_though_they_are_never_up_togethe
 fn a_holder_that_has_pieces_only_after_it_has_answered_hands_them_over_and_retires() {
     let (federation, old, booked, handed) = after_a_late_holder_has_retired(30);
     federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
-    let (vault, finder) = (wait_until_all_have_gleaned(&federation), &federation.peers[1]);
-    let post = vault.posts.iter().find(|post| post.peer == PeerId(1)).unwrap();
-    let rest = with_places(post, (0..).filter(|place| !handed.contains(*place)).take(20));
+    let (vault, finder) = (wait_for_partial_repairs(&federation), &federation.peers[1]);
+    let assignment = vault.assignments.iter().find(|assignment| assignment.peer == PeerId(1)).unwrap();
+    let rest = with_places(assignment, (0..).filter(|place| !handed.contains(*place)).take(20));
     finder.kill();
     write_pages(&genesis_of(&federation), finder, &rest, &old, booked);
     let _running = finder.restart();
@@ -65,18 +68,18 @@ fn a_holder_that_has_pieces_only_after_it_has_answered_hands_them_over_and_retir
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// Every archivist has lost what it gleaned, and the only copy is on the disk that p0 had.
+/// Every archivist has lost what it repaired, and the only copy is on the disk that p0 had.
 #[test]
 fn a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reported() {
     let mut federation = recovered_with_a_gap(1000);
-    wait_until_all_have_gleaned(&federation);
+    wait_for_partial_repairs(&federation);
     federation.stop(Signal::TERM);
     let (genesis, peers) = (genesis_of(&federation), federation.peers.clone());
     let [whole, cut_off] = ["whole", "cut-off"].map(|name| federation.path(name));
     [&whole, &cut_off].into_iter().for_each(|dir| fs::create_dir(dir).unwrap());
-    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
-    gleanings(&peers[0]).for_each(|it| fs::rename(&it, whole.join(it.file_name().unwrap())).unwrap());
-    peers.iter().flat_map(gleanings).for_each(|it| fs::remove_file(it).unwrap());
+    let partial_repairs = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    partial_repairs(&peers[0]).for_each(|it| fs::rename(&it, whole.join(it.file_name().unwrap())).unwrap());
+    peers.iter().flat_map(partial_repairs).for_each(|it| fs::remove_file(it).unwrap());
     peers.iter().for_each(lose_retired_folder);
     // Only the header of block 11 leads to block 10.
     let (from, page) = (open_volumes(&genesis, &whole), Page::Block(10));
@@ -107,9 +110,9 @@ fn a_handover_ends_only_when_a_quorum_has_all_that_the_holder_has_or_has_reporte
 #[test]
 fn a_stranger_gets_no_pieces_of_an_old_block_and_has_no_false_ones_stored() {
     let federation = recovered_with_a_gap(1000);
-    let (genesis, vault) = (genesis_of(&federation), wait_until_all_have_gleaned(&federation));
-    let post = vault.posts.iter().find(|post| post.peer == PeerId(0)).unwrap().since;
-    let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post };
+    let (genesis, vault) = (genesis_of(&federation), wait_for_partial_repairs(&federation));
+    let assignment = vault.assignments.iter().find(|assignment| assignment.peer == PeerId(0)).unwrap().since;
+    let volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment };
     let disk = || open_volumes(&genesis, &federation.peers[0].data);
     let read = |item| decode::<(Leaf, Share)>(&disk().read(volume, Page::Block(item))?).ok();
     let (leaf, share) = (0..1000).filter_map(read).find(|(_, share)| share.seats().count() > 0).unwrap();
@@ -118,7 +121,7 @@ fn a_stranger_gets_no_pieces_of_an_old_block_and_has_no_false_ones_stored() {
 
     let former = |block, with_pieces| {
         stranger
-            .answer(&Question::Archive(archive::Question::Former { block, with_pieces }))
+            .answer(&Query::Archive(archive::Query::PreRecovery { block, with_pieces }))
             .map(|it| it.len())
     };
     assert_eq!(former(leaf.id(), true), Err(Cannot::NotEnrolled));
@@ -129,7 +132,7 @@ fn a_stranger_gets_no_pieces_of_an_old_block_and_has_no_false_ones_stored() {
 
     let keep = |leaf, share| {
         let remnant = Remnant::cut(vec![leaf], &[share]).remove(0);
-        stranger.answer(&Question::Handover(Handover::Keep(volume, remnant.into())))
+        stranger.answer(&Query::Handover(Handover::Keep(volume, remnant.into())))
     };
     let (forged, mut false_leaf) = (Coded::new(vec![7; 10 << 20]), leaf.clone());
     false_leaf.header.body = forged.coding();

@@ -88,7 +88,7 @@ impl Caller {
             let heard =
                 answer.context("the gateway did not answer in time").flatten().and_then(|(status, body)| {
                     record.status = Some(status.as_u16());
-                    self.hear(&op.ask.what, status, &body, &mut record)
+                    self.receive(&op.ask.what, status, &body, &mut record)
                 });
             let (result, height) = heard.unwrap_or_else(|why| {
                 record.call.why = Some(format!("{why:#}"));
@@ -163,7 +163,7 @@ impl Caller {
     }
 
     /// Notes an answer in `record`, and returns its result and height. An error leaves the result unknown.
-    fn hear(
+    fn receive(
         &self,
         what: &What,
         status: StatusCode,

@@ -5,7 +5,7 @@ mod world;
 
 use harborline_proofs::codec::List;
 use harborline_proofs::pieces::PIECES_NEEDED;
-use harborline_proofs::registry::{Action, Order, Orders, Post, Report};
+use harborline_proofs::registry::{Action, Assignment, BrokerOp, EpochSet, Report};
 use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, Height, PeerId, Shard, Shards};
 
@@ -83,7 +83,7 @@ fn a_liar_cannot_put_an_end_to_a_vaults_repairs() {
     for broker in [0, 1, 2].map(BrokerId) {
         world.enrol_kiosks(&[broker]);
         world.run(8);
-        world.block(world.orders([(broker, Order::Revoke(PeerId(broker.0)))]));
+        world.block(world.orders([(broker, BrokerOp::Revoke(PeerId(broker.0)))]));
         world.run(10 * usual().epoch_blocks);
     }
     let left = world.fewest_places(|id| world.registry.peer(id).is_some() && !world.is_liar(id));
@@ -107,7 +107,7 @@ fn an_upgrade_in_turns_leaves_an_honest_copy_of_rows_that_have_no_snapshot() {
     world.run(5000);
     assert_eq!(world.without_honest_copy(), []);
     for id in 0..3 {
-        // Each new idle peer relieves a busier one of the liar's, and says that it has filled.
+        // Each new idle peer takes over from a busier one of the liar's, and says that it has filled.
         world.restart_amid(PeerId(id), |world| world.enrol_idlers(2));
     }
     let lost = world.without_honest_copy().iter().filter(|shard| !world.has_snapshot(**shard)).count();
@@ -214,19 +214,25 @@ fn a_broker_that_keeps_revoking_its_archivist_does_not_end_a_vaults_repair() {
     world.run(12);
     for old in (4..804).map(PeerId) {
         world.enrol_idlers(1);
-        let posts = world.registry.vault(Shard(0)).unwrap().posts.iter().filter(|post| post.peer == old);
-        let held = |post: &Post| Report::Held {
-            post: post.since,
-            epochs: Orders::of(0..1),
+        let assignments = world
+            .registry
+            .vault(Shard(0))
+            .unwrap()
+            .assignments
+            .iter()
+            .filter(|assignment| assignment.peer == old);
+        let held = |assignment: &Assignment| Report::Held {
+            assignment: assignment.since,
+            epochs: EpochSet::of(0..1),
             snapshots: List::default(),
         };
-        let said = posts.map(|post| world.deed(old, Action::Archive(Shard(0), held(post))));
-        world.block(said.chain(world.orders([(rogue, Order::Revoke(old))])).collect());
+        let said = assignments.map(|assignment| world.deed(old, Action::Archive(Shard(0), held(assignment))));
+        world.block(said.chain(world.orders([(rogue, BrokerOp::Revoke(old))])).collect());
     }
     for broker in [0, 1].map(BrokerId) {
         world.enrol_kiosks(&[broker]);
         world.run(40);
-        world.block(world.orders([(broker, Order::Revoke(PeerId(broker.0)))]));
+        world.block(world.orders([(broker, BrokerOp::Revoke(PeerId(broker.0)))]));
     }
     world.run(40);
     assert_eq!(world.fewest_places(|id| world.registry.peer(id).is_some()), 199);
@@ -239,13 +245,15 @@ fn false_audits_cost_no_honest_peer_its_pieces() {
     let settings = Settings { shards: Shards::new(4).unwrap(), ..fixtures::settings() };
     let mut world = World::new(&[(1, 1); 40], settings, false);
     world.liars = (0..22).step_by(2).map(BrokerId).collect();
-    let mut were_relieved = false;
+    let mut were_draining = false;
     for _ in 0..1000 {
         world.run(1);
-        were_relieved |= world.vaults().any(|(_, vault)| vault.posts.iter().any(|post| post.is_relieved));
+        were_draining |= world
+            .vaults()
+            .any(|(_, vault)| vault.assignments.iter().any(|assignment| assignment.is_draining));
         assert!(world.fewest_places(|_| true) >= 145, "at height {}", world.height());
     }
-    assert!(were_relieved && world.last.header.epoch.since(world.registry.archive().archived) <= 2);
+    assert!(were_draining && world.last.header.epoch.since(world.registry.archive().archived) <= 2);
 }
 
 /// Ten brokers of forty lie, and four have just died. The dead have 20 places, and a repair usually waits for 30.
@@ -284,7 +292,10 @@ fn voters_whose_archives_are_full_do_not_hand_what_they_have_to_kiosks() {
     let before = Vec::from_iter(world.pieces.keys().copied());
     world.full = (0..3).map(PeerId).collect();
     world.run(3 * world.settings.archive_patience());
-    assert!(before.iter().all(|post| world.pieces.contains_key(post)), "a voter has freed its pieces");
+    assert!(
+        before.iter().all(|assignment| world.pieces.contains_key(assignment)),
+        "a voter has freed its pieces"
+    );
     assert!(world.last.header.epoch.since(world.registry.archive().archived) <= 2);
 }
 
@@ -295,8 +306,10 @@ fn a_peer_that_returns_before_its_heirs_are_full_has_its_places_back_without_a_c
     world.fill_blocks = 500;
     world.restart(PeerId(0));
     world.run(usual().epoch_blocks);
-    let posts = world.vaults().flat_map(|(number, vault)| vault.posts.iter().map(move |post| (number, post)));
-    assert!(posts.map(|(number, post)| (number, post.peer, post.since)).eq(before));
+    let assignments = world
+        .vaults()
+        .flat_map(|(number, vault)| vault.assignments.iter().map(move |assignment| (number, assignment)));
+    assert!(assignments.map(|(number, assignment)| (number, assignment.peer, assignment.since)).eq(before));
     assert_eq!(world.registry.archive().weakest, Some(200));
 }
 
@@ -310,7 +323,7 @@ fn a_vault_that_one_disks_loss_would_end_is_not_called_sound() {
     assert_eq!([&[(1, 1)][..], &[(151, 1), (49, 1)], &[(3, 1), (1, 1)]].map(fragile), [1, 1, 0]);
 }
 
-/// The only keeper lapses, and then so does its heir, which has had no time to fill.
+/// The only keeper lapses, and then so does its successor, which has had no time to fill.
 #[test]
 fn an_absent_keeper_is_not_let_go_for_an_absent_heir_that_has_nothing() {
     let settings = Settings { shards: Shards::new(1).unwrap(), keepers_per_shard: 1, ..usual() };
@@ -339,7 +352,10 @@ fn a_peer_with_new_keys_is_not_taken_to_hold_what_the_old_one_did() {
         world.registry.archive().weakest < Some(50),
         "the new peers are taken to hold what the old ones did"
     );
-    let former = world.vaults().flat_map(|(_, vault)| &vault.posts).filter(|post| post.former.is_some());
+    let former = world
+        .vaults()
+        .flat_map(|(_, vault)| &vault.assignments)
+        .filter(|assignment| assignment.former.is_some());
     assert_eq!(former.count(), 4);
     assert_eq!(world.fewest_places(|_| true), 200);
 }
@@ -352,7 +368,7 @@ fn the_places_of_a_peer_that_is_revoked_or_has_new_keys_stop_counting_as_sound_a
         world.run(2 * usual().epoch_blocks + 10);
         assert_eq!(world.registry.archive().weakest, Some(200));
         world.full = (0..4).map(PeerId).collect();
-        let revocation = (BrokerId(0), Order::Revoke(PeerId(0)));
+        let revocation = (BrokerId(0), BrokerOp::Revoke(PeerId(0)));
         world.block(world.orders([if has_new_keys { world.rekeying(PeerId(0)) } else { revocation }]));
         let at_once = world.registry.archive().weakest;
         world.run(32);
@@ -373,7 +389,7 @@ fn a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked() {
     had.retain(|shard| world.copies.contains(&(*shard, id)));
     assert!(!had.is_empty() && world.registry.archive().snapshots == 0);
     for _ in 0..3 {
-        world.block(world.orders([(broker, Order::Revoke(id))]));
+        world.block(world.orders([(broker, BrokerOp::Revoke(id))]));
         world.block(world.orders([(broker, card.clone())]));
         id.0 += 1;
         assert!(

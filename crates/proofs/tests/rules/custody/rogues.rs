@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use harborline_proofs::codec::List;
 use harborline_proofs::pieces::PIECES_NEEDED;
-use harborline_proofs::registry::{Action, Deed, Order, Orders, Report};
+use harborline_proofs::registry::{Action, BrokerOp, CommittedAction, EpochSet, Report};
 use harborline_proofs::settings::Settings;
 use harborline_proofs::{BrokerId, Hash, Height, PeerId, Shard, Shards};
 
@@ -77,7 +77,7 @@ impl Run {
         Self { world, dice, rekeys, restlessness: (20, 50), voters, restarting: None, dead: Vec::new() }
     }
 
-    fn misbehave(&mut self) -> Vec<Deed> {
+    fn misbehave(&mut self) -> Vec<CommittedAction> {
         let (Self { world, dice, rekeys, restlessness, .. }, mut deeds, mut orders) =
             (&mut *self, Vec::new(), Vec::new());
         if dice.one_in(200) {
@@ -95,14 +95,15 @@ impl Run {
             for (id, entry) in peers {
                 if entry.presence.is_present() && dice.one_in(revocations) {
                     for (number, vault) in world.vaults() {
-                        for post in vault.posts.iter().filter(|post| post.peer == id) {
+                        for assignment in vault.assignments.iter().filter(|assignment| assignment.peer == id)
+                        {
                             let (epochs, snapshots) =
-                                (Orders::of(0..dice.below(1000) as u32), List::default());
-                            let held = Report::Held { post: post.since, epochs, snapshots };
+                                (EpochSet::of(0..dice.below(1000) as u32), List::default());
+                            let held = Report::Held { assignment: assignment.since, epochs, snapshots };
                             deeds.push(world.deed(id, Action::Archive(number, held)));
                         }
                     }
-                    orders.push((broker, Order::Revoke(id)));
+                    orders.push((broker, BrokerOp::Revoke(id)));
                 } else if rekeys.as_mut().is_some_and(|dice| dice.one_in(2 * revocations)) {
                     orders.push(world.rekeying(id));
                 } else if dice.one_in(comings) && !world.away.remove(&id) {
@@ -115,7 +116,7 @@ impl Run {
     }
 
     /// One voter restarts at a time, or the log would stop.
-    fn live(&mut self) -> Vec<Deed> {
+    fn live(&mut self) -> Vec<CommittedAction> {
         let (Self { world, dice, rekeys, voters, restarting, dead, .. }, mut deeds) =
             (&mut *self, Vec::new());
         let (broker, registry) = (dice.pick(&Vec::from_iter(voters.keys().copied())), world.registry.clone());
@@ -151,7 +152,7 @@ impl Run {
             Some(new) if is_spare(new) => {
                 voters.insert(broker, (new, None));
                 restarting.take_if(|(id, _)| *id == voter);
-                Some((broker, Order::Revoke(voter)))
+                Some((broker, BrokerOp::Revoke(voter)))
             }
             None if dice.one_in(150) => {
                 voters.insert(broker, (voter, Some(next)));

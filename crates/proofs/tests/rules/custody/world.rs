@@ -7,7 +7,7 @@ use fixtures::{found, secret};
 use harborline_proofs::codec::List;
 use harborline_proofs::genesis::Founding;
 use harborline_proofs::registry::{
-    Action, Card, Deed, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
+    Action, Assignment, BrokerOp, Card, CommittedAction, EpochSet, Peer, Registry, Report, Vault, panel,
 };
 use harborline_proofs::seats::Seats;
 use harborline_proofs::settings::Settings;
@@ -22,12 +22,12 @@ pub enum Lies {
     Accuse,
     /// That they hold whatever they are given, but for a snapshot that is not safe yet.
     Stale,
-    /// That they hold what they have just been relieved of.
+    /// That they hold what they have just been told to drain.
     Hoard,
     Nothing,
 }
 
-/// What an honest peer has on its disk for one post.
+/// What an honest peer has on its disk for one assignment.
 pub struct Volumes {
     places: Seats,
     epochs: u32,
@@ -47,9 +47,9 @@ pub struct World {
     pub full: BTreeSet<PeerId>,
     /// The shards on honest peers' disks. A keeper clears one as soon as it hears that it has been let go.
     pub copies: BTreeSet<(Shard, PeerId)>,
-    /// The same for the archive, by vault and post.
+    /// The same for the archive, by vault and assignment.
     pub pieces: BTreeMap<(Shard, PeerId, Height), Volumes>,
-    /// How long an honest peer takes to copy its shards, and to fill a new post.
+    /// How long an honest peer takes to copy its shards, and to fill a new assignment.
     pub copy_blocks: u64,
     pub fill_blocks: u64,
     /// How many peers have been enrolled, and so the number of the next.
@@ -115,31 +115,35 @@ impl World {
     }
 
     /// `orders` may have several of one broker's.
-    pub fn orders(&self, orders: impl IntoIterator<Item = (BrokerId, Order)>) -> Vec<Deed> {
+    pub fn orders(&self, orders: impl IntoIterator<Item = (BrokerId, BrokerOp)>) -> Vec<CommittedAction> {
         let mut sequences = BTreeMap::new();
-        let deed = |(broker, order): (BrokerId, Order)| {
+        let deed = |(broker, order): (BrokerId, BrokerOp)| {
             let next = sequences.entry(broker).or_insert(self.registry.account(broker).unwrap().sequence);
-            let action = Arc::new(Action::Order { broker, sequence: *next, order });
+            let action = Arc::new(Action::BrokerOp { broker, sequence: *next, order });
             *next += 1;
-            Deed { signer: self.registry.broker(broker).unwrap().root, read_height: self.height(), action }
+            CommittedAction {
+                signer: self.registry.broker(broker).unwrap().root,
+                read_height: self.height(),
+                action,
+            }
         };
         orders.into_iter().map(deed).collect()
     }
 
     /// No one checks a voting key here, so every voter has the same one.
-    pub fn enrolment(&mut self, broker: BrokerId, votes: bool) -> (BrokerId, Order) {
+    pub fn enrolment(&mut self, broker: BrokerId, votes: bool) -> (BrokerId, BrokerOp) {
         self.enrolled += 1;
         let (whose, name) = ((self.genesis.id(), broker), format!("new{}", self.enrolled));
         let voter = self.genesis.registry().peer(PeerId(0)).unwrap().voter.clone().filter(|_| votes);
         let card = Card::sign(whose, &secret(&name), name.parse().unwrap(), "k:1".parse().ok(), voter);
-        (broker, Order::Enrol { card, may_write: false })
+        (broker, BrokerOp::Enrol { card, may_write: false })
     }
 
     /// Gives `id` new keys.
-    pub fn rekeying(&self, id: PeerId) -> (BrokerId, Order) {
+    pub fn rekeying(&self, id: PeerId) -> (BrokerId, BrokerOp) {
         let Peer { name, broker, address, voter, .. } = self.registry.peer(id).unwrap().clone();
         let keys = secret(&format!("{id:?} at {}", self.height()));
-        (broker, Order::Rotate(id, Card::sign((self.genesis.id(), broker), &keys, name, address, voter)))
+        (broker, BrokerOp::Rotate(id, Card::sign((self.genesis.id(), broker), &keys, name, address, voter)))
     }
 
     /// Each of these brokers enrols a peer that cannot vote.
@@ -153,52 +157,64 @@ impl World {
         (0..count).for_each(|_| self.enrol_kiosks(&Vec::from_iter(self.liars.clone())));
     }
 
-    pub fn deed(&self, id: PeerId, action: Action) -> Deed {
+    pub fn deed(&self, id: PeerId, action: Action) -> CommittedAction {
         let signer = self.registry.peer(id).unwrap().key;
-        Deed { signer, read_height: self.height(), action: Arc::new(action) }
+        CommittedAction { signer, read_height: self.height(), action: Arc::new(action) }
     }
 
-    fn claims(&self, post: &Post) -> bool {
+    fn claims(&self, assignment: &Assignment) -> bool {
         match self.lies {
-            _ if !self.is_liar(post.peer) => {
-                post.is_filling()
-                    && self.registry.peer(post.peer).is_some()
-                    && !(self.away.contains(&post.peer) || self.full.contains(&post.peer))
-                    && self.height().since(post.since) >= self.fill_blocks
+            _ if !self.is_liar(assignment.peer) => {
+                assignment.is_filling()
+                    && self.registry.peer(assignment.peer).is_some()
+                    && !(self.away.contains(&assignment.peer) || self.full.contains(&assignment.peer))
+                    && self.height().since(assignment.since) >= self.fill_blocks
             }
-            Lies::Claim | Lies::Accuse | Lies::Stale => post.is_filling(),
-            Lies::Hoard => post.is_relieved && post.epochs == Orders::default(),
+            Lies::Claim | Lies::Accuse | Lies::Stale => assignment.is_filling(),
+            Lies::Hoard => assignment.is_draining && assignment.epochs == EpochSet::default(),
             Lies::Nothing => false,
         }
     }
 
-    /// Has the honest fill their posts in one vault, and returns what everyone says of it.
+    /// Has the honest fill their assignments in one vault, and returns what everyone says of it.
     fn reports(&mut self, number: Shard, vault: &Vault) -> Vec<(PeerId, Report)> {
         let mut reports = Vec::new();
-        for post in &vault.posts {
+        for assignment in &vault.assignments {
             let mut snapshots = Vec::from_iter(vault.snapshots().map(|(since, _)| since));
-            if self.lies == Lies::Stale && self.is_liar(post.peer) {
+            if self.lies == Lies::Stale && self.is_liar(assignment.peer) {
                 snapshots.truncate(vault.snapshot.iter().len());
             }
-            let held = usize::from(post.has_snapshot) + usize::from(post.has_renewal);
-            let lacks = post.epochs.lacking(0..vault.epochs()).next().is_some() || held < snapshots.len();
-            if lacks && self.claims(post) {
-                let volumes =
-                    Volumes { places: post.places, epochs: vault.epochs(), snapshots: snapshots.clone() };
-                self.pieces
-                    .extend((!self.is_liar(post.peer)).then_some(((number, post.peer, post.since), volumes)));
-                let (epochs, snapshots) = (Orders::of(0..vault.epochs()), List::first_of(snapshots));
-                reports.push((post.peer, Report::Held { post: post.since, epochs, snapshots }));
+            let held = usize::from(assignment.has_snapshot) + usize::from(assignment.has_renewal);
+            let lacks =
+                assignment.epochs.lacking(0..vault.epochs()).next().is_some() || held < snapshots.len();
+            if lacks && self.claims(assignment) {
+                let volumes = Volumes {
+                    places: assignment.places,
+                    epochs: vault.epochs(),
+                    snapshots: snapshots.clone(),
+                };
+                self.pieces.extend(
+                    (!self.is_liar(assignment.peer))
+                        .then_some(((number, assignment.peer, assignment.since), volumes)),
+                );
+                let (epochs, snapshots) = (EpochSet::of(0..vault.epochs()), List::first_of(snapshots));
+                reports.push((
+                    assignment.peer,
+                    Report::Held { assignment: assignment.since, epochs, snapshots },
+                ));
             }
             if let Some((since, heard)) = vault.audit
                 && self.lies == Lies::Accuse
-                && !post.is_relieved
-                && self.is_liar(post.peer)
-                && (post.places & panel(since)).iter().any(|place| !heard.contains(place))
+                && !assignment.is_draining
+                && self.is_liar(assignment.peer)
+                && (assignment.places & panel(since)).iter().any(|place| !heard.contains(place))
             {
-                let honest = vault.posts.iter().filter(|post| !post.is_relieved && !self.is_liar(post.peer));
-                let accused = honest.flat_map(|post| post.places.iter()).collect();
-                reports.push((post.peer, Report::Faults(since, accused)));
+                let honest = vault
+                    .assignments
+                    .iter()
+                    .filter(|assignment| !assignment.is_draining && !self.is_liar(assignment.peer));
+                let accused = honest.flat_map(|assignment| assignment.places.iter()).collect();
+                reports.push((assignment.peer, Report::Faults(since, accused)));
             }
         }
         let asked = vault.renewal.filter(|next| next.digest.is_none() && !self.is_liar(next.keeper));
@@ -206,7 +222,7 @@ impl World {
         reports
     }
 
-    pub fn block(&mut self, mut deeds: Vec<Deed>) {
+    pub fn block(&mut self, mut deeds: Vec<CommittedAction>) {
         let (registry, height, mut said) = (self.registry.clone(), self.height(), Vec::new());
         for (number, vault) in self.settings.shards.all().filter_map(|at| Some((at, registry.vault(at)?))) {
             said.extend(
@@ -243,7 +259,12 @@ impl World {
         let registry = &self.registry;
         self.copies.retain(|(shard, id)| registry.shards_kept_by(*id).binary_search(shard).is_ok());
         self.pieces.retain(|(number, id, since), _| {
-            registry.vault(*number).unwrap().posts.iter().any(|post| (post.peer, post.since) == (*id, *since))
+            registry
+                .vault(*number)
+                .unwrap()
+                .assignments
+                .iter()
+                .any(|assignment| (assignment.peer, assignment.since) == (*id, *since))
         });
     }
 

@@ -11,7 +11,7 @@ use proofs::{Contact, Height, Shard, Shards};
 use super::{Context, seat_of};
 use crate::keeper::Effect;
 use crate::runtime::{Tick, ms};
-use crate::wire::Question;
+use crate::wire::Query;
 
 /// How long after a header its feed is asked for, and then asked for again.
 pub const FEED_PATIENCE: Duration = ms(200);
@@ -74,8 +74,8 @@ impl Context {
         }
     }
 
-    fn ask_member(&mut self, member: Contact, question: Question) {
-        let (_, message) = self.question(question);
+    fn ask_member(&mut self, member: Contact, query: Query) {
+        let (_, message) = self.query(query);
         self.send(member, message);
     }
 
@@ -99,10 +99,10 @@ impl Context {
     /// Asks for a recent block's feed. A seat that decided the block has its runs too, which saves asking a fellow for
     /// each shard's. So the first try goes to one who was on duty.
     pub fn ask_for_feed(&mut self, height: Height, tries: usize, shards: ShardList) {
-        let (_, question) = self.question(Question::Feed { height, shards });
+        let (_, query) = self.query(Query::Feed { height, shards });
         match self.holder(height, 0).filter(|_| tries == 0) {
-            Some(holder) => self.send(holder, question),
-            None => self.send_to_pool(tries.saturating_sub(1), question),
+            Some(holder) => self.send(holder, query),
+            None => self.send_to_pool(tries.saturating_sub(1), query),
         }
     }
 
@@ -152,12 +152,12 @@ impl Context {
 
     /// Asks two other seats for each feed that a reader waits for, unless we are deciding that block ourselves.
     pub fn hurry(&mut self, shards: impl Iterator<Item = Shard> + Clone) {
-        let question = |height| Question::Feed { height, shards: List::first_of(shards.clone()) };
+        let query = |height| Query::Feed { height, shards: List::first_of(shards.clone()) };
         let unasked = self.feeds.sought.iter().filter(|(_, asked)| asked.is_none());
         for height in Vec::from_iter(unasked.map(|(height, _)| *height)) {
             self.feeds.sought.insert(height, Some(self.now));
             for holder in [0, 1].map(|nth| self.holder(height, nth)).into_iter().flatten() {
-                self.ask_member(holder, question(height));
+                self.ask_member(holder, query(height));
             }
         }
         let (height, tip) = (self.feeds.hurried.1, self.recent.tip());
@@ -167,7 +167,7 @@ impl Context {
         let committee = self.pool.committee(tip.round.plus(height.since(tip.height) as u32));
         if self.pool.find(&self.key).is_none_or(|me| !committee.has(me)) {
             for holder in committee.holders_of([0, 1].map(|nth| self.spare_seat(&self.pool, nth))) {
-                self.ask_member(self.pool.member(holder).contact.clone(), question(height));
+                self.ask_member(self.pool.member(holder).contact.clone(), query(height));
             }
         }
     }
@@ -196,7 +196,7 @@ impl Context {
             let lacking = shards.clone().filter(|(_, through)| *through < height).map(|(shard, _)| shard);
             let shards = List::first_of(lacking);
             if !shards.is_empty() {
-                self.ask_member(holder, Question::Segments { after, height, shards });
+                self.ask_member(holder, Query::Segments { after, height, shards });
             }
         }
     }

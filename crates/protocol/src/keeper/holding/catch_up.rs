@@ -19,7 +19,7 @@ use crate::keeper::Context;
 use crate::keeper::chain::AHEAD_MAX;
 use crate::runtime::{Tick, ms};
 use crate::wire::AskId;
-use crate::wire::keeper::{Answer, Question};
+use crate::wire::keeper::{Answer, Query};
 
 /// How many fellows are asked in a round, before trying another way.
 const ROUND_MAX: usize = 4;
@@ -158,9 +158,9 @@ impl Holding {
             return context.wake_by(self.search.quiet_until);
         }
         let (shard, rounds) = (self.spell.shard, self.failed_rounds());
-        let (question, patience) = match &sought {
+        let (query, patience) = match &sought {
             Sought::Runs { last } => {
-                (Question::Runs { shard, after: self.chain.through(), last: *last }, ms(1000))
+                (Query::Runs { shard, after: self.chain.through(), last: *last }, ms(1000))
             }
             Sought::Chunk { folded, tree, after } => {
                 let is_disk_behind = match &self.stage {
@@ -173,13 +173,12 @@ impl Holding {
                 if is_disk_behind || must_replay || folded.height < self.mark.newest {
                     return;
                 }
-                (Question::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
+                (Query::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
             }
         };
         if let Some(index) = self.search.fellow.checked_rem(self.fellows.len()) {
             let (fellow, until) = (&self.fellows[index], context.now + patience * (1 << (rounds / 2).min(3)));
-            self.search.asked =
-                Some(Asked { id: context.ask(fellow, question), of: fellow.key, sought, until });
+            self.search.asked = Some(Asked { id: context.ask(fellow, query), of: fellow.key, sought, until });
             context.wake_by(until);
         }
     }

@@ -1,4 +1,4 @@
-//! Answering questions about a shard, at once or after a short wait, but always with a proof or a refusal.
+//! Answering queries about a shard, at once or after a short wait, but always with a proof or a refusal.
 
 use std::time::Duration;
 
@@ -17,13 +17,13 @@ use crate::keeper::context::Request;
 use crate::keeper::versions::{Layered, Version};
 use crate::runtime::{Tick, ms};
 use crate::wire::Cannot;
-use crate::wire::keeper::{Answer, At, Question, WATCH_PATIENCE};
+use crate::wire::keeper::{Answer, At, Query, WATCH_PATIENCE};
 
 /// A shard that is further than this behind the tip has not caught up.
 const LAG_MAX: u64 = 8;
 /// A receipt can reach a client before its block reaches the keeper, but not by more than this.
 const READ_PATIENCE: Duration = ms(1000);
-/// How many keys the questions that wait on one shard may name.
+/// How many keys the queries that wait on one shard may name.
 const WAITING_KEYS_MAX: usize = 8192;
 /// About how large an answer to another keeper grows.
 pub const BULK_BYTES: usize = 2 << 20;
@@ -47,7 +47,7 @@ impl Waiting {
         self.requests.is_empty()
     }
 
-    /// An entry has come for a height below the one served, which a question may be waiting for.
+    /// An entry has come for a height below the one served, which a query may be waiting for.
     pub fn look_again(&mut self) {
         self.served = None;
     }
@@ -102,7 +102,7 @@ impl Holding {
     }
 
     pub fn asked(&mut self, request: Request, context: &mut Context) {
-        let is_watch = matches!(request.question, Question::Changes { .. });
+        let is_watch = matches!(request.query, Query::Changes { .. });
         self.consider(context.now + if is_watch { WATCH_PATIENCE } else { READ_PATIENCE }, request, context);
     }
 
@@ -120,21 +120,19 @@ impl Holding {
     }
 
     fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
-        let keys = match &request.question {
-            Question::Read { keys, .. } => keys.len(),
-            Question::Scan { scan, .. } => scan.ranges().len(),
+        let keys = match &request.query {
+            Query::Read { keys, .. } => keys.len(),
+            Query::Scan { scan, .. } => scan.ranges().len(),
             _ => 1,
         };
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
-        let recalled = self.reach(&request.question).map_or(Ok(()), |after| self.recall(after, context));
-        match recalled
-            .map_err(Unanswered::from)
-            .and_then(|()| self.answer(&request.question, may_wait, context))
+        let recalled = self.reach(&request.query).map_or(Ok(()), |after| self.recall(after, context));
+        match recalled.map_err(Unanswered::from).and_then(|()| self.answer(&request.query, may_wait, context))
         {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
-                if let Question::Read { at, .. } | Question::List { at, .. } | Question::Scan { at, .. } =
-                    request.question
+                if let Query::Read { at, .. } | Query::List { at, .. } | Query::Scan { at, .. } =
+                    request.query
                     && let At::AtLeast(height) | At::Exactly(height) | At::Preferably(height) = at
                     && !self.entries.contains_key(&height)
                 {
@@ -157,20 +155,20 @@ impl Holding {
         }
     }
 
-    /// The height after which `question` needs every run, if it can be an old one.
-    fn reach(&self, question: &Question) -> Option<Height> {
-        match question {
-            Question::Read { at, .. }
-            | Question::List { at, .. }
-            | Question::Scan { at, .. }
-            | Question::History { at, .. } => match at {
+    /// The height after which `query` needs every run, if it can be an old one.
+    fn reach(&self, query: &Query) -> Option<Height> {
+        match query {
+            Query::Read { at, .. }
+            | Query::List { at, .. }
+            | Query::Scan { at, .. }
+            | Query::History { at, .. } => match at {
                 At::Exactly(height) | At::Preferably(height) => {
                     Some(self.entries.get(height)?.entry.folded.height)
                 }
                 At::AtLeast(_) => None,
             },
-            Question::Changes { from: after, .. } | Question::Runs { after, .. } => Some(*after),
-            Question::Chunk { .. } => None,
+            Query::Changes { from: after, .. } | Query::Runs { after, .. } => Some(*after),
+            Query::Chunk { .. } => None,
         }
     }
 
@@ -206,27 +204,27 @@ impl Holding {
     /// The answer, and the height of the header that it must be checked against.
     fn answer(
         &self,
-        question: &Question,
+        query: &Query,
         may_wait: bool,
         context: &Context,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
-        match question {
-            Question::Read { keys, at, known } => self.prove(*at, context, |view| {
+        match query {
+            Query::Read { keys, at, known } => self.prove(*at, context, |view| {
                 Ok(Answer::Read(ReadProof::prove_knowing(view, keys, *known)?.into()))
             }),
-            Question::List { folder, after, limit, at } => self.prove(*at, context, |view| {
+            Query::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
-            Question::Scan { scan, at } => {
+            Query::Scan { scan, at } => {
                 self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
             }
-            Question::History { key, at } => {
+            Query::History { key, at } => {
                 self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
             }
-            Question::Changes { watched, from } => {
+            Query::Changes { watched, from } => {
                 self.prove(At::AtLeast(*from), context, |view| changes(view, watched, *from, may_wait))
             }
-            Question::Chunk { tree, after, .. } => {
+            Query::Chunk { tree, after, .. } => {
                 let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
                 let version =
                     versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
@@ -234,7 +232,7 @@ impl Holding {
                     Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
                 Ok((Answer::Chunk(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?), None))
             }
-            Question::Runs { after, last, .. } => {
+            Query::Runs { after, last, .. } => {
                 self.chain.up_to(*last).and_then(|runs| newest_runs(runs, *after)).ok_or(Unanswered::NotHeld)
             }
         }

@@ -1,6 +1,6 @@
 use fixtures::{Draft, Log, secret};
 use proofs::Height;
-use proofs::registry::{Action, Decree, Order};
+use proofs::registry::{Action, BrokerOp, GovernanceOp};
 
 use super::super::account::Roots;
 use super::*;
@@ -182,7 +182,7 @@ fn a_key_that_floods_keeps_out_nothing_that_its_brokers_other_keys_sign() {
         assert!((0..20).all(|_| offer(&mut backlog, &log, log.sign(0, "dock/a=1"))));
         // That room has its end too, and then the root key's is still there.
         assert!((0..1000).any(|_| !offer(&mut backlog, &log, log.sign(0, "dock/a=1"))));
-        assert!(offer(&mut backlog, &log, log.order(0, Order::Revoke(proofs::PeerId(1)))));
+        assert!(offer(&mut backlog, &log, log.order(0, BrokerOp::Revoke(proofs::PeerId(1)))));
         assert!(!offer(&mut backlog, &log, log.act("b0.1", flood)));
         assert!(prove(&mut backlog, &log, "b0.0") && prove(&mut backlog, &log, "b0.1"));
         assert_eq!(backlog.pop().unwrap().transaction.signer(), secret("b0").peer_key());
@@ -196,7 +196,7 @@ fn two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign() {
     let cosign = Action::Cosign(Height(1), proofs::bls::BlsSignature::NONE);
     while ["b0.1", "b0.2"].iter().all(|key| offer(&mut backlog, &log, log.act(key, cosign.clone()))) {}
     // No number of keys keeps out the order that ends this.
-    assert!(offer(&mut backlog, &log, log.order(0, Order::Revoke(proofs::PeerId(1)))));
+    assert!(offer(&mut backlog, &log, log.order(0, BrokerOp::Revoke(proofs::PeerId(1)))));
     assert!(offer(&mut backlog, &log, log.sign(0, "dock/a=1")), "the third key's booking is refused");
 }
 
@@ -241,7 +241,7 @@ fn hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys() {
 #[test]
 fn a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution() {
     let log = Log::default();
-    let stake = |broker| [Decree::Stake(BrokerId(broker), 2)];
+    let stake = |broker| [GovernanceOp::Stake(BrokerId(broker), 2)];
     // The second has enough approvals, and is refused since there is no such broker.
     for (signers, broker) in [(&[0][..], 3), (&[0, 1, 2], 9)] {
         let mut backlog = with_share(64 << 10);

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use fixtures::Log;
 use proofs::codec::{decode, encode};
-use proofs::registry::Order;
+use proofs::registry::BrokerOp;
 
 use super::*;
 
@@ -77,7 +77,13 @@ fn a_broker_that_floods_every_batcher_has_one_share_and_its_batchers_are_told_to
         offer(&mut draft, &log, (batcher, 0), bookings(&log, 0, 100), BLOCK_WEIGHT_MAX);
         offer(&mut draft, &log, (batcher, 1), bookings(&log, 1, 10), BLOCK_WEIGHT_MAX);
     }
-    offer(&mut draft, &log, (0, 2), vec![log.order(0, Order::Revoke(proofs::PeerId(0)))], BLOCK_WEIGHT_MAX);
+    offer(
+        &mut draft,
+        &log,
+        (0, 2),
+        vec![log.order(0, BrokerOp::Revoke(proofs::PeerId(0)))],
+        BLOCK_WEIGHT_MAX,
+    );
     let (told, payload) = seal(draft, &log, [BLOCK_WEIGHT_MAX, 20 * each], 0);
     assert!(
         told.iter()

@@ -37,28 +37,23 @@ impl Member {
         self.genesis.registry().keepers(self.shards().of(&key().folder_hash())).map(|it| it.key).collect()
     }
 
-    fn hear(
-        &mut self,
-        broker: u32,
-        rank: u8,
-        question: keeper::Question,
-    ) -> Result<(PeerKey, AskId), Cannot> {
+    fn receive(&mut self, broker: u32, rank: u8, query: keeper::Query) -> Result<(PeerKey, AskId), Cannot> {
         let (registry, shards) = (self.genesis.registry(), self.shards());
         let caller = Caller::stranger(fixtures::peer(broker, 0).key).as_enrolled(registry).unwrap();
         let client = Origin { caller, arrived: None, admitted_at: Some(Height(0)) };
-        let (asker, read) = ((client, AskId(7), Height(0)), Forward { rank, question });
-        match self.forwarder.hear_read(self.now, (Some(registry), shards), asker, read) {
+        let (asker, read) = ((client, AskId(7), Height(0)), Forward { rank, query });
+        match self.forwarder.handle_read(self.now, (Some(registry), shards), asker, read) {
             (keeper, Message::Ask { id, .. }) => Ok((keeper, id)),
             refusal => Err(why(refusal).unwrap()),
         }
     }
 
     fn read(&mut self, broker: u32, rank: u8) -> Result<(PeerKey, AskId), Cannot> {
-        self.hear(broker, rank, keeper::Question::History { key: key(), at: At::AtLeast(Height(0)) })
+        self.receive(broker, rank, keeper::Query::History { key: key(), at: At::AtLeast(Height(0)) })
     }
 
     fn answer(&mut self, asked: (PeerKey, AskId), bytes: usize) -> Option<Outgoing> {
-        self.forwarder.hear_answer(self.now, asked, None, Answer::Genesis(vec![0; bytes]))
+        self.forwarder.handle_answer(self.now, asked, None, Answer::Genesis(vec![0; bytes]))
     }
 }
 
@@ -93,10 +88,10 @@ fn a_keeper_that_is_silent_or_down_is_ranked_last_for_a_while() {
 #[test]
 fn nothing_large_passes_through_a_member() {
     let mut member = Member::new();
-    let chunk = keeper::Question::Chunk { shard: Shard(0), tree: proofs::Hash::ZERO, after: None };
+    let chunk = keeper::Query::Chunk { shard: Shard(0), tree: proofs::Hash::ZERO, after: None };
     let keys = List::first_of((0..).map(|nth| format!("dock/d/{nth:0100}").parse().unwrap()));
-    let long = keeper::Question::Read { keys, at: At::AtLeast(Height(0)), known: Default::default() };
-    assert_eq!([chunk, long].map(|question| member.hear(0, 0, question)), [Err(Cannot::TooLarge); 2]);
+    let long = keeper::Query::Read { keys, at: At::AtLeast(Height(0)), known: Default::default() };
+    assert_eq!([chunk, long].map(|query| member.receive(0, 0, query)), [Err(Cannot::TooLarge); 2]);
     let asked = member.read(0, 0).unwrap();
     assert_eq!(member.answer(asked, ANSWER_BYTES_MAX).and_then(why), Some(Cannot::TooLarge));
 }
@@ -124,7 +119,7 @@ fn a_member_that_is_far_behind_passes_on_no_new_rows() {
         log.idle(blocks);
         let (asked, rows) =
             (member.read(0, 0).unwrap(), keeper::Answer::Read(log.prove(key().as_str()).into()));
-        why(member.forwarder.hear_answer(member.now, asked, None, Answer::Keeper(rows)).unwrap())
+        why(member.forwarder.handle_answer(member.now, asked, None, Answer::Keeper(rows)).unwrap())
     });
     assert_eq!(refusals, [None, Some(Cannot::Behind(Height(0)))]);
 }

@@ -7,7 +7,7 @@ use proofs::codec::encoded_len;
 use protocol::node::Done;
 use protocol::runtime::Urgency;
 use protocol::seat::Work;
-use protocol::wire::{Answer, Message, Question, SeatMessage, keeper};
+use protocol::wire::{Answer, Message, Query, SeatMessage, keeper};
 
 /// Microseconds of one core at each end of a link: for a write or a read, for each message in it, and for a kilobyte.
 const CALL_US: f64 = 60.0;
@@ -60,27 +60,27 @@ impl Costs {
             Message::Seat(Shred { .. } | WantShreds { .. }) => {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
-            Message::Seat(Step(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
+            Message::Seat(StateDelta(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
             Message::Seat(NonceRoots(_) | RootsTaken(_)) => ("leading", 1.0, 0, 10.0),
             Message::Seat(_) => ("deltas", 1.0, 0, 10.0),
             Message::Feed { .. } => ("feeds", 1.0, 0, 100.0),
             // Each block in a backlog is priced as a feed is, and the newest one's certificate is checked.
             Message::Backlog { headers, .. } => ("feeds", 1.0, 0, PAIRING_US + 100.0 * headers.len() as f64),
-            Message::WantFeed(_) | Message::Ask { question: Question::Segments { .. }, .. } => {
+            Message::WantFeed(_) | Message::Ask { query: Query::Segments { .. }, .. } => {
                 ("feeds", 1.0, 0, 100.0)
             }
             Message::Answer { answer: Answer::Feed { .. }, .. } => ("feeds", 1.0, 0, 40.0),
-            Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
+            Message::Ask { query: Query::Keeper(keeper::Query::Read { .. }), .. } => {
                 ("reads", self.scale, bytes, 40.0)
             }
             Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(_)), .. } => {
                 ("reads", self.scale, bytes, 10.0)
             }
-            Message::Ask { question: Question::Fresh { .. }, .. }
+            Message::Ask { query: Query::Fresh { .. }, .. }
             | Message::Answer { answer: Answer::Fresh(_), .. } => ("clients", self.scale, bytes, 10.0),
             Message::Submit { .. } => ("clients", self.scale, 0, 10.0),
             Message::Receipts { .. }
-            | Message::TurnedBack(_)
+            | Message::Rejection(_)
             | Message::Allowance(..)
             | Message::WantAllowance(_) => ("clients", self.scale, bytes, 10.0),
             _ => ("other", 1.0, 0, 40.0),

@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use self::costs::{Costs, KEEPER_JOB_US, Price};
 use self::interface::Line;
 use self::threads::{Queue, THREADS, Task, Threads, rank};
-use crate::host::Chore;
+use crate::host::HostTask;
 use crate::network::{Network, Place};
 use crate::world::Event;
 
@@ -167,11 +167,11 @@ impl Machines {
     }
 
     /// Queues a job of the process that is in its `life` at `place`.
-    pub fn work(&mut self, place: Place, life: u64, chore: Chore) {
-        match chore {
-            Chore::Job(job) => self.peers[place].push_job(life, job),
-            chore => {
-                let task = Task::Deliver(Event::Chore(life, chore));
+    pub fn work(&mut self, place: Place, life: u64, host_task: HostTask) {
+        match host_task {
+            HostTask::Job(job) => self.peers[place].push_job(life, job),
+            host_task => {
+                let task = Task::Deliver(Event::HostTask(life, host_task));
                 self.peers[place].push((Queue::Background, 0), 0, KEEPER_JOB_US, task);
             }
         }

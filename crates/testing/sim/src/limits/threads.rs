@@ -6,7 +6,7 @@ use protocol::wire::Message;
 
 use super::costs::Costs;
 use super::{Packet, Senders, senders};
-use crate::host::Chore;
+use crate::host::HostTask;
 use crate::network::Place;
 use crate::world::Event;
 
@@ -143,7 +143,10 @@ impl Threads {
             let (us, task) = match task {
                 Task::Job(life, job) => {
                     let (urgency, done) = (job.urgency(), job.run());
-                    (costs.of_job_us(urgency, &done), Task::Report(Event::Chore(life, Chore::Done(done))))
+                    (
+                        costs.of_job_us(urgency, &done),
+                        Task::Report(Event::HostTask(life, HostTask::Done(done))),
+                    )
                 }
                 task => (us, task),
             };

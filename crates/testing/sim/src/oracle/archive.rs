@@ -7,16 +7,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use proofs::body::Body;
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
 use proofs::chunk::Chunk;
 use proofs::codec::decode;
 use proofs::pieces::{Coding, Gathered, Share};
-use proofs::registry::{Bundle, Post, Registry, Renewal, Vault};
+use proofs::registry::{Assignment, Bundle, Registry, Renewal, Vault};
 use proofs::table::Table;
 use proofs::{Epoch, Genesis, Header, Height, Leaf, PeerId};
 use protocol::storage::archive::{Disk, Page, Pieces, Volume};
 
-use super::landmarks::Landmarks;
+use super::checkpoints::Checkpoints;
 use super::{Oracle, QUORUM};
 use crate::network::Place;
 
@@ -24,7 +24,7 @@ const PIECES_NEEDED: usize = 50;
 
 pub struct Archive {
     registry: Registry,
-    landmarks: Landmarks,
+    checkpoints: Checkpoints,
     table: Table,
     last: Leaf,
     /// What has just been called safe, and has not been looked for yet.
@@ -45,7 +45,7 @@ impl Archive {
         let last = proofs::CertifiedHeader::genesis(genesis).leaf().clone();
         Self {
             registry: (**genesis.registry()).clone(),
-            landmarks: Landmarks::new(genesis.registry()),
+            checkpoints: Checkpoints::new(genesis.registry()),
             table: genesis.table(),
             last,
             newly_safe: Vec::new(),
@@ -71,9 +71,9 @@ impl Oracle {
         &self.archive.registry
     }
 
-    /// The first block from which the registry owes a route to a landmark at `goal` or later.
+    /// The first block from which the registry owes a route to a checkpoint at `goal` or later.
     pub fn first_leading_to(&self, goal: Height) -> Height {
-        self.archive.landmarks.first_leading_to(goal, self.registry())
+        self.archive.checkpoints.first_leading_to(goal, self.registry())
     }
 
     pub fn archive_lag_max(&self) -> u32 {
@@ -92,14 +92,14 @@ impl Oracle {
     }
 
     pub(super) fn follow_archive(&mut self, leaf: &Leaf, body: &Body) {
-        let (Archive { registry, landmarks, table, last, newly_safe, lag_max, .. }, shards) =
+        let (Archive { registry, checkpoints, table, last, newly_safe, lag_max, .. }, shards) =
             (&mut self.archive, self.settings.shards);
         let Header { height, time, .. } = leaf.header;
         let deeds = Vec::from_iter(body.deeds());
         let next = registry.next(self.settings, last, time, &deeds, &table.stalled());
-        landmarks.hear(registry, &deeds);
-        if self.settings.is_landmark(height) {
-            landmarks.open(height, &next);
+        checkpoints.receive(registry, &deeds);
+        if self.settings.is_checkpoint(height) {
+            checkpoints.open(height, &next);
         }
         let runs = Vec::from_iter(body.runs(height, shards).values().map(|run| run.summary()));
         *table = table.advance(height, self.settings.cadence(), &runs, &body.folds);
@@ -122,11 +122,10 @@ impl Oracle {
             let is_news = |epoch: &Bundle| new.is_safe(*epoch, shards) && !old.is_safe(*epoch, shards);
             newly_safe.extend(epochs.filter(is_news));
             if new != old {
-                let posts = new
-                    .posts
-                    .iter()
-                    .map(|post| (post.peer.0, post.places.count(), post.is_relieved, &post.epochs));
-                tracing::debug!(posts = ?Vec::from_iter(posts), new.safe, ?new.snapshot, ?new.renewal, "vault {number}");
+                let assignments = new.assignments.iter().map(|assignment| {
+                    (assignment.peer.0, assignment.places.count(), assignment.is_draining, &assignment.epochs)
+                });
+                tracing::debug!(assignments = ?Vec::from_iter(assignments), new.safe, ?new.snapshot, ?new.renewal, "vault {number}");
             }
             let is_given_up = |renewal: &Renewal| {
                 renewal.digest.is_some() && new.snapshots().all(|(since, _)| since != renewal.since)
@@ -141,20 +140,21 @@ impl Oracle {
         (*registry, *last) = (next, leaf.clone());
     }
 
-    /// The machine of a peer that has an entry, or a post in `vault`.
+    /// The machine of a peer that has an entry, or an assignment in `vault`.
     fn place_of(&self, vault: &Vault, id: PeerId) -> Option<Place> {
         let revoked = vault.revoked.iter().find(|(other, _)| *other == id).map(|(_, contact)| contact.key);
         let key = self.registry().peer(id).map(|peer| peer.key).or(revoked)?;
         self.machines.iter().position(|machine| machine.key == key)
     }
 
-    /// The posts that say that they hold `bundle`, each with its machine.
-    fn holders(&self, bundle: Bundle) -> impl Iterator<Item = (&Post, Option<Place>)> {
+    /// The assignments that say that they hold `bundle`, each with its machine.
+    fn holders(&self, bundle: Bundle) -> impl Iterator<Item = (&Assignment, Option<Place>)> {
         let (shards, vault) =
             (self.settings.shards, self.registry().vault(bundle.vault(self.settings.shards)));
         vault.into_iter().flat_map(move |vault| {
-            let posts = vault.posts.iter().filter(move |post| vault.holds(post, bundle, shards));
-            posts.map(|post| (post, self.place_of(vault, post.peer)))
+            let assignments =
+                vault.assignments.iter().filter(move |assignment| vault.holds(assignment, bundle, shards));
+            assignments.map(|assignment| (assignment, self.place_of(vault, assignment.peer)))
         })
     }
 
@@ -164,7 +164,8 @@ impl Oracle {
         let is_left = |place: Place| stay(place) && !self.is_faulty(place);
         let is_held = |bundle| {
             let left = self.holders(bundle).filter(|(_, place)| place.is_some_and(is_left));
-            BTreeSet::from_iter(left.flat_map(|(post, _)| post.places.iter())).len() >= PIECES_NEEDED
+            BTreeSet::from_iter(left.flat_map(|(assignment, _)| assignment.places.iter())).len()
+                >= PIECES_NEEDED
         };
         let newest = &self.log[self.settings.closing(self.registry().archive().archived).0 as usize + 1..];
         let is_kept = |block| {
@@ -190,7 +191,9 @@ impl Oracle {
         let mut newly_safe = std::mem::take(&mut self.archive.newly_safe);
         newly_safe.retain(|bundle| !self.archive.forged.contains(bundle));
         for bundle in newly_safe {
-            let places = BTreeSet::from_iter(self.holders(bundle).flat_map(|(post, _)| post.places.iter()));
+            let places = BTreeSet::from_iter(
+                self.holders(bundle).flat_map(|(assignment, _)| assignment.places.iter()),
+            );
             assert!(places.len() >= QUORUM, "{bundle} is called safe at {} places", places.len());
             // A disk that has been mended may have been wiped while its word was on the way.
             let was_damaged = Vec::from_iter(self.machines.iter().map(|machine| machine.was_damaged));
@@ -213,17 +216,18 @@ impl Oracle {
     /// Holds each honest holder to its word. Returns whether they have enough pieces between them.
     fn check_bundle(&mut self, bundle: Bundle, disks: Disks) -> bool {
         let (vault, mut found) = (bundle.vault(self.settings.shards), None);
-        for (post, place) in self.holders(bundle) {
+        for (assignment, place) in self.holders(bundle) {
             let Some(disk) = place.filter(|place| !self.is_faulty(*place)).and_then(disks) else { continue };
-            let (volume, lacks) =
-                (Volume { vault, bundle, post: post.since }, || format!("{post:?} lacks {bundle}"));
-            let contents = disk.read(volume, Page::Contents).unwrap_or_else(|| panic!("{}", lacks()));
+            let (volume, lacks) = (Volume { vault, bundle, assignment: assignment.since }, || {
+                format!("{assignment:?} lacks {bundle}")
+            });
+            let contents = disk.read(volume, Page::Manifest).unwrap_or_else(|| panic!("{}", lacks()));
             let (_, items) = found.get_or_insert_with(|| {
-                let contents = decode::<Contents>(&contents).expect("a page decodes");
+                let contents = decode::<Manifest>(&contents).expect("a page decodes");
                 let items = Vec::from_iter(self.codings(bundle, &contents).into_iter().map(Gathered::new));
                 (contents, items)
             });
-            let (places, mut count) = (post.places.iter().take(PIECES_NEEDED).collect(), 0);
+            let (places, mut count) = (assignment.places.iter().take(PIECES_NEEDED).collect(), 0);
             for (item, share) in shares(&*disk, volume, items.len()) {
                 assert!(share.seats() == places && item == count, "{}", lacks());
                 items[item].add(share).expect("an honest peer stores the right pieces");
@@ -232,7 +236,7 @@ impl Oracle {
             assert_eq!(count, items.len(), "{}", lacks());
         }
         let whole = found.filter(|(_, items)| items.iter().all(|item| item.missing() == 0));
-        if let Some((Contents::Snapshot { entry, .. }, chunks)) = &whole {
+        if let Some((Manifest::Snapshot { entry, .. }, chunks)) = &whole {
             let (mut rows, mut after) = (Vec::new(), None);
             for chunk in chunks {
                 let chunk = chunk.rebuild().and_then(|bytes| decode::<Chunk>(&bytes).ok());
@@ -250,10 +254,10 @@ impl Oracle {
         whole.is_some()
     }
 
-    fn codings(&self, bundle: Bundle, contents: &Contents) -> Vec<Coding> {
+    fn codings(&self, bundle: Bundle, contents: &Manifest) -> Vec<Coding> {
         match (bundle, contents) {
-            (Bundle::Epoch(epoch), Contents::Epoch { .. }) => self.bodies(epoch),
-            (Bundle::Snapshot(..), Contents::Snapshot { chunks, .. }) => chunks.to_vec(),
+            (Bundle::Epoch(epoch), Manifest::Epoch { .. }) => self.bodies(epoch),
+            (Bundle::Snapshot(..), Manifest::Snapshot { chunks, .. }) => chunks.to_vec(),
             _ => panic!("{bundle} has another kind of contents"),
         }
     }
@@ -266,7 +270,8 @@ impl Oracle {
             .collect()
     }
 
-    /// Whatever the log calls archived, or a shelf may drop, must be in the archive on these honest disks, with no help from any seat.
+    /// Whatever the log calls archived, or a block store may drop, must be in the archive on these honest disks, with no help from any
+    /// seat.
     pub fn audit_archive(&self, archived: Epoch, honest: &[&dyn Disk]) {
         let settings = self.settings;
         assert!(

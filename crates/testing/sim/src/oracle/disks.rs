@@ -8,7 +8,7 @@ use proofs::certificate::Statement;
 use proofs::pieces::{Gathered, Share};
 use proofs::{BlockId, Height, Leaf};
 use protocol::runtime::Disk;
-use protocol::storage::{Doubt, Record, Shelf, Shelved};
+use protocol::storage::{AbstainReason, BlockStore, BlockStoreItem, Record};
 
 use super::Oracle;
 use crate::network::Place;
@@ -29,8 +29,8 @@ struct Stored {
     pruned: Height,
     /// And those of these stretches, each by its first height.
     pruned_among: BTreeMap<Height, Height>,
-    /// Its journal is known to lack no vote.
-    has_journal: bool,
+    /// Its WAL is known to lack no vote.
+    has_wal: bool,
 }
 
 impl Stored {
@@ -71,12 +71,12 @@ impl Disks {
             && !unsynced.iter().any(is_it)
     }
 
-    pub fn has_journal(&self, place: Place) -> bool {
-        self.0[&place].has_journal
+    pub fn has_wal(&self, place: Place) -> bool {
+        self.0[&place].has_wal
     }
 
     pub fn complete(&mut self, place: Place) {
-        self.0.entry(place).or_default().has_journal = true;
+        self.0.entry(place).or_default().has_wal = true;
     }
 
     pub fn is_settled(&self, place: Place) -> bool {
@@ -121,7 +121,7 @@ impl Oracle {
         self.disks.pruned()
     }
 
-    /// Its operator has vouched for its journal.
+    /// Its operator has vouched for its WAL.
     pub fn trust(&mut self, place: Place) {
         self.disks.complete(place);
     }
@@ -137,7 +137,7 @@ impl Oracle {
             (self.disks.0.entry(place).or_default(), 0);
         for write in writes {
             match write {
-                Disk::Shelve(Shelved::Share(leaf, share)) => {
+                Disk::Persist(BlockStoreItem::Share(leaf, share)) => {
                     unsynced.push(Written::Share(leaf.id(), share.clone()))
                 }
                 Disk::Append(Record::Vote(statement)) => unsynced.push(Written::Vote(*statement)),
@@ -165,12 +165,12 @@ impl Oracle {
         }
     }
 
-    pub fn reopened(&mut self, place: Place, journal: &[Record], shelf: &dyn Shelf) {
+    pub fn reopened(&mut self, place: Place, wal: &[Record], block_store: &dyn BlockStore) {
         let stored = self.disks.0.entry(place).or_default();
-        let found = self.leaves.keys().filter_map(|block| Some((*block, shelf.share(*block)?.1)));
+        let found = self.leaves.keys().filter_map(|block| Some((*block, block_store.share(*block)?.1)));
         let shares: BTreeMap<_, _> = found.collect();
         let vote = |record: &Record| if let Record::Vote(vote) = record { Some(*vote) } else { None };
-        let votes: BTreeSet<_> = journal.iter().filter_map(vote).collect();
+        let votes: BTreeSet<_> = wal.iter().filter_map(vote).collect();
         if !stored.is_in_doubt {
             let lost = stored
                 .shares
@@ -179,14 +179,16 @@ impl Oracle {
                 .find(|block| block.height >= stored.pruned && !shares.contains_key(block));
             assert_eq!(lost, None, "peer {place} lost pieces that it had synced");
             // A vote may be dropped once the disk also holds a header that shows its round to be over.
-            let tip = shelf.header(shelf.tip()).map(|tip| (tip.leaf.header.epoch, tip.leaf.header.round));
+            let tip = block_store
+                .header(block_store.tip())
+                .map(|tip| (tip.leaf.header.epoch, tip.leaf.header.round));
             let lost = stored.votes.difference(&votes).find(|vote| Some((vote.epoch, vote.round)) >= tip);
             assert_eq!(lost, None, "peer {place} lost a vote that it had synced, and its tip is at {tip:?}");
         }
-        let has_journal = journal.iter().fold(false, |has_journal, record| match record {
+        let has_wal = wal.iter().fold(false, |has_wal, record| match record {
             Record::Complete => true,
-            Record::Doubted(Doubt::Lost) => false,
-            _ => has_journal,
+            Record::Doubted(AbstainReason::Lost) => false,
+            _ => has_wal,
         });
         let Stored { pruned, was_tampered_with, .. } = *stored;
         let pruned_among = std::mem::take(&mut stored.pruned_among);
@@ -200,7 +202,7 @@ impl Oracle {
                 shares,
                 votes,
                 lost_votes,
-                has_journal,
+                has_wal,
                 pruned,
                 pruned_among,
                 was_tampered_with,
@@ -211,7 +213,7 @@ impl Oracle {
         {
             self.audit();
         }
-        if !self.machines[place].lies && journal.iter().any(|record| matches!(record, Record::Doubted(_))) {
+        if !self.machines[place].lies && wal.iter().any(|record| matches!(record, Record::Doubted(_))) {
             self.disks.check_doubt(place);
         }
     }

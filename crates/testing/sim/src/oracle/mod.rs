@@ -4,9 +4,9 @@
 //! that a block has enough, rebuilds it from what honest disks have synced and replays it in a plain model.
 
 mod archive;
+mod checkpoints;
 mod claims;
 mod disks;
-mod landmarks;
 mod model;
 pub mod progress;
 mod roll;
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::body::Body;
-use proofs::certificate::{Evidence, Motion, Statement};
+use proofs::certificate::{Evidence, Statement, VoteKind};
 use proofs::pool::Pool;
 use proofs::row::Row;
 use proofs::seats::SEATS;
@@ -24,7 +24,7 @@ use proofs::settings::Settings;
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Hash, Header, Height, Leaf, PeerKey, codec};
 use protocol::node::Effect;
 use protocol::runtime::Disk;
-use protocol::storage::{Record, Shelved};
+use protocol::storage::{BlockStoreItem, Record};
 use protocol::wire::{Answer, Message, SeatMessage};
 
 use self::archive::Archive;
@@ -125,9 +125,9 @@ impl Oracle {
             Effect::Send(_, Message::Seat(SeatMessage::Vote { vote, .. })) => {
                 self.vote(place, vote.statement)
             }
-            // Only a peer that the log is stuck without falls back on its journal.
+            // Only a peer that the log is stuck without falls back on its WAL.
             Effect::Send(_, Message::Seat(SeatMessage::Recall { .. })) => {
-                assert!(self.disks.has_journal(place), "peer {place} has no journal, and falls back on it");
+                assert!(self.disks.has_wal(place), "peer {place} has no journal, and falls back on it");
                 self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
             }
             Effect::Send(_, Message::Answer { advance, answer, .. }) if !lies => {
@@ -143,7 +143,7 @@ impl Oracle {
             Effect::Send(_, Message::Receipts { advance, .. }) if !lies => {
                 self.expect_certified(advance.header.leaf.id(), "a gatherer sent a receipt");
             }
-            Effect::Disk(Disk::Shelve(Shelved::Share(leaf, _))) => self.note_decided(now, leaf),
+            Effect::Disk(Disk::Persist(BlockStoreItem::Share(leaf, _))) => self.note_decided(now, leaf),
             Effect::Disk(Disk::Append(Record::Complete)) => self.disks.complete(place),
             Effect::Disk(Disk::Append(Record::Doubted(_))) if !lies => self.disks.check_doubt(place),
             Effect::Disk(Disk::Append(Record::Evidence(evidence))) => self.check_evidence(evidence),
@@ -214,7 +214,7 @@ impl Oracle {
                 "peer {place} sent {statement:?} before it was synced"
             );
             // A closing block is notarized again without its contents.
-            if let Motion::Notarize(block) = statement.motion
+            if let VoteKind::Notarize(block) = statement.vote_kind
                 && let (leaf, _) = self.leaves.get(&block).expect("an honest peer votes for what it decided")
                 && leaf.header.round == statement.round
             {
@@ -229,7 +229,7 @@ impl Oracle {
             }
         }
         let seats = self.votes.count(&self.pools[&statement.epoch], key, statement);
-        if let (Motion::Certify(block), QUORUM..) = (statement.motion, seats) {
+        if let (VoteKind::Certify(block), QUORUM..) = (statement.vote_kind, seats) {
             self.certify(block);
         }
     }
@@ -260,7 +260,7 @@ impl Oracle {
         // Seats follow the drawn leader if they have yet to see the term's last round certified.
         let leaders = [committee.leader(|round| rounds.contains(&round)), committee.drawn_leader()];
         let is_leaders =
-            leaders.iter().any(|id| header.lot.is_by([&pool.member(*id).voting], &committee.lot_digest()));
+            leaders.iter().any(|id| header.lot.is_by([&pool.member(*id).voting], &committee.vrf_digest()));
         assert!(is_leaders, "{header:?} has a lot that its leader chose");
         let earliest =
             self.leaves.get(&leaf.parent()).map_or(0, |(parent, _)| parent.header.time.0 + BLOCK_GAP_MS);
@@ -338,9 +338,9 @@ impl Oracle {
         self.machines[place].was_damaged = true;
         self.swap_disk(place);
         let cast = self.votes.cast_by(place);
-        let notarized = cast.iter().filter(|vote| matches!(vote.motion, Motion::Notarize(_)));
+        let notarized = cast.iter().filter(|vote| matches!(vote.vote_kind, VoteKind::Notarize(_)));
         let blocks = notarized
-            .filter_map(|vote| vote.motion.block())
+            .filter_map(|vote| vote.vote_kind.block())
             .filter(|block| self.disks.has_share(place, *block));
         self.machines[place].owed.extend(blocks);
         if has_old_note {
@@ -349,7 +349,7 @@ impl Oracle {
     }
 
     /// The peer says that it has mended its disk. It is held to that at once, and it counts once it has synced.
-    /// It owes nothing that its own shelf was told to drop, which [`Self::audit_archive`] finds in the archive.
+    /// It owes nothing that its own block store was told to drop, which [`Self::audit_archive`] finds in the archive.
     pub fn pardon(&mut self, place: Place) {
         let is_lost = |block: &&BlockId| self.disks.lacks_share(place, **block) && self.log.contains(block);
         let lost = self.machines[place].owed.iter().find(is_lost);

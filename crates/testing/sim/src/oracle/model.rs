@@ -83,7 +83,7 @@ impl Model {
     fn run(&mut self, position: Position, stamp: Stamp, header: &Header, decided: &Decided) {
         let Decided { transaction, verdict, .. } = decided;
         let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
-        // The way to a sheaf's root is written out, so that one which leaves out the id does not go unseen.
+        // The way to a signature batch's root is written out, so that one which leaves out the id does not go unseen.
         let (path, signature): (Path, _) = decode(transaction.seal()).expect("a seal decodes");
         let root =
             path.iter().fold(id.0, |one, other| Hash::of("sheaf", &[one.min(*other), one.max(*other)]));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::registry::{Action, Decree, Deed, Order, has_ready_mark};
+use proofs::registry::{Action, BrokerOp, CommittedAction, GovernanceOp, has_ready_mark};
 use proofs::settings::Settings;
 use proofs::{BrokerId, Epoch, Genesis, Height, PeerId, PeerKey, Writer};
 
@@ -60,13 +60,14 @@ impl Roll {
     }
 
     /// A peer may speak of itself only if the block before had it. So this comes before any of a block's are taken.
-    pub fn check_signer(&self, Deed { signer, action, .. }: &Deed) {
-        let is_peers_own = !matches!(**action, Action::Join(..) | Action::Order { .. } | Action::Resolve(..));
+    pub fn check_signer(&self, CommittedAction { signer, action, .. }: &CommittedAction) {
+        let is_peers_own =
+            !matches!(**action, Action::Join(..) | Action::BrokerOp { .. } | Action::Resolve(..));
         assert!(!is_peers_own || self.peers.contains_key(signer), "a stranger's {action:?} committed");
         let is_asked_for = match **action {
             Action::Move(ref address) if has_ready_mark(address) || self.marked.contains(signer) => true,
             Action::Move(_) => self.odd_broker == Some(self.peers[signer].0.broker),
-            Action::Order { broker, order: Order::Enrol { .. }, .. } => self.odd_broker == Some(broker),
+            Action::BrokerOp { broker, order: BrokerOp::Enrol { .. }, .. } => self.odd_broker == Some(broker),
             _ => true,
         };
         assert!(is_asked_for, "no one in the simulation asks for {action:?}");
@@ -83,7 +84,11 @@ impl Roll {
     }
 
     /// Returns what kind of action it was.
-    pub fn take(&mut self, height: Height, Deed { signer, action, .. }: &Deed) -> &'static str {
+    pub fn take(
+        &mut self,
+        height: Height,
+        CommittedAction { signer, action, .. }: &CommittedAction,
+    ) -> &'static str {
         match &**action {
             Action::Join(invitation, card) => {
                 let terms = invitation.terms;
@@ -96,12 +101,12 @@ impl Roll {
                 self.enrol(terms.broker, card.key, terms.may_write);
                 "action: join"
             }
-            Action::Order { broker, order: Order::Enrol { card, may_write }, .. } => {
+            Action::BrokerOp { broker, order: BrokerOp::Enrol { card, may_write }, .. } => {
                 assert_eq!(self.roots[broker.0 as usize], *signer, "a stranger enrolled a peer");
                 self.enrol(*broker, card.key, *may_write);
                 "action: enrol"
             }
-            Action::Order { broker, order: Order::Revoke(peer), .. } => {
+            Action::BrokerOp { broker, order: BrokerOp::Revoke(peer), .. } => {
                 assert_eq!(self.roots[broker.0 as usize], *signer, "a stranger revoked a peer");
                 let revoked = self
                     .peers
@@ -109,14 +114,14 @@ impl Roll {
                 assert_eq!(revoked.count(), 1, "a broker revoked a peer that was not its own");
                 "action: revoke"
             }
-            Action::Order { broker, order: Order::Rotate(peer, card), .. } => {
+            Action::BrokerOp { broker, order: BrokerOp::Rotate(peer, card), .. } => {
                 assert_eq!(self.roots[broker.0 as usize], *signer, "a stranger changed a peer's keys");
                 let is_it = |writer: &Writer| *writer == Writer { broker: *broker, peer: *peer };
                 let old = self.peers.extract_if(.., |_, (writer, _)| is_it(writer)).next();
                 self.peers.insert(card.key, old.expect("a broker changes only its own peers' keys").1);
                 "action: rotate"
             }
-            Action::Order { broker, order: Order::Rekey { root, .. }, .. } => {
+            Action::BrokerOp { broker, order: BrokerOp::Rekey { root, .. }, .. } => {
                 let old = std::mem::replace(
                     &mut self.roots[broker.0 as usize],
                     root.map_or(*signer, |root| root.key),
@@ -129,11 +134,13 @@ impl Roll {
                 let ayes = self.roots.iter().zip(&self.stakes).filter(|(root, _)| approves(**root));
                 let ayes: u64 = ayes.map(|(_, stake)| stake).sum();
                 assert!(3 * ayes > 2 * self.stakes.iter().sum::<u64>(), "too few brokers resolved something");
-                for decree in &resolution.decrees {
-                    match decree {
-                        Decree::Stake(broker, stake) => self.stakes[broker.0 as usize] = (*stake).into(),
-                        Decree::Declare(_) | Decree::Close | Decree::Budget(_) => {}
-                        _ => panic!("no one asks for {decree:?}"),
+                for governance_op in &resolution.governance_ops {
+                    match governance_op {
+                        GovernanceOp::Stake(broker, stake) => {
+                            self.stakes[broker.0 as usize] = (*stake).into()
+                        }
+                        GovernanceOp::Declare(_) | GovernanceOp::Close | GovernanceOp::Budget(_) => {}
+                        _ => panic!("no one asks for {governance_op:?}"),
                     }
                 }
                 "action: resolve"

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::pool::Pool;
 use proofs::{Epoch, Header, PeerKey, Round};
 
@@ -14,11 +14,11 @@ pub struct Votes {
     honest: BTreeMap<(Place, Epoch, Round), BTreeSet<Statement>>,
     /// Who voted for each statement, and how many seats they hold.
     tallies: BTreeMap<Statement, (BTreeSet<PeerKey>, usize)>,
-    notarized: BTreeMap<(Epoch, Round), Motion>,
+    notarized: BTreeMap<(Epoch, Round), VoteKind>,
 }
 
 pub fn conflict(first: Statement, second: Statement) -> bool {
-    let is_notarize = |statement: Statement| matches!(statement.motion, Motion::Notarize(_));
+    let is_notarize = |statement: Statement| matches!(statement.vote_kind, VoteKind::Notarize(_));
     (first.epoch, first.round) == (second.epoch, second.round)
         && is_notarize(first) == is_notarize(second)
         && first != second
@@ -36,11 +36,11 @@ impl Votes {
             panic!("honest peer {place} voted for both {earlier:?} and {statement:?}");
         }
         cast.insert(statement);
-        if let Motion::Certify(block) = statement.motion {
+        if let VoteKind::Certify(block) = statement.vote_kind {
             let notarized = self.notarized.get(&(statement.epoch, statement.round));
             assert_eq!(
                 notarized,
-                Some(&Motion::Notarize(block)),
+                Some(&VoteKind::Notarize(block)),
                 "peer {place} certifies what is not notarized"
             );
         }
@@ -54,9 +54,10 @@ impl Votes {
             *seats +=
                 pool.committee(statement.round).holders().iter().filter(|id| Some(**id) == member).count();
         }
-        if *seats >= super::QUORUM && matches!(statement.motion, Motion::Notarize(_)) {
-            let first = *self.notarized.entry((statement.epoch, statement.round)).or_insert(statement.motion);
-            assert_eq!(first, statement.motion, "round {} notarized two blocks", statement.round);
+        if *seats >= super::QUORUM && matches!(statement.vote_kind, VoteKind::Notarize(_)) {
+            let first =
+                *self.notarized.entry((statement.epoch, statement.round)).or_insert(statement.vote_kind);
+            assert_eq!(first, statement.vote_kind, "round {} notarized two blocks", statement.round);
         }
         *seats
     }
@@ -66,14 +67,14 @@ impl Votes {
         let after =
             parent.filter(|parent| parent.epoch == header.epoch).map_or(Round(0), |parent| parent.round);
         after.next().through(header.round.previous()).all(|round| {
-            let skip = Statement { epoch: header.epoch, round, motion: Motion::Skip };
+            let skip = Statement { epoch: header.epoch, round, vote_kind: VoteKind::Skip };
             self.tallies.get(&skip).is_some_and(|(_, seats)| *seats >= super::QUORUM)
         })
     }
 
     pub fn skipped_rounds(&self) -> u64 {
         let passed = self.tallies.iter().filter(|(_, (_, seats))| *seats >= super::QUORUM);
-        passed.filter(|(statement, _)| statement.motion == Motion::Skip).count() as u64
+        passed.filter(|(statement, _)| statement.vote_kind == VoteKind::Skip).count() as u64
     }
 
     pub fn cast_by(&self, place: Place) -> Vec<Statement> {

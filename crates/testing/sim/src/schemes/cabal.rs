@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proofs::transaction::Transaction;
 use proofs::{Folder, PeerKey};
-use protocol::wire::{Message, Question, SeatMessage, keeper};
+use protocol::wire::{Message, Query, SeatMessage, keeper};
 
 use super::Scheme;
 use crate::Plan;
@@ -27,17 +27,17 @@ impl Cabal {
     }
 
     /// Overhears a message to a liar with these `schemes`. Returns the scheme that keeps it from that liar's node.
-    pub fn hear(&mut self, schemes: &[Scheme], from: PeerKey, message: &Message) -> Option<Scheme> {
+    pub fn receive(&mut self, schemes: &[Scheme], from: PeerKey, message: &Message) -> Option<Scheme> {
         let mut censors = |scheme: &Scheme| match (scheme, message) {
             (Scheme::CensorHeartbeats, Message::Relay(_)) => true,
             (Scheme::CensorHeartbeats, Message::Submit { transactions, .. }) => {
                 transactions.iter().any(|each| each.transaction.action().is_some())
             }
-            (Scheme::StarveKeepers, Message::Ask { question, .. }) => matches!(
-                question,
-                Question::Feed { .. }
-                    | Question::Segments { .. }
-                    | Question::Keeper(keeper::Question::Runs { .. } | keeper::Question::Chunk { .. })
+            (Scheme::StarveKeepers, Message::Ask { query, .. }) => matches!(
+                query,
+                Query::Feed { .. }
+                    | Query::Segments { .. }
+                    | Query::Keeper(keeper::Query::Runs { .. } | keeper::Query::Chunk { .. })
             ),
             (Scheme::StarveKeepers, Message::Seat(SeatMessage::Fold(_))) => true,
             (Scheme::Frame, Message::Submit { transactions, .. }) => {
@@ -45,10 +45,7 @@ impl Cabal {
                 self.transactions.truncate(LEAKS_MAX);
                 false
             }
-            (
-                Scheme::Shadow,
-                Message::Ask { question: Question::Keeper(keeper::Question::Read { keys, .. }), .. },
-            ) => {
+            (Scheme::Shadow, Message::Ask { query: Query::Keeper(keeper::Query::Read { keys, .. }), .. }) => {
                 self.folders
                     .extend(keys.iter().filter(|key| key.namespace() == "dock").map(|key| key.folder()));
                 self.folders.truncate(LEAKS_MAX);

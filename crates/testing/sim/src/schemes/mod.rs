@@ -16,7 +16,7 @@ use proofs::registry::{Action, Topic};
 use proofs::transaction::{NAMES_MAX, Offer, Read, Transaction};
 use proofs::{Hash, Key, Shard};
 use protocol::wire::keeper::At;
-use protocol::wire::{Message, Question, keeper};
+use protocol::wire::{Message, Query, keeper};
 
 pub use self::cabal::Cabal;
 pub(crate) use self::rogue::Rogue;
@@ -29,7 +29,7 @@ pub enum Scheme {
     FloodTransactions,
     /// Valid heartbeats, to batchers and through the seats that pass a peer's actions on.
     FloodActions,
-    /// Questions of every kind that is dear to answer.
+    /// Queries of every kind that is dear to answer.
     FloodRequests,
     /// Races a transaction whose id was ground to be low against one that was not, and counts the wins.
     GrindIds,
@@ -80,7 +80,7 @@ impl Scheme {
                 rogue.submit(1, (0..burst).map(|_| heartbeat()));
                 (0..burst).for_each(|_| rogue.send(rogue.any_peer(), Message::Relay(heartbeat())));
             }
-            Self::FloodRequests => (0..5 * burst).for_each(|_| rogue.ask(dear_question(rogue, honest_key()))),
+            Self::FloodRequests => (0..5 * burst).for_each(|_| rogue.ask(dear_query(rogue, honest_key()))),
             Self::GrindIds => {
                 let key = text::<Key>(format!("dock/ground/{:x}", sim.within(0..u64::MAX)));
                 let plain = rogue.sign(&rogue.write(key.clone(), Some("plain")));
@@ -93,8 +93,8 @@ impl Scheme {
             Self::Park => {
                 for _ in 0..burst {
                     let (watched, ahead) = (Watched::Key(own_key()), tip.plus(sim.within(1..=64)));
-                    rogue.ask(Question::Keeper(keeper::Question::Changes { watched, from: tip }));
-                    rogue.ask(Question::Keeper(keeper::Question::History {
+                    rogue.ask(Query::Keeper(keeper::Query::Changes { watched, from: tip }));
+                    rogue.ask(Query::Keeper(keeper::Query::History {
                         key: own_key(),
                         at: At::AtLeast(ahead),
                     }));
@@ -125,25 +125,20 @@ impl Scheme {
     }
 }
 
-fn dear_question(rogue: &Rogue, key: Key) -> Question {
+fn dear_query(rogue: &Rogue, key: Key) -> Query {
     let (sim, tip, shards) = (rogue.sim, &rogue.tip, rogue.sim.plan.settings.shards);
     let (old, at) = (tip.height.minus(sim.within(0..=64)), At::AtLeast(tip.height));
     match sim.within(0..10) {
-        0 => Question::Headers { from: old },
-        1 => Question::Roster(tip.epoch),
-        2 => Question::Registry(sim.one_of(&[Topic::Brokers, Topic::Archivists(Shard(0))])),
-        3 => Question::Share(tip.id()),
-        4 => Question::Outcome { id: proofs::transaction::TransactionId(Hash::ZERO), after: old },
-        5 => Question::Feed { height: tip.height, shards: List::first_of(shards.all()) },
-        6 => Question::Landmark { from: old },
-        7 => Question::Genesis,
-        8 => Question::Keeper(keeper::Question::History { key, at }),
-        _ => Question::Keeper(keeper::Question::List {
-            folder: key.folder(),
-            after: None,
-            limit: u16::MAX,
-            at,
-        }),
+        0 => Query::Headers { from: old },
+        1 => Query::Roster(tip.epoch),
+        2 => Query::Registry(sim.one_of(&[Topic::Brokers, Topic::Archivists(Shard(0))])),
+        3 => Query::Share(tip.id()),
+        4 => Query::Outcome { id: proofs::transaction::TransactionId(Hash::ZERO), after: old },
+        5 => Query::Feed { height: tip.height, shards: List::first_of(shards.all()) },
+        6 => Query::Checkpoint { from: old },
+        7 => Query::Genesis,
+        8 => Query::Keeper(keeper::Query::History { key, at }),
+        _ => Query::Keeper(keeper::Query::List { folder: key.folder(), after: None, limit: u16::MAX, at }),
     }
 }
 

@@ -6,7 +6,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::transaction::{Basis, Offer, Part, Transaction, Write};
 use proofs::{CertifiedHeader, FederationId, Key, PeerKey, SecretKey};
-use protocol::wire::{AskId, Message, Question, Submission};
+use protocol::wire::{AskId, Message, Query, Submission};
 
 use crate::network::Place;
 use crate::plan::text;
@@ -79,9 +79,9 @@ impl<'a> Rogue<'a> {
     }
 
     /// Asks any member. Its own node has asked nothing under this id, and so ignores the answer.
-    pub fn ask(&self, question: Question) {
+    pub fn ask(&self, query: Query) {
         let id = AskId(self.sim.within(1 << 61..1 << 62));
-        self.send(self.any_peer(), Message::Ask { id, known: self.tip.height, question });
+        self.send(self.any_peer(), Message::Ask { id, known: self.tip.height, query });
     }
 
     /// Gives the same transactions to each of this many batchers, or to all if there are fewer.

@@ -2,7 +2,7 @@
 
 use freight::{AppointmentRequest, Freight, SealingKey, Secret};
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Namespace, Resolution, Sharing};
+use proofs::registry::{Action, GovernanceOp, Namespace, Resolution, Sharing};
 use proofs::row::Past;
 use proofs::{BrokerId, Protocol};
 
@@ -21,10 +21,11 @@ fn book_at_a_rival_with_a_late_deed(rewrites: usize) {
     (plan.settings.fold_period, plan.settings.crew) = (32, 1);
     play(plan, async move |sim| {
         let client = sim.connect(0, PATIENCE);
-        let declare =
-            |name| Decree::Declare(Namespace { name: text(name), sharing: Sharing::Held { steward: None } });
+        let declare = |name| {
+            GovernanceOp::Declare(Namespace { name: text(name), sharing: Sharing::Held { steward: None } })
+        };
         let resolution =
-            Resolution { sequence: 0, decrees: List::first_of(freight::NAMESPACES.map(declare)) };
+            Resolution { sequence: 0, governance_ops: List::first_of(freight::NAMESPACES.map(declare)) };
         let approvals =
             List::first_of([resolution.approve(client.genesis().id(), BrokerId(0), &sim.plan.root(0))]);
         client.broker(sim.plan.root(0)).act(Action::Resolve(resolution, approvals)).await.unwrap();

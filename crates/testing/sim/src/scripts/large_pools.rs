@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::future::{Either, select};
-use proofs::certificate::Motion;
+use proofs::certificate::VoteKind;
 use proofs::codec::List;
 use proofs::{PeerKey, Shard};
 use protocol::liar::Habits;
 use protocol::wire::keeper::{self, At, FRONT_KEEPERS};
-use protocol::wire::{Answer, AskId, Question};
+use protocol::wire::{Answer, AskId, Query};
 use tokio::task::JoinSet;
 
 use super::*;
@@ -52,7 +52,7 @@ async fn under_load(sim: &Sim, script: impl Future<Output = ()>) {
 /// What a tap has seen.
 #[derive(Default)]
 struct Seen {
-    /// Who was fed a block, and how many questions turned to fellows or to a block's pieces.
+    /// Who was fed a block, and how many queries turned to fellows or to a block's pieces.
     fed: BTreeSet<PeerKey>,
     fallbacks: usize,
     answers: BTreeMap<AskId, Message>,
@@ -66,10 +66,9 @@ fn watch(sim: &Sim, drops: impl Fn(Place, &Message) -> bool + 'static) -> Rc<Ref
         match message {
             _ if drops(from, message) => return Some(Vec::new()),
             Message::Feed { .. } => seen.fed.extend(to),
-            Message::Ask {
-                question: Question::Share(_) | Question::Keeper(keeper::Question::Runs { .. }),
-                ..
-            } => seen.fallbacks += 1,
+            Message::Ask { query: Query::Share(_) | Query::Keeper(keeper::Query::Runs { .. }), .. } => {
+                seen.fallbacks += 1
+            }
             Message::Answer { id, .. } if (1 << 50..1 << 51).contains(&id.0) => {
                 seen.answers.insert(*id, message.clone());
                 return Some(Vec::new());
@@ -97,8 +96,8 @@ async fn expect_proofs(sim: &Sim, seen: &RefCell<Seen>, asked: &[(Shard, PeerKey
     let numbered = || (1 << 50..).map(AskId).zip(asked);
     sim.with(|World { hosts, outside, .. }| {
         for (id, (shard, to)) in numbered() {
-            let read = keeper::Question::Read { keys: keys_of(*shard), at, known: Default::default() };
-            let ask = Message::Ask { id, known: Height(0), question: Question::Keeper(read) };
+            let read = keeper::Query::Read { keys: keys_of(*shard), at, known: Default::default() };
+            let ask = Message::Ask { id, known: Height(0), query: Query::Keeper(read) };
             outside.send((0, hosts[0].key), &[*to], &ask);
         }
     });
@@ -202,7 +201,7 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
             assert!(shown.iter().all(|votes| votes.signature != forgery), "peer {from} showed forged votes");
             let is_certificate = from == 1 && matches!(message, Message::Seat(SeatMessage::Certificates(_)));
             let is_certify =
-                |it: &&proofs::certificate::Aggregate| matches!(it.statement.motion, Motion::Certify(_));
+                |it: &&proofs::certificate::Aggregate| matches!(it.statement.vote_kind, VoteKind::Certify(_));
             let mut forged = *shown
                 .first()
                 .filter(is_certify)
@@ -230,8 +229,8 @@ fn most_members_check_few_certificates_and_none_shows_or_acts_on_a_forged_one() 
             let checks = tips.values().map(BTreeSet::len).sum::<usize>() / tips.len();
             println!("{checks} checks in 40 blocks");
             assert!(tips.len() > 40 && checks <= 24, "{checks} checks in 40 blocks");
-            let question = Question::Headers { from: Height(RESTED) };
-            let ask = Message::Ask { id: AskId(1 << 50), known: Height(0), question };
+            let query = Query::Headers { from: Height(RESTED) };
+            let ask = Message::Ask { id: AskId(1 << 50), known: Height(0), query };
             sim.with(|World { hosts, outside, .. }| {
                 outside.send((0, hosts[0].key), &Vec::from_iter(hosts.iter().map(|host| host.key)), &ask)
             });
@@ -268,7 +267,7 @@ fn no_member_defers_a_block_that_revokes_a_key() {
             let is_outside = |peer: &Place| sim.with(|world| pool.find(&world.hosts[*peer].key).is_none());
             for (client, peer) in (1..4).zip((0..).filter(is_outside)) {
                 let root = sim.connect(client, PATIENCE).broker(sim.plan.root(peer));
-                let revoke = proofs::registry::Order::Revoke(proofs::PeerId(peer as u32));
+                let revoke = proofs::registry::BrokerOp::Revoke(proofs::PeerId(peer as u32));
                 root.order(proofs::BrokerId(peer as u32), revoke).await.unwrap();
                 sleep(Duration::from_millis(100)).await;
                 sim.with(|world| {
@@ -349,10 +348,10 @@ fn a_member_does_not_take_its_own_deferring_for_a_stall_and_pace_its_clients() {
                 None
             };
             sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-            // The first question has a member check each certificate, and the second lets it defer them again.
-            let of_the_past = Question::Consistency { old: Height(RESTED - 6), new: Height(RESTED - 5) };
-            for question in [Question::Tip, of_the_past] {
-                let ask = Message::Ask { id: AskId(1 << 50), known: Height(RESTED), question };
+            // The first query has a member check each certificate, and the second lets it defer them again.
+            let of_the_past = Query::Consistency { old: Height(RESTED - 6), new: Height(RESTED - 5) };
+            for query in [Query::Tip, of_the_past] {
+                let ask = Message::Ask { id: AskId(1 << 50), known: Height(RESTED), query };
                 for _ in 0..60 {
                     sim.with(|world| world.outside.send(client, &proxies, &ask));
                     sleep(Duration::from_millis(100)).await;
@@ -371,7 +370,7 @@ fn an_epoch_whose_collector_forged_votes_is_archived_and_a_member_that_was_down_
         let signature = fixtures::voting("a forger").sign(&proofs::Hash::ZERO);
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
             let Message::Seat(SeatMessage::Certificates(all)) = message else { return None };
-            let votes = *all.first().filter(|it| matches!(it.statement.motion, Motion::Certify(_)))?;
+            let votes = *all.first().filter(|it| matches!(it.statement.vote_kind, VoteKind::Certify(_)))?;
             let forged = List::first_of([proofs::certificate::Aggregate { signature, ..votes }]);
             (from == 1 && votes.statement.round.0 > 40)
                 .then(|| vec![(to.to_vec(), SeatMessage::Certificates(forged).into())])

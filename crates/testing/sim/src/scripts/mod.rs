@@ -1,8 +1,8 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
 mod claims;
-mod couriers;
 mod deeds;
+mod draining;
 mod false_folds;
 mod hogs;
 mod large_pools;
@@ -11,7 +11,7 @@ mod oddities;
 mod outages;
 mod pruning;
 mod reads;
-mod relieved;
+mod repairers;
 mod restarts;
 mod sleepers;
 mod uncertified;

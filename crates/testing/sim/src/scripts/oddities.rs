@@ -2,7 +2,7 @@
 //! other seeds.
 
 use proofs::codec::List;
-use proofs::registry::{Action, Card, Order, Orders, Report, Voter};
+use proofs::registry::{Action, BrokerOp, Card, EpochSet, Report, Voter};
 use proofs::seats::SEATS;
 use proofs::{BrokerId, Hash, SecretKey, Shard};
 
@@ -26,17 +26,17 @@ fn oddity(sim: &Sim) -> Option<(SecretKey, Action)> {
         Card::sign((federation, broker), key, text(format!("p{}", like())), address, voter())
     };
     let sequence = registry.account(broker)?.sequence;
-    let order = |order| Some((sim.plan.root(ROGUE), Action::Order { broker, sequence, order }));
+    let order = |order| Some((sim.plan.root(ROGUE), Action::BrokerOp { broker, sequence, order }));
     let Some((id, _)) = registry.find(&key.peer_key()) else {
-        return order(Order::Enrol { card: card(&key), may_write: true });
+        return order(BrokerOp::Enrol { card: card(&key), may_write: true });
     };
     let shard = Shard(sim.one_of(&[0, 1]));
     let vault = registry.vault(shard)?;
     let action = match sim.one_of(&Vec::from_iter(0..12)) {
-        0 | 1 => return order(Order::Revoke(id)),
-        2 | 3 => return order(Order::Rotate(id, card(&key))),
-        4 => return order(Order::Rotate(id, card(&sim.plan.secrets(sim.one_of(&[4, 5, 6, 7])).0))),
-        5 => return order(Order::Rekey { root: None, witness: voter() }),
+        0 | 1 => return order(BrokerOp::Revoke(id)),
+        2 | 3 => return order(BrokerOp::Rotate(id, card(&key))),
+        4 => return order(BrokerOp::Rotate(id, card(&sim.plan.secrets(sim.one_of(&[4, 5, 6, 7])).0))),
+        5 => return order(BrokerOp::Rekey { root: None, witness: voter() }),
         6 => Action::Present(sim.plan.settings.epoch_of(tip)),
         7 => Action::Leave,
         8 => Action::Move(address()),
@@ -45,9 +45,12 @@ fn oddity(sim: &Sim) -> Option<(SecretKey, Action)> {
         _ => match vault.renewal.filter(|asked| asked.keeper == id) {
             Some(asked) => Action::Archive(shard, Report::Snapshot(asked.since, Hash::ZERO)),
             None => {
-                let post = vault.posts.iter().rfind(|post| post.peer == id)?.since;
+                let assignment = vault.assignments.iter().rfind(|assignment| assignment.peer == id)?.since;
                 let snapshots = List::first_of(vault.snapshots().map(|(since, _)| since));
-                Action::Archive(shard, Report::Held { post, epochs: Orders::of(1..u32::MAX), snapshots })
+                Action::Archive(
+                    shard,
+                    Report::Held { assignment, epochs: EpochSet::of(1..u32::MAX), snapshots },
+                )
             }
         },
     };

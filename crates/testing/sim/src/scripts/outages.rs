@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::Booked;
 use futures::future::select;
-use proofs::certificate::Motion;
+use proofs::certificate::VoteKind;
 use proofs::codec::List;
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::transaction::{Basis, Offer, Part, TransactionId, Write};
@@ -130,11 +130,11 @@ fn uncertified_blocks(world: &mut World) -> u64 {
 }
 
 /// Has the liars send only those of their votes that `is_sent`.
-fn filter_votes(sim: &Sim, is_sent: fn(Motion) -> bool) {
+fn filter_votes(sim: &Sim, is_sent: fn(VoteKind) -> bool) {
     let plan = sim.plan.clone();
     let tap = move |from: Place, _: &[PeerKey], message: &Message| match message {
         Message::Seat(SeatMessage::Vote { vote, .. })
-            if plan.peers[from].is_faulty && !is_sent(vote.statement.motion) =>
+            if plan.peers[from].is_faulty && !is_sent(vote.statement.vote_kind) =>
         {
             Some(Vec::new())
         }
@@ -149,9 +149,9 @@ fn the_log_resumes_when_a_peer_comes_back_to_140_blocks_that_are_only_notarized(
     play(with_liar(4, 3), async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
-        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        filter_votes(sim, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));
         assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
-        filter_votes(sim, |motion| motion == Motion::Skip);
+        filter_votes(sim, |vote_kind| vote_kind == VoteKind::Skip);
         let skipped = sim.oracle().skipped_rounds();
         assert!(within(sim, 600, |world| world.outside.oracle.skipped_rounds() > skipped + 6).await);
         kill(sim, 3);
@@ -167,7 +167,7 @@ fn a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_
         let (first, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text("dock/door-1/0800"));
         assert_eq!(book(&first, &text("dock/door-2/0800")).await, Ok(Booked::Choice(0)));
         kill(sim, 0);
-        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        filter_votes(sim, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));
         assert!(book(&first, &slot).await.is_err());
         drop(first);
         assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
@@ -187,7 +187,7 @@ fn the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds() {
     play(with_liar(4, 3), async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
-        filter_votes(sim, |motion| motion == Motion::Skip);
+        filter_votes(sim, |vote_kind| vote_kind == VoteKind::Skip);
         assert!(within(sim, 3600, |world| world.outside.oracle.skipped_rounds() >= 300).await);
         kill(sim, 3);
         start(sim, 0);
@@ -204,7 +204,7 @@ fn a_certificate_is_fetched_from_its_one_holder_though_that_is_not_in_the_presen
     play(plan, async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
-        filter_votes(sim, |motion| motion == Motion::Skip);
+        filter_votes(sim, |vote_kind| vote_kind == VoteKind::Skip);
         let seat = |world: &mut World| world.hosts[HOLDER].status().unwrap().0.seat;
         let is_due =
             |world: &mut World| world.outside.oracle.skipped_rounds() >= 30 && !seat(world).is_on_duty;
@@ -230,15 +230,15 @@ fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
     play(with_liar(4, 3), async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
-        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        filter_votes(sim, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));
         assert!(within(sim, 3600, |world| uncertified_blocks(world) > 600).await);
-        filter_votes(sim, |motion| motion == Motion::Skip);
+        filter_votes(sim, |vote_kind| vote_kind == VoteKind::Skip);
         let skipped = sim.oracle().skipped_rounds();
         assert!(within(sim, 600, |world| world.outside.oracle.skipped_rounds() > skipped + 6).await);
         let (sleeper, deltas) = (sim.with(|world| world.hosts[0].key), Rc::<RefCell<Vec<_>>>::default());
         let seen = deltas.clone();
         let tap = move |from: Place, _: &[PeerKey], message: &Message| {
-            if let Message::Seat(SeatMessage::Step(step)) = message {
+            if let Message::Seat(SeatMessage::StateDelta(step)) = message {
                 seen.borrow_mut().push(step.clone());
             }
             (from == 3).then(Vec::new)
@@ -253,7 +253,7 @@ fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
                     let (mut step, id) = (Arc::unwrap_or_clone(step), TransactionId(Hash::ZERO));
                     step.changes.outcomes =
                         Outcomes::new(vec![Outcome { id, index: 0, verdict: Verdict::Full }]);
-                    let message = Rc::new(Message::from(SeatMessage::Step(step.into())));
+                    let message = Rc::new(Message::from(SeatMessage::StateDelta(step.into())));
                     sim.with(|World { hosts, outside, .. }| {
                         outside.after(
                             1,
@@ -289,9 +289,9 @@ fn the_log_resumes_when_a_brokers_peers_come_back_to_both_and_seats_change_hands
         let peers_of = |broker: Place| (broker..16).step_by(4);
         reach(sim, 5).await;
         peers_of(0).for_each(|place| kill(sim, place));
-        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        filter_votes(sim, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));
         assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
-        filter_votes(sim, |motion| motion == Motion::Skip);
+        filter_votes(sim, |vote_kind| vote_kind == VoteKind::Skip);
         let skipped = sim.oracle().skipped_rounds();
         assert!(within(sim, 7200, |world| world.outside.oracle.skipped_rounds() > skipped + 270).await);
         peers_of(3).for_each(|place| kill(sim, place));

@@ -1,10 +1,10 @@
-//! Shelves that are pruned beyond an epoch that the archive lacks.
+//! Block stores that are pruned beyond an epoch that the archive lacks.
 
 use std::rc::Rc;
 
 use proofs::Epoch;
 use proofs::registry::Bundle;
-use protocol::wire::{Question, archive};
+use protocol::wire::{Query, archive};
 use store::Store;
 
 use super::*;
@@ -13,24 +13,27 @@ use crate::plan::text;
 
 const LACKED: Bundle = Bundle::Epoch(Epoch(2));
 
-/// Restarts the peer, and says whether its shelf has its pieces of each of these blocks.
+/// Restarts the peer, and says whether its block store has its pieces of each of these blocks.
 fn restart_with(sim: &Sim, place: Place, heights: [Height; 2]) -> [bool; 2] {
     kill(sim, place);
-    let shelf = sim.with(|World { hosts, outside, .. }| {
-        Store::open(Arc::new(hosts[place].disks.files.copy()), outside.genesis.id()).unwrap().0.shelf()
+    let block_store = sim.with(|World { hosts, outside, .. }| {
+        Store::open(Arc::new(hosts[place].disks.files.copy()), outside.genesis.id()).unwrap().0.block_store()
     });
     start(sim, place);
-    heights.map(|height| shelf.certified(height).is_some_and(|header| shelf.share(header.id()).is_some()))
+    heights.map(|height| {
+        block_store.certified(height).is_some_and(|header| block_store.share(header.id()).is_some())
+    })
 }
 
 #[test]
 fn an_epoch_that_the_archive_lacks_stays_with_its_seats_while_later_ones_are_pruned() {
     let mut plan = calm(4);
-    (plan.settings.epoch_blocks, plan.settings.landmark_epochs, plan.settings.presence_epochs) = (100, 2, 2);
+    (plan.settings.epoch_blocks, plan.settings.checkpoint_epochs, plan.settings.presence_epochs) =
+        (100, 2, 2);
     play(plan, async |sim| {
         let tap = |_: Place, _: &[_], message: &Message| {
-            let Message::Ask { question: Question::Archive(question), .. } = message else { return None };
-            matches!(question, archive::Question::Pieces { bundle: LACKED, .. }).then(Vec::new)
+            let Message::Ask { query: Query::Archive(query), .. } = message else { return None };
+            matches!(query, archive::Query::Pieces { bundle: LACKED, .. }).then(Vec::new)
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
         let (office, mut writes) = (Office::open(sim, 0, Rc::default(), PATIENCE), Vec::new());

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking};
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
-use proofs::registry::{Bundle, Order};
+use proofs::registry::{BrokerOp, Bundle};
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round};
 use protocol::runtime::Disk;
-use protocol::storage::{Doubt, Record};
+use protocol::storage::{AbstainReason, Record};
 use protocol::wire::{Answer, AskId, Message, SeatMessage};
 use store::Store;
 
@@ -51,7 +51,7 @@ fn restart(sim: &Sim, place: Place) {
     start(sim, place);
 }
 
-fn doubts(sim: &Sim) -> [Option<Doubt>; 2] {
+fn doubts(sim: &Sim) -> [Option<AbstainReason>; 2] {
     sim.with(|world| [1, 2].map(|place| world.hosts[place].status().expect("it is up").0.seat.doubt))
 }
 
@@ -94,7 +94,7 @@ async fn expect_to_wait_for_the_peer_that_has_the_booking(sim: &Sim) {
     assert!(!book(sim, 1).await, "two brokers have booked one slot");
     start(sim, 0);
     assert!(!moves_within(sim, 60).await);
-    assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
+    assert_eq!(doubts(sim), [Some(AbstainReason::Lost); 2]);
     sim.with(|world| world.hosts[1].trusts_disk = true);
     restart(sim, 1);
     assert!(moves_within(sim, 15).await);
@@ -123,7 +123,7 @@ fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_however_often_they_
         assert!(!moves_within(sim, 30).await);
         (1..4).for_each(|place| restart(sim, place));
         seconds(1).await;
-        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
+        assert_eq!(doubts(sim), [Some(AbstainReason::Copied); 2]);
         expect_to_wait_for_the_peer_that_has_the_booking(sim).await;
     });
 }
@@ -134,7 +134,7 @@ fn copied_folders_do_not_resume_on_the_answer_of_a_peer_that_has_lost_its_data()
         lose_a_booking_everywhere(sim, Restore::Data).await;
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
         assert!(!moves_within(sim, 30).await);
-        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
+        assert_eq!(doubts(sim), [Some(AbstainReason::Copied); 2]);
     });
 }
 
@@ -144,7 +144,7 @@ fn restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log()
         lose_a_booking_everywhere(sim, Restore::Folder).await;
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
         assert!(!moves_within(sim, 30).await);
-        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
+        assert_eq!(doubts(sim), [Some(AbstainReason::Copied); 2]);
     });
 }
 
@@ -167,7 +167,7 @@ fn restore_votes_that_were_never_sent(restore: Restore) {
             let (backup, round) = (hosts[1].disks.copy(), hosts[1].status().unwrap().0.seat.round.unwrap());
             let mut store = Store::open(Arc::new(backup.files.clone()), outside.genesis.id()).unwrap().0;
             for round in round.through(Round(round.0 + 4)) {
-                let skip = Statement { epoch: Epoch(1), round, motion: Motion::Skip };
+                let skip = Statement { epoch: Epoch(1), round, vote_kind: VoteKind::Skip };
                 store.apply(Disk::Append(Record::Vote(skip))).unwrap();
             }
             store.commit().unwrap();
@@ -194,9 +194,9 @@ fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
         seconds(6).await;
         start(sim, 0);
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
-        assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
+        assert_eq!(doubts(sim), [Some(AbstainReason::Lost); 2]);
         assert!(!moves_within(sim, 30).await);
-        assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
+        assert_eq!(doubts(sim), [Some(AbstainReason::Lost); 2]);
     });
 }
 
@@ -406,7 +406,7 @@ fn a_federation_whose_folders_were_all_moved_waits_and_says_why_until_operators_
         }
         assert!(!moves_within(sim, 60).await);
         let seat = sim.with(|world| world.hosts[1].status().unwrap().0.seat);
-        assert_eq!(Vec::from_iter(seat.abstaining.iter().map(|each| each.1)), [Doubt::Copied; 16]);
+        assert_eq!(Vec::from_iter(seat.abstaining.iter().map(|each| each.1)), [AbstainReason::Copied; 16]);
         for place in 4..16 {
             sim.with(|world| world.hosts[place].trusts_disk = true);
             restart(sim, place);
@@ -561,7 +561,7 @@ fn no_restarted_peer_waits_for_empty_seats_and_no_status_names_them() {
     play(plan, async |sim| {
         reach(sim, 3).await;
         let root = sim.connect(0, Duration::from_secs(60)).broker(sim.plan.root(0));
-        root.order(BrokerId(0), Order::Revoke(PeerId(0))).await.unwrap();
+        root.order(BrokerId(0), BrokerOp::Revoke(PeerId(0))).await.unwrap();
         let saved = sim.oracle().saved;
         reach(sim, saved.0 + 24).await;
         let took = cut_power(sim, 1).await;

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use mimalloc::MiMalloc;
-use proofs::certificate::{Motion, Statement};
+use proofs::certificate::{Statement, VoteKind};
 use proofs::codec::List;
 use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
 use proofs::{Height, PeerKey, Round, Shards};
@@ -45,7 +45,7 @@ fn expect_blocks_to_be_saved(vote_ms: u64, minutes: u64) {
         let (holding, highest) = (held.clone(), notarized.clone());
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
             if let Message::Seat(SeatMessage::Certificates(all)) = message {
-                let blocks = all.iter().filter_map(|each| each.statement.motion.block());
+                let blocks = all.iter().filter_map(|each| each.statement.vote_kind.block());
                 highest.set(blocks.map(|block| block.height).fold(highest.get(), Height::max));
             }
             matches!(message, Message::Seat(SeatMessage::Vote { .. })).then(|| {
@@ -103,7 +103,8 @@ fn expect_blocks_to_be_saved_beside_a_liar_that_skips(slow: &'static [Place], vo
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
             let Message::Seat(SeatMessage::Vote { vote, is_resent }) = *message else { return None };
             if from == 3 {
-                let vote = Statement { motion: Motion::Skip, ..vote.statement }.sign(federation, &voting);
+                let vote =
+                    Statement { vote_kind: VoteKind::Skip, ..vote.statement }.sign(federation, &voting);
                 return Some(vec![(to.to_vec(), SeatMessage::Vote { vote, is_resent }.into())]);
             }
             slow.contains(&from).then(|| {
@@ -146,7 +147,7 @@ fn expect_the_log_to_resume_after_a_last_proposal(plan: Plan, late_ms: u64, last
         let (holding, voting, led) = (held.clone(), voted.clone(), Rc::new(Cell::new((Round(0), Height(0)))));
         let (leading, liar) = (led.clone(), sim.with(|world| world.hosts[3].key));
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
-            let Statement { round, motion, .. } = match (from, message) {
+            let Statement { round, vote_kind, .. } = match (from, message) {
                 (3, Message::Seat(SeatMessage::Vote { vote, .. })) => vote.statement,
                 (3, Message::Seat(SeatMessage::Proposal(proposal))) => {
                     leading.set((proposal.round, proposal.parent.1.height));
@@ -162,11 +163,11 @@ fn expect_the_log_to_resume_after_a_last_proposal(plan: Plan, late_ms: u64, last
                 }
                 _ => return None,
             };
-            if matches!(motion, Motion::Notarize(_)) {
+            if matches!(vote_kind, VoteKind::Notarize(_)) {
                 voting.set(round);
                 holding.borrow_mut().push((from, to.to_vec(), message.clone()));
             }
-            (motion != Motion::Skip || round == voting.get()).then(Vec::new)
+            (vote_kind != VoteKind::Skip || round == voting.get()).then(Vec::new)
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
         let has_just_led = |world: &mut World| {
@@ -247,7 +248,7 @@ static ALLOCATOR: Counting = Counting;
 fn fill_blocks(
     sim: &Sim,
     liar: Place,
-    is_sent: fn(Motion) -> bool,
+    is_sent: fn(VoteKind) -> bool,
     count: u32,
     writes: fn(u32) -> Vec<Write>,
 ) {
@@ -257,7 +258,7 @@ fn fill_blocks(
         let (true, Message::Seat(message)) = (from == liar, message) else { return None };
         let proposal = match message {
             SeatMessage::Proposal(proposal) if proposal.round > led => proposal,
-            SeatMessage::Vote { vote, .. } if is_sent(vote.statement.motion) => {
+            SeatMessage::Vote { vote, .. } if is_sent(vote.statement.vote_kind) => {
                 return None;
             }
             SeatMessage::Vote { .. } | SeatMessage::Proposal(_) => return Some(Vec::new()),
@@ -304,18 +305,19 @@ fn a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified() {
         let (key, value) = (text(format!("@b3/{number}/0")), Some(text("x".repeat(16_000))));
         vec![Write { key, value, basis: Basis::Unread }]
     };
-    let held =
-        held_after(120, |sim| fill_blocks(sim, 3, |motion| !matches!(motion, Motion::Certify(_)), 500, row));
+    let held = held_after(120, |sim| {
+        fill_blocks(sim, 3, |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)), 500, row)
+    });
     assert!(held < 400, "after two minutes an honest peer held {held} MiB");
 }
 
 /// A seat keeps the delta and the state of each block that it has voted for, until one is certified at that height.
 #[test]
 fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds() {
-    expect_memory_to_level_off([600, 1800], |motion| motion == Motion::Skip);
+    expect_memory_to_level_off([600, 1800], |vote_kind| vote_kind == VoteKind::Skip);
 }
 
-fn expect_memory_to_level_off(outages: [u64; 2], is_sent: fn(Motion) -> bool) {
+fn expect_memory_to_level_off(outages: [u64; 2], is_sent: fn(VoteKind) -> bool) {
     let keys = |number| {
         let key = |nth| text(format!("@b3/{number}-{nth}/0"));
         Vec::from_iter((0..100).map(|nth| Write { key: key(nth), value: None, basis: Basis::Unread }))
@@ -328,14 +330,15 @@ fn expect_memory_to_level_off(outages: [u64; 2], is_sent: fn(Motion) -> bool) {
 /// Nor can it by having every block notarized, and none certified.
 #[test]
 fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_notarized_rounds() {
-    expect_memory_to_level_off([60, 180], |motion| !matches!(motion, Motion::Certify(_)));
+    expect_memory_to_level_off([60, 180], |vote_kind| !matches!(vote_kind, VoteKind::Certify(_)));
 }
 
 /// A seat keeps each round's votes, certificates and empty block until one is certified.
 #[test]
 #[should_panic(expected = "an honest peer's memory grew by")]
 fn a_liar_cannot_fill_the_seats_memory_with_the_empty_blocks_of_a_long_outage() {
-    let skip_all = |sim: &Sim| fill_blocks(sim, 3, |motion| motion == Motion::Skip, 0, |_| Vec::new());
+    let skip_all =
+        |sim: &Sim| fill_blocks(sim, 3, |vote_kind| vote_kind == VoteKind::Skip, 0, |_| Vec::new());
     let [early, late] = [600, 7200].map(|outage| held_after(outage, skip_all));
     assert!(late < early + 2, "an honest peer's memory grew by {} MiB", late - early);
 }

@@ -4,14 +4,15 @@ use harborline_sim::{Character, Episode, Life, Plan, Report, Work, run_plans};
 
 const UNBRIDGED: &str = "changes of keys that no landmark bridges";
 
-/// Landmarks must also lead all the way from genesis.
+/// Checkpoints must also lead all the way from genesis.
 fn pass(plan: Plan) -> Report {
     let report = crate::pass(plan);
     assert_eq!(report.count(UNBRIDGED), 0, "a newcomer with only genesis must walk");
     report
 }
 
-/// Equal, honest peers that each keep every shard, with no faults. Shelves are pruned only as the store itself does it.
+/// Equal, honest peers that each keep every shard, with no faults. Block stores are pruned only as the store itself
+/// does it.
 fn calm(peers: usize, episodes: &[(u64, Episode)]) -> Plan {
     let mut plan = Plan::new(1);
     (plan.settings.epoch_blocks, plan.settings.fold_period, plan.settings.keepers_per_shard) = (100, 4, 20);
@@ -30,14 +31,14 @@ fn calm(peers: usize, episodes: &[(u64, Episode)]) -> Plan {
     }
 }
 
-/// With the default epochs and landmarks. The peer must be shown that the tip extends block 3,000. That takes the
+/// With the default epochs and checkpoints. The peer must be shown that the tip extends block 3,000. That takes the
 /// hash of the first 2,048 blocks. It is on the edge of block 3,000 itself, but was looked for only in block 2,047,
-/// which every shelf has dropped.
+/// which every block store has dropped.
 #[test]
 fn an_empty_disk_is_mended_after_the_others_have_pruned_their_shelves() {
     let mut plan =
         calm(4, &[(9300, Episode::Sleep { peer: 0, blocks: 1, is_polite: false, loses_disk: true })]);
-    (plan.settings.epoch_blocks, plan.settings.landmark_epochs) = (1000, 2);
+    (plan.settings.epoch_blocks, plan.settings.checkpoint_epochs) = (1000, 2);
     pass(plan);
 }
 
@@ -65,8 +66,8 @@ fn an_empty_disk_is_mended_from_the_archive_when_no_other_seat_of_its_old_blocks
     pass(with_new_keys(&[1, 2, 3], false));
 }
 
-/// One broker replaces its keys, and the last peer is down for the first three landmarks after that, if `misses_first`.
-/// It is up for the next 25. It is then down for four more, and comes back with an empty disk.
+/// One broker replaces its keys, and the last peer is down for the first three checkpoints after that, if
+/// `misses_first`. It is up for the next 25. It is then down for four more, and comes back with an empty disk.
 fn with_one_rekey(misses_first: bool) -> Plan {
     let sleep =
         |blocks, loses_disk: bool| Episode::Sleep { peer: 3, blocks, is_polite: !loses_disk, loses_disk };
@@ -79,13 +80,13 @@ fn an_empty_disk_catches_up_after_a_long_absence_and_one_brokers_new_keys() {
     pass(with_one_rekey(false));
 }
 
-/// The registry keeps only the first and the newest landmarks of each table of brokers, whoever signed them.
+/// The registry keeps only the first and the newest checkpoints of each table of brokers, whoever signed them.
 #[test]
 fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
     pass(with_one_rekey(true));
 }
 
-/// Two brokers of four replace their keys, two landmarks apart. If asked, a third sleeps through both changes.
+/// Two brokers of four replace their keys, two checkpoints apart. If asked, a third sleeps through both changes.
 fn with_two_rekeys(has_sleeper: bool) -> Plan {
     let sleep = Episode::Sleep { peer: 0, blocks: 150, is_polite: true, loses_disk: true };
     let episodes = [(60, Episode::Rekey { broker: 2 }), (110, Episode::Rekey { broker: 3 }), (5, sleep)];
@@ -113,7 +114,7 @@ fn landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_
     pass(with_two_rekeys(true));
 }
 
-/// As in lifetime 1129. Genesis still counts their stake, so no landmark leads from it unless they go on signing.
+/// As in lifetime 1129. Genesis still counts their stake, so no checkpoint leads from it unless they go on signing.
 #[test]
 fn landmarks_lead_from_genesis_after_three_brokers_of_six_gave_up_their_stake() {
     let episodes = [0, 1, 2].map(|broker| (1 + 4 * broker as u64, Episode::Stake { broker, stake: 0 }));

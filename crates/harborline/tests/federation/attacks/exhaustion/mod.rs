@@ -10,7 +10,7 @@ mod strangers;
 use std::fs;
 
 use bytes::Bytes;
-use proofs::registry::{Excerpt, Registry, Topic};
+use proofs::registry::{Registry, RegistryProof, Topic};
 use proofs::{Contact, Height, SecretKey, codec};
 use protocol::ledger::Patch;
 use protocol::wire::{Answer, AskId, Message, SeatMessage};
@@ -59,7 +59,7 @@ fn files(peer: &Peer) -> (usize, Vec<String>) {
 }
 
 /// A well-formed answer that no one asked for.
-fn bushy_excerpt(forks: u32, columns: usize) -> Bytes {
+fn bushy_registry_proof(forks: u32, columns: usize) -> Bytes {
     bushy(forks, columns, |rows| Message::Answer {
         id: AskId(0),
         advance: None,
@@ -72,9 +72,9 @@ fn bushy_patch(forks: u32, columns: usize) -> Bytes {
     bushy(forks, columns, |rows| SeatMessage::Rows(Patch::Rows(rows)).into())
 }
 
-/// The first `columns` of the excerpt's four, which are those of the registry's brokers, accounts, peers and keepers,
-/// each have 2^`forks` long branches, in which two bytes make one node.
-fn bushy(forks: u32, columns: usize, carry: fn(Box<Excerpt>) -> Message) -> Bytes {
+/// The first `columns` of the registry proof's four, which are those of the registry's brokers, accounts, peers and
+/// keepers, each have 2^`forks` long branches, in which two bytes make one node.
+fn bushy(forks: u32, columns: usize, carry: fn(Box<RegistryProof>) -> Message) -> Bytes {
     const EMPTY: u8 = 0;
     const HIDDEN: u8 = 1;
     const SHOWN: u8 = 2;
@@ -89,7 +89,7 @@ fn bushy(forks: u32, columns: usize, carry: fn(Box<Excerpt>) -> Message) -> Byte
             (0..2).for_each(|_| tree(forks - 1, level - 1, bytes));
         }
     }
-    let empty = codec::encode(&carry(Box::new(Registry::default().excerpt(Topic::Brokers))));
+    let empty = codec::encode(&carry(Box::new(Registry::default().registry_proof(Topic::Brokers))));
     let mut column = u32::MAX.to_le_bytes().to_vec();
     tree(forks, 32, &mut column);
     // An empty column is its length and its top, in five bytes.

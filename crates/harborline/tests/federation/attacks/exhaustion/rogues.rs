@@ -10,13 +10,13 @@ use proofs::transaction::Offer;
 use proofs::{Address, Epoch, SecretKey};
 
 use super::super::{HONEST, ROGUE, Siege, anyone, submit};
-use super::{bushy_excerpt, bushy_patch, files, limit_files};
+use super::{bushy_patch, bushy_registry_proof, files, limit_files};
 use crate::harness::eventually;
 
 #[test]
 fn one_members_unasked_answers_do_not_take_gigabytes() {
     let siege = Siege::start("");
-    let (ann, rogue, message) = (&siege.federation.peers[0], siege.rogue(), bushy_excerpt(17, 4));
+    let (ann, rogue, message) = (&siege.federation.peers[0], siege.rogue(), bushy_registry_proof(17, 4));
     let before = ann.peak_megabytes();
     for _ in 0..10 {
         rogue.links.send(&rogue.peers[0], Lane::Bulk, message.clone());

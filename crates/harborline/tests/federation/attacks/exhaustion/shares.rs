@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use proofs::bls::BlsSignature;
 use proofs::codec::{List, encoded_len};
-use proofs::registry::{Action, Card, Decree, Order, Resolution};
+use proofs::registry::{Action, BrokerOp, Card, GovernanceOp, Resolution};
 use proofs::transaction::{Offer, Transaction};
 use proofs::{BrokerId, Height, SecretKey};
-use protocol::wire::{Message, TurnedBack};
+use protocol::wire::{Message, Rejection};
 use serde_json::json;
 
 use super::super::{Caller, Finish, HONEST, ROGUE, Siege, anyone, submit};
@@ -38,14 +38,14 @@ impl Siege {
         })
     }
 
-    /// How many of 12 transactions are turned back, each of which is handed to one peer once.
-    fn turned_back(&self, signer: &SecretKey, offer: impl Fn() -> Offer) -> usize {
+    /// How many of 12 transactions are rejected, each of which is handed to one peer once.
+    fn rejected(&self, signer: &SecretKey, offer: impl Fn() -> Offer) -> usize {
         (0..12).filter(|turn| self.verdict(turn % HONEST, &self.sign(signer, offer())).is_err()).count()
     }
 
-    fn writes_turned_back(&self, broker: usize) -> usize {
+    fn writes_rejected(&self, broker: usize) -> usize {
         let key = format!("@b{broker}/a/b");
-        self.turned_back(&self.writer(broker), || Siege::offer(self.height(), &key, None))
+        self.rejected(&self.writer(broker), || Siege::offer(self.height(), &key, None))
     }
 
     fn show_bookings(&self, peer: usize) {
@@ -62,43 +62,43 @@ impl Siege {
 #[test]
 fn a_resolution_that_has_not_passed_does_not_use_up_the_share_of_a_broker_that_signed_it() {
     let siege = Siege::start("");
-    let decrees = List::first_of([Decree::Stake(BrokerId(ROGUE as u32), 0)]);
-    let resolution = Resolution { sequence: 0, decrees };
+    let governance_ops = List::first_of([GovernanceOp::Stake(BrokerId(ROGUE as u32), 0)]);
+    let resolution = Resolution { sequence: 0, governance_ops };
     let approval = resolution.approve(siege.genesis.id(), BrokerId(0), &siege.root(0));
-    let turned_back =
+    let rejected =
         siege.amid(&anyone(), &Action::Resolve(resolution, List::first_of([approval])), 12, || {
             [1, 0].into_iter().for_each(|peer| siege.show_bookings(peer));
-            [0, 1].map(|broker| siege.writes_turned_back(broker))
+            [0, 1].map(|broker| siege.writes_rejected(broker))
         });
-    assert_eq!(turned_back, [0, 0], "of 12 writes by the broker that signed, and of 12 by another");
+    assert_eq!(rejected, [0, 0], "of 12 writes by the broker that signed, and of 12 by another");
 }
 
 #[test]
 fn a_stolen_key_that_may_only_read_does_not_keep_out_its_own_revocation() {
     let (siege, kiosk) = (Siege::start(""), anyone());
     let card = Card::sign((siege.genesis.id(), BrokerId(0)), &kiosk, "kiosk".parse().unwrap(), None, None);
-    let order = |sequence, order| Action::Order { broker: BrokerId(0), sequence, order };
-    let enrol = order(0, Order::Enrol { card, may_write: false });
+    let order = |sequence, order| Action::BrokerOp { broker: BrokerId(0), sequence, order };
+    let enrol = order(0, BrokerOp::Enrol { card, may_write: false });
     siege.verdict(0, &siege.act(&siege.root(0), enrol)).unwrap();
-    let turned_back = siege.amid(&kiosk, &Action::Cosign(Height(1), BlsSignature::NONE), 32, || {
+    let rejected = siege.amid(&kiosk, &Action::Cosign(Height(1), BlsSignature::NONE), 32, || {
         // Its number is out of turn, so it would change nothing.
-        let revoke = order(9, Order::Revoke(proofs::PeerId(0)));
+        let revoke = order(9, BrokerOp::Revoke(proofs::PeerId(0)));
         let offer = || Offer::to_act(rand::random(), siege.height(), revoke.clone());
-        let turned_back = [siege.turned_back(&siege.root(0), offer), siege.writes_turned_back(0)];
+        let rejected = [siege.rejected(&siege.root(0), offer), siege.writes_rejected(0)];
         let began = Instant::now();
         let revoked = siege.federation.run("revoke kiosk --broker b0");
         println!("after {:.1?}: {revoked:?}", began.elapsed());
-        turned_back
+        rejected
     });
-    assert_eq!(turned_back, [0, 0], "of 12 orders by its broker's root key, and of 12 writes by its broker");
+    assert_eq!(rejected, [0, 0], "of 12 orders by its broker's root key, and of 12 writes by its broker");
 }
 
 impl Caller {
-    /// Hands `transaction` to the first peer, and returns why that turned it back, if it did.
-    fn hand(&self, transaction: Transaction) -> Option<TurnedBack> {
+    /// Hands `transaction` to the first peer, and returns why that rejected it, if it did.
+    fn hand(&self, transaction: Transaction) -> Option<Rejection> {
         self.send(0, &submit([transaction]));
-        self.hear(|message| match message {
-            Message::TurnedBack(all) => Some(Some(all[0].1)),
+        self.receive(|message| match message {
+            Message::Rejection(all) => Some(Some(all[0].1)),
             Message::Receipts { .. } => Some(None),
             _ => None,
         })
@@ -121,7 +121,7 @@ fn a_rival_that_has_seen_one_of_a_brokers_transactions_cannot_have_its_links_tak
     rival.hand(forgery());
 
     let (is_over, strangers) = (AtomicBool::new(false), Vec::from_iter((0..64).map(|_| siege.stranger())));
-    let turned_back = thread::scope(|scope| {
+    let rejected = thread::scope(|scope| {
         let (_finish, junk) = (Finish(&is_over), submit((0..1024).map(|_| forgery())));
         let (is_over, strangers) = (&is_over, &strangers);
         scope.spawn(move || {
@@ -135,7 +135,7 @@ fn a_rival_that_has_seen_one_of_a_brokers_transactions_cannot_have_its_links_tak
             .each_ref()
             .map(|(broker, link)| (0..24).filter_map(|_| link.hand(write(*broker, 10_000))).count())
     });
-    assert_eq!(turned_back, [0, 0], "of 24 writes of 10 KB by that broker, and of 24 by another");
+    assert_eq!(rejected, [0, 0], "of 24 writes of 10 KB by that broker, and of 24 by another");
 }
 
 /// A batcher would hold the forgery against the member's link, and put the member's broker in doubt.
@@ -151,7 +151,7 @@ fn a_member_passes_on_no_forged_action_for_a_peer() {
         (0..200).for_each(|_| rogue.send(0, &Message::Relay(transaction.clone())));
     }
     let ids = [&forged, &sound].map(|each| each.id(siege.genesis.id()));
-    let first = rogue.hear(|message| {
+    let first = rogue.receive(|message| {
         let Message::Submit { transactions, .. } = message else { return None };
         Some(transactions[0].transaction.id(siege.genesis.id())).filter(|id| ids.contains(id))
     });

@@ -11,11 +11,11 @@ use links::Lane;
 use proofs::Height;
 use proofs::codec::List;
 use proofs::pass::Pass;
-use protocol::wire::{Answer, AskId, Message, Question, keeper};
+use protocol::wire::{Answer, AskId, Message, Query, keeper};
 use rustix::process::Signal;
 
 use super::super::{Caller, Finish, Siege, allow_many_files, anyone};
-use super::{FILES, bushy_excerpt, bushy_patch, files, limit_files, limit_files_to};
+use super::{FILES, bushy_patch, bushy_registry_proof, files, limit_files, limit_files_to};
 use crate::harness::{Federation, SLOT, eventually};
 
 #[test]
@@ -74,7 +74,7 @@ fn a_peer_that_is_out_of_files_does_not_blame_its_disk() {
 
 #[test]
 fn strangers_messages_stay_within_their_budget_once_they_are_decoded() {
-    stays_within_the_strangers_budget(bushy_excerpt(13, 1));
+    stays_within_the_strangers_budget(bushy_registry_proof(13, 1));
 }
 
 #[test]
@@ -128,8 +128,8 @@ fn read_amid_strangers(are_fresh: bool) -> usize {
         reader
     };
     let keys = List::first_of([SLOT.parse().unwrap()]);
-    let read = keeper::Question::Read { keys, at: keeper::At::AtLeast(Height(0)), known: Default::default() };
-    let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
+    let read = keeper::Query::Read { keys, at: keeper::At::AtLeast(Height(0)), known: Default::default() };
+    let ask = Message::Ask { id: AskId(0), known: Height(0), query: Query::Keeper(read) };
     let (is_over, strangers) = (AtomicBool::new(false), Vec::from_iter((0..1000).map(|_| caller())));
     let refusals = thread::scope(|scope| {
         let _finish = Finish(&is_over);
@@ -155,8 +155,9 @@ fn read_amid_strangers(are_fresh: bool) -> usize {
             let is_refused = |_: &usize| {
                 thread::sleep(Duration::from_millis(100));
                 reader.send(0, &ask);
-                reader
-                    .hear(|answer| Some(matches!(answer, Message::Answer { answer: Answer::Cannot(_), .. })))
+                reader.receive(|answer| {
+                    Some(matches!(answer, Message::Answer { answer: Answer::Cannot(_), .. }))
+                })
             };
             (0..100).take_while(is_refused).count()
         };

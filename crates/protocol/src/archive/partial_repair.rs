@@ -1,9 +1,9 @@
-//! Keeping what is left of a former epoch that cannot be had whole.
+//! Keeping what is left of a pre-recovery epoch that cannot be had whole.
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
 //! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only what it lacks,
-//! and which of the relieved holders have answered that they lack that too. That only ends their posts: a holder keeps
-//! its pieces whatever it has answered, and [hands them over](super::handover) by itself.
+//! and which of the draining holders have answered that they lack that too. That only ends their assignments: a holder
+//! keeps its pieces whatever it has answered, and [hands them over](super::handover) by itself.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -17,10 +17,10 @@ use proofs::seats::Seats;
 use proofs::{CertifiedHeader, Height};
 
 use super::canvass::PACE;
-use super::disk::{check_room, gleaned};
+use super::disk::{check_room, partly_repaired};
 use super::fetch::Shown;
-use super::former::Part;
 use super::job::{Lack, Pass, Step, UNSYNCED_BYTES_MAX, Work};
+use super::pre_recovery::Part;
 use super::view::Forerunner;
 use super::{Host, Tools};
 use crate::runtime::{Context, Tick, ms};
@@ -32,8 +32,8 @@ const REST: Duration = ms(10_000);
 /// Links may be slow, so each pass waits twice as long as the last for those who are silent, up to this.
 const PATIENCE_MAX: Duration = ms(64_000);
 
-pub struct Gleaning {
-    /// This peer's posts' volumes, with their places.
+pub struct PartialRepair {
+    /// This peer's assignments' volumes, with their places.
     pub own: Vec<(Volume, Seats)>,
     heights: RangeInclusive<Height>,
     /// What is left of this pass, newest first, once the disk has been looked at.
@@ -43,7 +43,7 @@ pub struct Gleaning {
     dead_ends: BTreeSet<Height>,
     rest_until: Tick,
     patience: Duration,
-    /// Those who were relieved before this pass began, and have disclaimed each block that it has missed.
+    /// Those who were set to drain before this pass began, and have disclaimed each block that it has missed.
     disclaiming: Option<Vec<Forerunner>>,
     passed: Option<Pass>,
 }
@@ -53,13 +53,13 @@ pub fn missing<'a>(lacking: impl IntoIterator<Item = &'a Lack>) -> Missing {
 }
 
 impl Forerunner {
-    /// One that has gleaned a block has the pieces of all its places. Any others are strays from its old disk.
+    /// One that has repaired a block has the pieces of all its places. Any others are strays from its old disk.
     fn has_disclaimed(&self, shown: &Shown) -> bool {
         self.keys.iter().all(|key| shown.get(key).is_some_and(|seats| *seats & self.places != self.places))
     }
 }
 
-impl Gleaning {
+impl PartialRepair {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
         let (lacking, missed, dead_ends, rest_until, disclaiming, passed) = Default::default();
         Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, disclaiming, passed }
@@ -80,7 +80,7 @@ impl Gleaning {
         let (now, first, own) = (cx.now.tick, *self.heights.start(), self.own.clone());
         let Some(lacking) = &mut self.lacking else {
             let last = *self.heights.end();
-            return Some(Box::new(move |disk| Ok(Step::Ungleaned(survey(disk, &own, first, last)))));
+            return Some(Box::new(move |disk| Ok(Step::Unrepaired(survey(disk, &own, first, last)))));
         };
         let (mut found, mut index) = (Vec::new(), 0);
         let disclaiming = self.disclaiming.get_or_insert_with(forerunners);
@@ -90,7 +90,9 @@ impl Gleaning {
             let (height, part) = (lack.height, Part::Transactions);
             let sought = tools.fetcher.trail(cx, height, part).map(|trail| trail.sought().height);
             if sought.is_some_and(|sought| !self.dead_ends.contains(&sought)) {
-                if let Some((header, pieces)) = tools.fetcher.former_within(cx, height, part, self.patience) {
+                if let Some((header, pieces)) =
+                    tools.fetcher.pre_recovery_within(cx, height, part, self.patience)
+                {
                     found.push((header, Some(pieces)));
                     lacking.remove(index);
                     continue;
@@ -133,7 +135,7 @@ impl Gleaning {
             if is_ending || bytes > UNSYNCED_BYTES_MAX {
                 sync(disk, &own)?;
             }
-            Ok(Step::Gleaned)
+            Ok(Step::PartlyRepaired)
         }))
     }
 }
@@ -145,7 +147,7 @@ fn sync(disk: &dyn Disk, own: &[(Volume, Seats)]) -> io::Result<()> {
 
 fn survey(disk: &dyn Disk, own: &[(Volume, Seats)], first: Height, last: Height) -> VecDeque<Lack> {
     let lack = |height: Height| {
-        let kept = own.iter().map(|(volume, _)| gleaned(disk, *volume, height.since(first) as u32));
+        let kept = own.iter().map(|(volume, _)| partly_repaired(disk, *volume, height.since(first) as u32));
         let kept: Option<Vec<_>> = kept.collect();
         let is_whole = kept.as_ref().is_some_and(|kept| {
             kept.iter().all(|(leaf, share)| leaf.header.transactions == 0 || share.seats().count() > 0)
@@ -165,9 +167,10 @@ fn keep(
     let body = pieces.filter(|_| header.transactions > 0).and_then(|pieces| pieces.rebuild());
     let coded = body.map(Coded::new).filter(|coded| coded.coding() == header.body);
     let item = header.height.since(first) as u32;
-    // A header alone must not take the place of pieces that one of the posts has, or may have.
+    // A header alone must not take the place of pieces that one of the assignments has, or may have.
     let failed_before = disk.failed_reads();
-    let lacking = own.iter().filter(|(volume, _)| coded.is_some() || gleaned(disk, *volume, item).is_none());
+    let lacking =
+        own.iter().filter(|(volume, _)| coded.is_some() || partly_repaired(disk, *volume, item).is_none());
     let lacking = Vec::from_iter(lacking);
     if coded.is_none() && disk.failed_reads() != failed_before {
         return Err(io::Error::other("a read of the disk has failed"));
@@ -199,10 +202,10 @@ pub(super) mod tests {
     use crate::runtime::Me;
     use crate::runtime::Now;
     use crate::runtime::{Effect, Effects};
-    use crate::storage::Shelf;
-    use crate::wire::{Answer, Cannot, Message, Question};
+    use crate::storage::BlockStore;
+    use crate::wire::{Answer, Cannot, Message, Query};
 
-    const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+    const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::PreRecovery(0), assignment: Height(3) };
 
     /// A peer's disk, with room for one page.
     #[derive(Default)]
@@ -266,7 +269,7 @@ pub(super) mod tests {
         }
     }
 
-    impl Shelf for OnePage {
+    impl BlockStore for OnePage {
         fn tip(&self) -> Height {
             Height(0)
         }
@@ -288,17 +291,18 @@ pub(super) mod tests {
         }
     }
 
-    /// An archivist gleans for five minutes, in turns of ten seconds. Member 1 had its place before it, and two more.
-    /// `reply` is how the nth member answers about the block, if at all. Returns whether the block was got, and each pass.
-    fn glean(
+    /// An archivist repairs single blocks for five minutes, in turns of ten seconds. Member 1 had its place before it, and
+    /// two more. `reply` is how the nth member answers about the block, if at all. Returns whether the block was got, and
+    /// each pass.
+    fn partial_repair(
         members: usize,
         reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
     ) -> (bool, Vec<Pass>) {
-        glean_of(members, (Height(1), 1), reply)
+        repair_part_of(members, (Height(1), 1), reply)
     }
 
     /// Likewise, where its epoch is the block at `height`, in an old log of so many `blocks`.
-    fn glean_of(
+    fn repair_part_of(
         members: usize,
         (height, blocks): (Height, u64),
         reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
@@ -321,14 +325,15 @@ pub(super) mod tests {
         };
         let pieces = |seats| {
             let shares = List::<_, SEATS>::first_of([coded.share(seats)]);
-            Answer::Former(decode(&encode(&(&leaf, shares, false))).unwrap())
+            Answer::PreRecovery(decode(&encode(&(&leaf, shares, false))).unwrap())
         };
-        let reply = |to, question: &Question| {
+        let reply = |to, query: &Query| {
             let answer = reply(usize::from(genesis.pool().find(&to)?.0), &pieces)?;
-            Some(match *question {
-                Question::Registry(topic) => {
-                    (ms(0), Answer::Registry(Height(blocks + 1), genesis.registry().excerpt(topic).into()))
-                }
+            Some(match *query {
+                Query::Registry(topic) => (
+                    ms(0),
+                    Answer::Registry(Height(blocks + 1), genesis.registry().registry_proof(topic).into()),
+                ),
                 _ => answer,
             })
         };
@@ -337,51 +342,50 @@ pub(super) mod tests {
             vec![Forerunner { id: (PeerId(1), Height(2)), places: (197..200).collect(), keys }]
         };
         let mut passes = Vec::new();
-        let mut gleaning = Gleaning::new(vec![(VOLUME, Seats::from_iter([199]))], height..=height);
+        let mut partial_repair = PartialRepair::new(vec![(VOLUME, Seats::from_iter([199]))], height..=height);
         let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
         for millis in (0..300_000).step_by(50) {
             let tick = Tick(ms(millis));
             let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
             for (_, from, id, answer) in coming.extract_if(.., |(at, ..)| *at <= tick) {
-                tools.fetcher.hear(cx, from, id, answer);
+                tools.fetcher.receive(cx, from, id, answer);
             }
             if millis % 15_000 < 10_000
-                && let Some(work) = gleaning.advance(cx, &mut tools, forerunners)
+                && let Some(work) = partial_repair.advance(cx, &mut tools, forerunners)
             {
                 match work(&*disk).unwrap() {
-                    Step::Ungleaned(lacking) => gleaning.surveyed(lacking),
+                    Step::Unrepaired(lacking) => partial_repair.surveyed(lacking),
                     Step::Passed(pass) => passes.push(pass),
                     _ => {}
                 }
             }
             tools.fetcher.forget_unwanted(tick);
             for effect in out.drain() {
-                if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect {
-                    let answer =
-                        |to| reply(to, &question).map(|(wait, answer)| (tick + wait, to, id, answer));
+                if let Effect::Send(peers, Message::Ask { id, query, .. }) = effect {
+                    let answer = |to| reply(to, &query).map(|(wait, answer)| (tick + wait, to, id, answer));
                     coming.extend(peers.into_iter().filter_map(answer));
                 }
             }
         }
-        (gleaned(&*disk, VOLUME, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
+        (partly_repaired(&*disk, VOLUME, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
     }
 
-    /// Whether a block is gleaned that needs the pieces of every fourth member, which take `delay` to arrive. Every tenth
-    /// member is silent.
-    fn is_gleaned(members: usize, delay: Duration) -> bool {
-        let (is_gleaned, _) = glean(members, |nth, pieces| match nth {
+    /// Whether a block is repaired that needs the pieces of every fourth member, which take `delay` to arrive. Every
+    /// tenth member is silent.
+    fn is_partly_repaired(members: usize, delay: Duration) -> bool {
+        let (is_partly_repaired, _) = partial_repair(members, |nth, pieces| match nth {
             _ if nth % 10 == 0 => None,
             _ if nth % 4 == 1 => {
                 Some((delay, pieces((nth / 4..PIECES_NEEDED).step_by(members / 4).collect())))
             }
             _ => Some((ms(0), Answer::Cannot(Cannot::NotHeld))),
         });
-        is_gleaned
+        is_partly_repaired
     }
 
     /// Whether the last holder is ever taken to lack a block that cannot be had, if it gives that `answer`.
     fn is_disclaimed(answer: impl Fn(&dyn Fn(Seats) -> Answer) -> Option<Answer>) -> bool {
-        let (_, passes) = glean(8, |nth, pieces| {
+        let (_, passes) = partial_repair(8, |nth, pieces| {
             Some((ms(0), if nth == 1 { answer(pieces)? } else { Answer::Cannot(Cannot::NotHeld) }))
         });
         assert!(passes.last().unwrap().missing.count() > 0);
@@ -403,8 +407,8 @@ pub(super) mod tests {
     /// What a holder with that `disk` says when it is asked for the block.
     fn answer_from(disk: OnePage) -> Answer {
         let (genesis, leaf, _) = recovered(8, 1);
-        let question = crate::wire::archive::Question::Former { block: leaf.id(), with_pieces: true };
-        let answer = super::super::answer(&Stored::new(&genesis, Arc::new(disk)), question);
+        let query = crate::wire::archive::Query::PreRecovery { block: leaf.id(), with_pieces: true };
+        let answer = super::super::answer(&Stored::new(&genesis, Arc::new(disk)), query);
         answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
     }
 
@@ -427,13 +431,14 @@ pub(super) mod tests {
         let header = CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap();
         let kept = keep(&disk, &[(VOLUME, Seats::from_iter([199]))], Height(1), &header, None);
         *disk.good_reads.lock().unwrap() = None;
-        assert_eq!((gleaned(&disk, VOLUME, 0).unwrap().1.seats().count(), kept.is_ok()), (1, false));
+        assert_eq!((partly_repaired(&disk, VOLUME, 0).unwrap().1.seats().count(), kept.is_ok()), (1, false));
     }
 
     /// Only the header of block 1 leads to block 0.
     #[test]
     fn a_holder_can_disclaim_a_block_that_a_lost_header_of_another_epoch_cuts_off() {
-        let (_, passes) = glean_of(8, (Height(0), 2), |_, _| Some((ms(0), Answer::Cannot(Cannot::NotHeld))));
+        let (_, passes) =
+            repair_part_of(8, (Height(0), 2), |_, _| Some((ms(0), Answer::Cannot(Cannot::NotHeld))));
         let last = passes.last().unwrap();
         assert_eq!(last.missing, Missing::of([(Height(0), false)]));
         assert!(!last.disclaimed.is_empty(), "a live holder with nothing to give is kept");
@@ -441,16 +446,16 @@ pub(super) mod tests {
 
     #[test]
     fn a_block_is_gleaned_from_a_few_quick_members() {
-        assert!(is_gleaned(8, ms(0)));
+        assert!(is_partly_repaired(8, ms(0)));
     }
 
     #[test]
     fn a_block_is_gleaned_though_its_pieces_are_slow_to_come() {
-        assert!(is_gleaned(8, ms(12_000)));
+        assert!(is_partly_repaired(8, ms(12_000)));
     }
 
     #[test]
     fn a_block_is_gleaned_though_silent_members_make_its_search_outlast_a_turn() {
-        assert!(is_gleaned(200, ms(0)));
+        assert!(is_partly_repaired(200, ms(0)));
     }
 }

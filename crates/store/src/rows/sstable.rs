@@ -1,4 +1,4 @@
-//! Sheets: some of a shard's rows, in order, in one extent, with enough in memory to find any of them in one read.
+//! SSTables: some of a shard's rows, in order, in one extent, with enough in memory to find any of them in one read.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -10,8 +10,8 @@ use proofs::trie::Span;
 use super::format::{Line, Place, start};
 use super::space::{Extent, Space, damage};
 
-/// A sheet ends with the row that takes it past this, or sooner.
-const SHEET_BYTES: usize = 128 << 10;
+/// An SSTable ends with the row that takes it past this, or sooner.
+const SSTABLE_BYTES: usize = 128 << 10;
 /// Memory notes one row in about this many bytes, and a read takes all that lie between two notes.
 const BLOCK_BYTES: u32 = 1536;
 /// Those who want a whole span often stop early.
@@ -19,8 +19,8 @@ const READ_BLOCKS_MAX: usize = 8;
 
 /// Cheap to clone, and never empty.
 #[derive(Clone)]
-pub struct Sheet {
-    /// The starts of its first and last rows, so that a search among sheets seldom has to look inside one.
+pub struct SsTable {
+    /// The starts of its first and last rows, so that a search among SSTables seldom has to look inside one.
     starts: [u64; 2],
     inner: Arc<Inner>,
 }
@@ -33,7 +33,7 @@ struct Inner {
     offsets: Box<[u32]>,
 }
 
-impl Sheet {
+impl SsTable {
     pub fn read(file: &File, extent: Arc<Extent>) -> io::Result<Self> {
         Self::over(&extent.read(file)?, |_| Ok(extent))
     }
@@ -54,14 +54,14 @@ impl Sheet {
         Ok(Self { starts, inner: Arc::new(inner) })
     }
 
-    /// Writes `newer` over the rows of `older`, which are in order and apart, as sheets of about equal size.
+    /// Writes `newer` over the rows of `older`, which are in order and apart, as SSTables of about equal size.
     pub fn merge(file: &File, space: &mut Space, newer: &[u8], older: &[Self]) -> io::Result<Vec<Self>> {
         let total = newer.len() + older.iter().map(Self::bytes).sum::<usize>();
-        let share = total.div_ceil(total.div_ceil(SHEET_BYTES).max(1));
-        let (mut sheets, mut bytes) = (Vec::new(), Vec::new());
+        let share = total.div_ceil(total.div_ceil(SSTABLE_BYTES).max(1));
+        let (mut sstables, mut bytes) = (Vec::new(), Vec::new());
         let mut add = |line: Option<Line>| {
             if !bytes.is_empty() && (line.is_none() || bytes.len() >= share) {
-                sheets.push(Self::over(std::mem::take(&mut bytes), |bytes| space.put(file, bytes))?);
+                sstables.push(Self::over(std::mem::take(&mut bytes), |bytes| space.put(file, bytes))?);
             }
             if let Some(line) = line {
                 bytes.reserve(if bytes.is_empty() { share + share / 8 } else { 0 });
@@ -70,8 +70,8 @@ impl Sheet {
             io::Result::Ok(())
         };
         let mut newer = Line::all(newer).peekable();
-        for sheet in older {
-            for old in Line::all(&sheet.extent().read(file)?) {
+        for sstable in older {
+            for old in Line::all(&sstable.extent().read(file)?) {
                 while let Some(new) = newer.next_if(|new| new.place < old.place) {
                     add(Some(new))?;
                 }
@@ -79,7 +79,7 @@ impl Sheet {
             }
         }
         newer.map(Some).chain([None]).try_for_each(add)?;
-        Ok(sheets)
+        Ok(sstables)
     }
 
     pub fn extent(&self) -> &Arc<Extent> {
@@ -123,17 +123,17 @@ impl Sheet {
     }
 }
 
-impl BorshSerialize for Sheet {
+impl BorshSerialize for SsTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.extent().serialize(writer)
     }
 }
 
-/// Goes through sheets that are in order and apart. It may begin a little before its span, and end a little after.
+/// Goes through SSTables that are in order and apart. It may begin a little before its span, and end a little after.
 pub struct Cursor<'a> {
     file: &'a File,
-    sheets: &'a [Sheet],
-    /// The first sheet's next block to read.
+    sstables: &'a [SsTable],
+    /// The first SSTable's next block to read.
     block: usize,
     last_start: u64,
     bytes: Vec<u8>,
@@ -141,15 +141,15 @@ pub struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(file: &'a File, sheets: &'a [Sheet], span: Span) -> io::Result<Self> {
+    pub fn new(file: &'a File, sstables: &'a [SsTable], span: Span) -> io::Result<Self> {
         let (first_start, last_start) = (start(span.first), start(span.last));
-        let is_before = |sheet: &Sheet| {
-            sheet.starts[1] < first_start
-                || sheet.starts[1] == first_start && sheet.last().is_before(span.first)
+        let is_before = |sstable: &SsTable| {
+            sstable.starts[1] < first_start
+                || sstable.starts[1] == first_start && sstable.last().is_before(span.first)
         };
-        let (sheets, mut bytes) = (&sheets[sheets.partition_point(is_before)..], Vec::new());
-        let block = sheets.first().map_or(Ok(0), |sheet| sheet.seek(file, span.first, &mut bytes))?;
-        let mut cursor = Self { file, sheets, block, last_start, bytes, offset: 0 };
+        let (sstables, mut bytes) = (&sstables[sstables.partition_point(is_before)..], Vec::new());
+        let block = sstables.first().map_or(Ok(0), |sstable| sstable.seek(file, span.first, &mut bytes))?;
+        let mut cursor = Self { file, sstables, block, last_start, bytes, offset: 0 };
         cursor.read_on()?;
         while cursor.line().is_some_and(|line| line.place.0 < first_start) {
             cursor.advance()?;
@@ -171,12 +171,12 @@ impl<'a> Cursor<'a> {
     fn read_on(&mut self) -> io::Result<()> {
         self.offset = 0;
         self.bytes.clear();
-        let Some((sheet, later)) = self.sheets.split_first() else { return Ok(()) };
-        let (from, blocks) = (self.block, &sheet.inner.blocks);
+        let Some((sstable, later)) = self.sstables.split_first() else { return Ok(()) };
+        let (from, blocks) = (self.block, &sstable.inner.blocks);
         let wanted =
             blocks[from..].iter().take(READ_BLOCKS_MAX).take_while(|block| **block <= self.last_start);
         let to = from + wanted.count();
-        (self.sheets, self.block) = if to == blocks.len() { (later, 0) } else { (self.sheets, to) };
-        if to > from { sheet.peek(self.file, from, to, &mut self.bytes) } else { Ok(()) }
+        (self.sstables, self.block) = if to == blocks.len() { (later, 0) } else { (self.sstables, to) };
+        if to > from { sstable.peek(self.file, from, to, &mut self.bytes) } else { Ok(()) }
     }
 }

@@ -11,14 +11,14 @@ use proofs::{CertifiedHeader, Epoch, Header, Round};
 
 use super::Host;
 use crate::runtime::{Disk, Effects, SyncId};
-use crate::storage::{Doubt, Record, Remembered};
+use crate::storage::{AbstainReason, Record, Remembered};
 
 const EVIDENCE_MAX: usize = 256;
 
 #[derive(Default)]
-pub struct Journal {
+pub struct Wal {
     /// Why a vote that could still matter may be missing from `votes`.
-    doubt: Option<Doubt>,
+    doubt: Option<AbstainReason>,
     /// What the disk held at the start, for as long as the peer may come to vote on its word.
     remembered: Option<Remembered>,
     votes: BTreeSet<Statement>,
@@ -30,28 +30,28 @@ pub struct Journal {
     last_sync: SyncId,
 }
 
-impl Journal {
-    /// Takes in what was read back at start, with the shelf's `tip`.
+impl Wal {
+    /// Takes in what was read back at start, with the block store's `tip`.
     pub fn recover(records: Vec<Record>, tip: &CertifiedHeader) -> Self {
-        let mut journal = Self { doubt: Doubt::of(&records), ..Self::default() };
+        let mut wal = Self { doubt: AbstainReason::of(&records), ..Self::default() };
         for record in records {
             match record {
-                Record::Vote(statement) => _ = journal.votes.insert(statement),
-                Record::Certificate(aggregate) => journal.recovered.push(aggregate),
-                Record::Evidence(evidence) => journal.evidence.push(*evidence),
+                Record::Vote(statement) => _ = wal.votes.insert(statement),
+                Record::Certificate(aggregate) => wal.recovered.push(aggregate),
+                Record::Evidence(evidence) => wal.evidence.push(*evidence),
                 Record::Complete
                 | Record::Doubted(_)
                 | Record::Floor(_)
                 | Record::Snapshot(_)
-                | Record::Step(_) => {}
+                | Record::StateDelta(_) => {}
             }
         }
         let Statement { epoch, round, .. } = tip.certified_by().statement;
-        let remembered = Remembered { certified: (epoch, round), votes: journal.votes.clone() };
-        Self { remembered: (journal.doubt != Some(Doubt::Lost)).then_some(remembered), ..journal }
+        let remembered = Remembered { certified: (epoch, round), votes: wal.votes.clone() };
+        Self { remembered: (wal.doubt != Some(AbstainReason::Lost)).then_some(remembered), ..wal }
     }
 
-    pub fn doubt(&self) -> Option<Doubt> {
+    pub fn doubt(&self) -> Option<AbstainReason> {
         self.doubt
     }
 
@@ -67,8 +67,8 @@ impl Journal {
                 ?vote,
                 "this peer's disk is old: others hold a vote of its own that the disk lacks"
             );
-            self.doubt = Some(Doubt::Lost);
-            self.append_and_sync(Record::Doubted(Doubt::Lost), out);
+            self.doubt = Some(AbstainReason::Lost);
+            self.append_and_sync(Record::Doubted(AbstainReason::Lost), out);
         }
     }
 
@@ -151,11 +151,11 @@ impl Journal {
         self.unsynced.retain(|(_, statement)| matters(statement));
     }
 
-    /// Swaps the journal for a short one: what still matters here as of `tip`, and `state`.
+    /// Swaps the WAL for a short one: what still matters here as of `tip`, and `state`.
     pub fn replace(&self, tip: &CertifiedHeader, state: Vec<Record>, out: &mut Effects<impl Host>) {
         let certificates =
             self.certificates.values().map(|each| **each).chain(self.recovered.iter().copied());
-        let records = ((self.doubt != Some(Doubt::Lost)).then_some(Record::Complete).into_iter())
+        let records = ((self.doubt != Some(AbstainReason::Lost)).then_some(Record::Complete).into_iter())
             .chain(self.doubt.map(Record::Doubted))
             .chain(self.votes.iter().copied().map(Record::Vote))
             .chain(certificates.map(Record::Certificate))

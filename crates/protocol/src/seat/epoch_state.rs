@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::certificate::{Aggregate, Certificate, Motion, Statement, Vote};
+use proofs::certificate::{Aggregate, Certificate, Statement, Vote, VoteKind};
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 use proofs::{BlockId, PeerKey, Round};
 
-use super::blocks::send_step;
+use super::blocks::send_delta;
 use super::collector::{Collector, Counted};
 use super::deferred::{self, Deferred};
 use super::proposal::{Decided, Proposed, Stage};
@@ -23,7 +23,7 @@ use crate::dissemination::{Payloads, Supply};
 use crate::fresh::Gathered;
 use crate::mempool::Builder;
 use crate::runtime::{Context, Disk, Tick};
-use crate::storage::Shelved;
+use crate::storage::BlockStoreItem;
 use crate::wire::{Content, Proposal, SeatMessage};
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
@@ -34,7 +34,7 @@ const ROUNDS_ASKED_AGAIN: u32 = 32;
 /// A round is long after this many resends, which take 15 to 20 s.
 const LONG_ROUND_RESENDS: u32 = 10;
 
-pub struct Duty {
+pub struct EpochState {
     pub pool: Arc<Pool>,
     pub me: MemberId,
     pub agreement: Agreement,
@@ -75,7 +75,7 @@ fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedul
     (schedule, Turn { resend_at, ask_at, ..Turn::default() })
 }
 
-impl Duty {
+impl EpochState {
     pub fn start(
         cx: &mut Context<impl Host>,
         held: &mut Held,
@@ -103,9 +103,9 @@ impl Duty {
         };
         duty.follow_chain(cx);
         let recovered: Vec<_> =
-            held.journal.recovered.extract_if(.., |each| each.statement.epoch == epoch).collect();
-        duty.hear_certificates(cx, held, me, &recovered);
-        for statement in held.journal.votes(epoch).collect::<Vec<_>>() {
+            held.wal.recovered.extract_if(.., |each| each.statement.epoch == epoch).collect();
+        duty.handle_certificates(cx, held, me, &recovered);
+        for statement in held.wal.votes(epoch).collect::<Vec<_>>() {
             duty.recall(cx, held, statement);
         }
         Some(duty)
@@ -113,22 +113,22 @@ impl Duty {
 
     /// Takes in a vote that we cast before a restart. It is synced afresh, since it may have been read from a cache.
     pub fn recall(&mut self, cx: &mut Context<impl Host>, held: &mut Held, statement: Statement) {
-        let Statement { epoch, round, motion } = statement;
-        self.agreement.recall(round, motion);
+        let Statement { epoch, round, vote_kind } = statement;
+        self.agreement.recall(round, vote_kind);
         // Our pieces of a block were dropped when another was certified in its place, so we no longer vouch for it.
         let has_lost =
             |block: BlockId| cx.chain.header(block.height).is_some_and(|saved| saved.id() != block);
         // If an old disk has made us contradict ourselves, saying both again would only spread the harm.
-        let contradicts = |other: Statement| other.round == round && other.motion.contradicts(&motion);
-        if !motion.block().is_some_and(has_lost) && !held.journal.votes(epoch).any(contradicts) {
-            held.journal.vote(statement, cx.out);
+        let contradicts = |other: Statement| other.round == round && other.vote_kind.contradicts(&vote_kind);
+        if !vote_kind.block().is_some_and(has_lost) && !held.wal.votes(epoch).any(contradicts) {
+            held.wal.vote(statement, cx.out);
         }
     }
 
     pub fn follow_chain(&mut self, cx: &Context<impl Host>) {
-        let Statement { epoch, round, motion } = cx.chain.tip().certified_by().statement;
+        let Statement { epoch, round, vote_kind } = cx.chain.tip().certified_by().statement;
         if epoch == self.pool.epoch() {
-            self.agreement.learn(round, motion);
+            self.agreement.learn(round, vote_kind);
         }
     }
 
@@ -136,7 +136,7 @@ impl Duty {
         round.0.abs_diff(self.agreement.round().0) <= ROUNDS_NEAR
     }
 
-    pub fn hear(
+    pub fn receive(
         &mut self,
         cx: &mut Context<impl Host>,
         held: &mut Held,
@@ -145,19 +145,19 @@ impl Duty {
     ) {
         match message {
             SeatMessage::Part(part) => {
-                self.builder.hear_part((&self.schedule, &held.blocks.tip), held.cap.weight(), from, part)
+                self.builder.handle_part((&self.schedule, &held.blocks.tip), held.cap.weight(), from, part)
             }
-            SeatMessage::NonceRoots(roots) => self.nonces.hear(&self.schedule, from, roots),
+            SeatMessage::NonceRoots(roots) => self.nonces.receive(&self.schedule, from, roots),
             SeatMessage::FoldCertificate { certificate, .. } => {
-                self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
+                self.builder.handle_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
             SeatMessage::Shred { shred, relay } => {
-                self.payloads.hear_shred(cx, &self.schedule, from, shred, relay)
+                self.payloads.handle_shred(cx, &self.schedule, from, shred, relay)
             }
-            SeatMessage::WantShreds { round, held, .. } => self.payloads.hear_want(cx, from, round, held),
-            SeatMessage::Proposal(proposal) => self.hear_proposal(cx, held, from, proposal),
-            SeatMessage::Vote { vote, is_resent } => self.hear_vote(cx, held, from, vote, is_resent),
-            SeatMessage::Certificates(all) => self.hear_certificates(cx, held, from, &all),
+            SeatMessage::WantShreds { round, held, .. } => self.payloads.handle_want(cx, from, round, held),
+            SeatMessage::Proposal(proposal) => self.handle_proposal(cx, held, from, proposal),
+            SeatMessage::Vote { vote, is_resent } => self.handle_vote(cx, held, from, vote, is_resent),
+            SeatMessage::Certificates(all) => self.handle_certificates(cx, held, from, &all),
             SeatMessage::WantCertificates { from: round, .. } => {
                 self.share_certificates(cx, held, [self.pool.key(from)], round);
             }
@@ -165,7 +165,7 @@ impl Duty {
         }
     }
 
-    fn hear_proposal(
+    fn handle_proposal(
         &mut self,
         cx: &mut Context<impl Host>,
         held: &mut Held,
@@ -177,7 +177,7 @@ impl Duty {
         if leader != from || self.proposals.contains_key(&round) || !committee.has(self.me) {
             return;
         }
-        self.hear_certificates(cx, held, from, &proposal.certificates);
+        self.handle_certificates(cx, held, from, &proposal.certificates);
         self.follow_rounds(cx, held);
         if self.is_near(round) {
             if round == self.gave_up {
@@ -191,7 +191,7 @@ impl Duty {
         }
     }
 
-    fn hear_vote(
+    fn handle_vote(
         &mut self,
         cx: &mut Context<impl Host>,
         held: &mut Held,
@@ -199,17 +199,18 @@ impl Duty {
         vote: Vote,
         is_resent: bool,
     ) {
-        let Statement { round, motion, .. } = vote.statement;
+        let Statement { round, vote_kind, .. } = vote.statement;
         if is_resent && round < self.agreement.round() {
             self.share_certificates(cx, held, [self.pool.key(from)], round);
         }
-        if self.is_near(round) && (self.agreement.lacks(round, motion) || self.collector.has_ballot(round)) {
-            let evidence = self.collector.hear(|| self.pool.committee(round), from, vote, cx.out);
-            evidence.into_iter().for_each(|evidence| held.journal.accuse(evidence, cx.out));
+        if self.is_near(round) && (self.agreement.lacks(round, vote_kind) || self.collector.has_ballot(round))
+        {
+            let evidence = self.collector.receive(|| self.pool.committee(round), from, vote, cx.out);
+            evidence.into_iter().for_each(|evidence| held.wal.accuse(evidence, cx.out));
         }
     }
 
-    pub fn hear_certificates(
+    pub fn handle_certificates(
         &mut self,
         cx: &mut Context<impl Host>,
         held: &mut Held,
@@ -217,11 +218,11 @@ impl Duty {
         all: &[Aggregate],
     ) {
         for aggregate in all {
-            let Statement { round, motion, .. } = aggregate.statement;
+            let Statement { round, vote_kind, .. } = aggregate.statement;
             // Agreement has no use for a round before the last certified, but its block may still need sealing.
-            let would_seal = motion.block().is_some_and(|block| block.height > cx.chain.tip().height)
-                && !held.journal.holds(&aggregate.statement);
-            if (self.agreement.lacks(round, motion) || would_seal) && !self.forgers.contains(&from) {
+            let would_seal = vote_kind.block().is_some_and(|block| block.height > cx.chain.tip().height)
+                && !held.wal.holds(&aggregate.statement);
+            if (self.agreement.lacks(round, vote_kind) || would_seal) && !self.forgers.contains(&from) {
                 if self.may_defer(cx, held, from, aggregate.statement) {
                     self.deferred.hold(from, *aggregate);
                 } else {
@@ -240,7 +241,7 @@ impl Duty {
 
     /// Whether nothing that we are about to do would rely on a certificate for `statement`.
     fn may_defer(&self, cx: &Context<impl Host>, held: &Held, from: MemberId, statement: Statement) -> bool {
-        let Statement { epoch, round, motion: Motion::Certify(block) } = statement else { return false };
+        let Statement { epoch, round, vote_kind: VoteKind::Certify(block) } = statement else { return false };
         let is_routine = self.deferred.is_allowed
             && epoch == self.pool.epoch()
             && round.0.abs_diff(self.agreement.certified().0.0) <= deferred::ROUNDS_MAX
@@ -253,7 +254,7 @@ impl Duty {
         let is_met = |block| {
             block == self.agreement.certified().1 || self.deferred.votes_for(block, |_| false).is_some()
         };
-        // From anyone else, it is checked. Or one liar could have the whole pool shelve false votes for most blocks.
+        // From anyone else, it is checked. Or one liar could have the whole pool persist false votes for most blocks.
         committee.collectors(COLLECTORS).into_iter().chain([self.schedule.leader()]).any(|id| id == from)
             && !held.feeder.has_subscribers(committee.seats_of(self.me))
             && (round < self.agreement.round() || !self.agreement.round().through(round.next()).any(has_seat))
@@ -285,12 +286,12 @@ impl Duty {
     }
 
     fn learn(&mut self, cx: &mut Context<impl Host>, held: &mut Held, certificate: Certificate) {
-        held.journal.compare_seats(&certificate, &self.pool, self.me, cx.out);
-        held.journal.keep(certificate, cx.out);
-        if matches!(certificate.statement.motion, Motion::Certify(_)) {
+        held.wal.compare_seats(&certificate, &self.pool, self.me, cx.out);
+        held.wal.keep(certificate, cx.out);
+        if matches!(certificate.statement.vote_kind, VoteKind::Certify(_)) {
             cx.chain.checked = Some(certificate);
         }
-        self.agreement.learn(certificate.statement.round, certificate.statement.motion);
+        self.agreement.learn(certificate.statement.round, certificate.statement.vote_kind);
     }
 
     /// The certificates that we hold from `round` on, newest last, with the tip's in place of those that it ends.
@@ -303,7 +304,7 @@ impl Duty {
         let tip = Some(*cx.chain.tip().certified_by());
         let tip = tip.filter(|tip| tip.statement.epoch == self.pool.epoch() && tip.statement.round >= round);
         let later =
-            held.journal.certificates(self.pool.epoch(), tip.map_or(round, |tip| tip.statement.round.next()));
+            held.wal.certificates(self.pool.epoch(), tip.map_or(round, |tip| tip.statement.round.next()));
         List::first_of(tip.into_iter().chain(later.map(|certificate| **certificate)))
     }
 
@@ -323,7 +324,7 @@ impl Duty {
     pub fn counted(&mut self, cx: &mut Context<impl Host>, held: &mut Held, counted: &Counted) {
         tracing::debug!(
             round = counted.statement.round.0,
-            motion = ?counted.statement.motion,
+            vote_kind = ?counted.statement.vote_kind,
             is_done = counted.certificate.is_some(),
             spoilers = counted.spoilers.len(),
             "votes were counted"
@@ -341,9 +342,9 @@ impl Duty {
         let Some(proposed) = self.proposals.get_mut(&decided.round) else { return };
         (proposed.stage, proposed.decided_at) = (stage, cx.now.tick);
         if let Some((block, share)) = decided.block {
-            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(block.state.leaf.clone()), share)));
+            cx.out.disk(Disk::Persist(BlockStoreItem::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);
-            send_step(cx, crewmates, block.step.clone());
+            send_delta(cx, crewmates, block.step.clone());
             held.blocks.add(cx, block);
         }
     }
@@ -363,10 +364,16 @@ impl Duty {
         }
     }
 
-    /// Journals a vote, if agreement allowed one.
-    fn cast(&mut self, cx: &mut Context<impl Host>, held: &mut Held, round: Round, motion: Option<Motion>) {
-        if let Some(motion) = motion {
-            held.journal.vote(Statement { epoch: self.pool.epoch(), round, motion }, cx.out);
+    /// Logs a vote, if agreement allowed one.
+    fn cast(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        held: &mut Held,
+        round: Round,
+        vote_kind: Option<VoteKind>,
+    ) {
+        if let Some(vote_kind) = vote_kind {
+            held.wal.vote(Statement { epoch: self.pool.epoch(), round, vote_kind }, cx.out);
         }
     }
 
@@ -514,8 +521,8 @@ impl Duty {
         if self.agreement.is_voting() && self.turn.certified != Some(round) {
             self.turn.certified = Some(round);
             if self.pool.committee(round).has(self.me) {
-                let motion = self.agreement.certify(round);
-                self.cast(cx, held, round, motion);
+                let vote_kind = self.agreement.certify(round);
+                self.cast(cx, held, round, vote_kind);
             }
         }
     }
@@ -530,15 +537,15 @@ impl Duty {
         } else {
             let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
-            let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
+            let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.vrf_digest());
             let nonces = self.nonces.seal(cx, &self.schedule);
             Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload, nonces })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.
         let (certified, block) = self.agreement.certified();
-        let is_last = |each: &Aggregate| each.statement.motion == Motion::Certify(block);
-        let known = held.journal.certificates(epoch, certified).map(|each| **each);
+        let is_last = |each: &Aggregate| each.statement.vote_kind == VoteKind::Certify(block);
+        let known = held.wal.certificates(epoch, certified).map(|each| **each);
         let last = known.chain([*cx.chain.tip().certified_by()]).find(is_last);
         let last = last.filter(|_| round.since(certified) > ROUNDS_NEAR && certified > Round(0));
         let certificates = List::first_of(last.into_iter().chain(recent));
@@ -575,8 +582,8 @@ impl Duty {
             && let Some(Proposed { proposal, stage: Stage::Valid(block), .. }) = proposed
             && cx.is_time(at)
         {
-            let motion = self.agreement.notarize(round, proposal.parent, *block);
-            self.cast(cx, held, round, motion);
+            let vote_kind = self.agreement.notarize(round, proposal.parent, *block);
+            self.cast(cx, held, round, vote_kind);
         }
         // If we may not vote for the block, it may be that no one can, and then no quorum's votes will end our wait.
         let has_voted = || self.agreement.cast().any(|(cast_in, _)| cast_in == round);
@@ -590,8 +597,8 @@ impl Duty {
             && cx.is_time(skip_at.max(held.voting_since + held.pacemaker.timeout()))
         {
             self.gave_up = round;
-            let motion = self.agreement.skip();
-            self.cast(cx, held, round, motion);
+            let vote_kind = self.agreement.skip();
+            self.cast(cx, held, round, vote_kind);
         }
     }
 

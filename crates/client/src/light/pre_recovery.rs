@@ -8,7 +8,7 @@ use proofs::pieces::Gathered;
 use proofs::registry::{Bundle, Topic};
 use proofs::{CertifiedHeader, Contact, Height, Shard};
 use protocol::archive::{ASKED_AT_ONCE, Part, Trail, View, survivors};
-use protocol::wire::{Answer, Question};
+use protocol::wire::{Answer, Query};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -38,8 +38,9 @@ impl Core {
                 return Ok(end.clone());
             }
             if !self.follow_trail(&mut trail, &peers, deadline).await {
-                let number = genesis.former_epochs().with(trail.sought().height).ok_or(Error::NotHeld)?;
-                let bundle = Bundle::Former(number);
+                let number =
+                    genesis.pre_recovery_epochs().with(trail.sought().height).ok_or(Error::NotHeld)?;
+                let bundle = Bundle::PreRecovery(number);
                 let view = self.vault(bundle.vault(self.settings().shards), deadline).await;
                 let archivists = view.or(Err(Error::NotHeld))?.archivists(bundle, start).into_iter();
                 let mut met = BTreeSet::from_iter(peers.iter().map(|peer| peer.key));
@@ -59,12 +60,12 @@ impl Core {
 
     /// Asks `peers` until the trail has gone one step further, or has ended. Returns whether it has.
     async fn follow_trail(&self, trail: &mut Trail, peers: &[Contact], deadline: Instant) -> bool {
-        let (sought, question) = (trail.sought(), trail.question());
+        let (sought, query) = (trail.sought(), trail.query());
         let (mut unasked, mut asked, mut room) = (peers.iter(), FuturesUnordered::new(), ASKED_AT_ONCE);
         while trail.sought() == sought && trail.end().is_none() {
             for peer in unasked.by_ref().take(room) {
                 let from = self.meet_stranger(peer.clone());
-                asked.push(async move { self.ask(&from, Question::Archive(question)).await });
+                asked.push(async move { self.ask(&from, Query::Archive(query)).await });
             }
             if asked.is_empty() || Instant::now() >= deadline {
                 return false;
@@ -73,8 +74,8 @@ impl Core {
             let wake = deadline.min(Instant::now() + if is_last { SILENCE } else { PATIENCE });
             room = match next_by(&mut asked, wake).await {
                 Some(reply) => {
-                    if let Ok(Answer::Former(block)) = reply.map(|reply| reply.answer) {
-                        _ = trail.hear(&mut self.leaves.lock(), *block);
+                    if let Ok(Answer::PreRecovery(block)) = reply.map(|reply| reply.answer) {
+                        _ = trail.receive(&mut self.leaves.lock(), *block);
                     }
                     1
                 }

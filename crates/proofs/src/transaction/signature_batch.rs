@@ -1,4 +1,5 @@
-//! Sheaves: one signature for several of a signer's transactions, since checking signatures is most of a seat's work.
+//! Signature batches: one signature for several of a signer's transactions, since checking signatures is most of a
+//! seat's work.
 //!
 //! What is signed is the root of a small tree of their ids, and each carries its own path to that. So each still
 //! stands alone, and is sent, judged and proved as any other is.
@@ -9,7 +10,7 @@ use super::{Admissible, BadTransaction, Offer, SignedTransaction, Transaction, T
 use crate::codec::encode;
 use crate::{FederationId, Hash, PeerKey, SecretKey};
 
-pub const SHEAF_MAX: usize = 1 << LEVELS_MAX;
+pub const SIGNATURE_BATCH_MAX: usize = 1 << LEVELS_MAX;
 
 /// A transaction that has its id, and lacks only its signature.
 pub struct Unsigned {
@@ -45,7 +46,7 @@ impl Unsigned {
         self.bytes.len()
     }
 
-    /// `all` must name `secret`'s key, and be from one to [`SHEAF_MAX`].
+    /// `all` must name `secret`'s key, and be from one to [`SIGNATURE_BATCH_MAX`].
     pub fn sign_all(all: Vec<Self>, secret: &SecretKey) -> Vec<Result<SignedTransaction, BadTransaction>> {
         let mut levels = vec![Vec::from_iter(all.iter().map(|each| each.id.0))];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {

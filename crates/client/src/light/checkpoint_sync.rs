@@ -1,9 +1,9 @@
-//! Getting past headers that the shelves have dropped, for a client that is new or has slept.
+//! Getting past headers that the block stores have dropped, for a client that is new or has slept.
 //!
-//! A landmark is checked against the brokers that the client's own header names, and must be
+//! A checkpoint is checked against the brokers that the client's own header names, and must be
 //! [seconded](protocol::seconding). The log beyond it must still be proved to extend that header. A peer that joined
 //! since cannot do that, so the client then makes the proof itself, from a few headers in the archive. Where there is
-//! no such landmark, the client [walks](crate::light::walk).
+//! no such checkpoint, the client [walks](crate::light::walk).
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Contact, Epoch, Height, Leaf};
 use protocol::seconding::{self, Seconding};
-use protocol::wire::{Answer, Cannot, Question};
+use protocol::wire::{Answer, Cannot, Query};
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
@@ -23,45 +23,47 @@ use crate::light::trust::joins;
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 
-/// How long members that a peer has named get, to show a landmark.
+/// How long members that a peer has named get, to show a checkpoint.
 const REFERRAL_TIME_MAX: Duration = Duration::from_secs(1);
 pub const NOT_HELD: Trouble = Trouble::Cannot(Cannot::NotHeld);
 
 impl Core {
-    /// Whether there may be a landmark between the tip and `epoch`.
-    pub fn may_leap_to(&self, epoch: Epoch) -> bool {
-        self.settings().landmark_by(self.settings().closing(epoch.previous())) > self.height()
+    /// Whether there may be a checkpoint between the tip and `epoch`.
+    pub fn may_sync_to(&self, epoch: Epoch) -> bool {
+        self.settings().checkpoint_by(self.settings().closing(epoch.previous())) > self.height()
     }
 
-    /// Moves the tip past the newest landmark that `from`, or a member that it names, can show, if that is seconded.
-    pub async fn leap(&self, from: &Remote) -> Result<(), Trouble> {
+    /// Moves the tip past the newest checkpoint that `from`, or a member that it names, can show, if that is seconded.
+    pub async fn checkpoint_sync(&self, from: &Remote) -> Result<(), Trouble> {
         let tip = self.tip();
-        let (mut found, members) = self.landmark_of(from, &tip).await?;
+        let (mut found, members) = self.checkpoint_of(from, &tip).await?;
         let mut referred = None;
         if found.is_none() {
             let ask = async |member: Contact| {
                 let member = self.meet_stranger(member);
                 Some((
-                    timeout(REFERRAL_TIME_MAX, self.landmark_of(&member, &tip)).await.ok()?.ok()?.0?,
+                    timeout(REFERRAL_TIME_MAX, self.checkpoint_of(&member, &tip)).await.ok()?.ok()?.0?,
                     member,
                 ))
             };
             let all = join_all(members.into_iter().map(ask)).await.into_iter().flatten();
             (found, referred) = all.max_by_key(|(each, _)| each.height).unzip();
         }
-        let Some(landmark) = found.filter(|landmark| landmark.height > self.height()) else { return Ok(()) };
-        if !Box::pin(self.is_seconded(&landmark, &tip)).await {
+        let Some(checkpoint) = found.filter(|checkpoint| checkpoint.height > self.height()) else {
+            return Ok(());
+        };
+        if !Box::pin(self.is_seconded(&checkpoint, &tip)).await {
             return Ok(());
         }
 
-        let epoch = landmark.epoch.next();
-        let Answer::Roster(roster) = self.step(from, Question::Roster(epoch)).await?.answer else {
+        let epoch = checkpoint.epoch.next();
+        let Answer::Roster(roster) = self.step(from, Query::Roster(epoch)).await?.answer else {
             return Err(Trouble::OFF_THE_POINT);
         };
-        let pool = Pool::verify(self.config.genesis.federation(), *roster, &landmark)?;
+        let pool = Pool::verify(self.config.genesis.federation(), *roster, &checkpoint)?;
         self.halt_unless_known(&pool)?;
         let advance = match self.fetch_header(from, self.settings().closing(epoch)).await {
-            Err(Trouble::Cannot(Cannot::Behind(last))) if last > landmark.height => {
+            Err(Trouble::Cannot(Cannot::Behind(last))) if last > checkpoint.height => {
                 self.fetch_header(from, last).await
             }
             closing => closing,
@@ -83,23 +85,24 @@ impl Core {
         Ok(())
     }
 
-    async fn is_seconded(&self, landmark: &CertifiedHeader, tip: &CertifiedHeader) -> bool {
-        let by_own = Seconding::by_own_peer(landmark.id(), self.config.own_peer.as_ref());
-        let by_pool = Seconding::by_pool(landmark.id(), tip, |epoch| self.trust.read().pool(epoch).cloned());
-        self.carries(by_own, landmark.height).await || self.carries(by_pool, landmark.height).await
+    async fn is_seconded(&self, checkpoint: &CertifiedHeader, tip: &CertifiedHeader) -> bool {
+        let by_own = Seconding::by_own_peer(checkpoint.id(), self.config.own_peer.as_ref());
+        let by_pool =
+            Seconding::by_pool(checkpoint.id(), tip, |epoch| self.trust.read().pool(epoch).cloned());
+        self.carries(by_own, checkpoint.height).await || self.carries(by_pool, checkpoint.height).await
     }
 
-    async fn carries(&self, mut seconding: Seconding, landmark: Height) -> bool {
+    async fn carries(&self, mut seconding: Seconding, checkpoint: Height) -> bool {
         let ask = |peer: &Contact| {
             let peer = self.meet_stranger(peer.clone());
-            async move { (peer.key, self.ask_as_of(landmark, &peer, Question::Tip).await) }
+            async move { (peer.key, self.ask_as_of(checkpoint, &peer, Query::Tip).await) }
         };
         let mut asked: FuturesUnordered<_> = seconding.awaited().map(ask).collect();
         let deadline = Instant::now() + seconding::PATIENCE;
         while !seconding.is_settled()
             && let Some((peer, reply)) = next_by(&mut asked, deadline).await
         {
-            seconding.hear(peer, reply.ok().and_then(|reply| reply.advance).as_deref());
+            seconding.receive(peer, reply.ok().and_then(|reply| reply.advance).as_deref());
         }
         seconding.is_carried()
     }
@@ -133,18 +136,18 @@ impl Core {
         }
     }
 
-    pub async fn landmark_of(
+    pub async fn checkpoint_of(
         &self,
         from: &Remote,
         tip: &CertifiedHeader,
     ) -> Result<(Option<CertifiedHeader>, Vec<Contact>), Trouble> {
-        let Answer::Landmark { route, members } =
-            self.step(from, Question::Landmark { from: tip.height }).await?.answer
+        let Answer::Checkpoint { route, members } =
+            self.step(from, Query::Checkpoint { from: tip.height }).await?.answer
         else {
             return Err(Trouble::OFF_THE_POINT);
         };
-        let landmark: Result<_, BadProof> =
+        let checkpoint: Result<_, BadProof> =
             route.map(|found| found.0.verify(&self.config.genesis, tip, found.1)).transpose();
-        Ok((landmark?, members.into_vec()))
+        Ok((checkpoint?, members.into_vec()))
     }
 }

@@ -1,13 +1,13 @@
-//! Landmarks: closing roots that most brokers have cosigned, so that a newcomer can skip to them.
+//! Checkpoints: closing roots that most brokers have cosigned, so that a newcomer can skip to them.
 //!
 //! A verifier accepts one only if brokers with over half of the stake in the table that it already trusts signed
-//! it, with the keys that that table has. The landmark then vouches for the table of its own day. Each of those keys
-//! is on one machine, so a few machines can sign one: before a client or a peer leaps to it, others must second it.
+//! it, with the keys that that table has. The checkpoint then vouches for the table of its own day. Each of those keys
+//! is on one machine, so a few machines can sign one: before a client or a peer skips to it, others must second it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
-use crate::registry::{Broker, Cosigner, Drift, Landmark, Registry, Table};
+use crate::registry::{Broker, Checkpoint, Cosigner, Drift, Registry, Table};
 use crate::{
     BadProof, BlockId, BrokerId, CertifiedHeader, FederationId, Genesis, Hash, Header, Height, Leaf,
 };
@@ -16,35 +16,35 @@ const HOPS_MAX: usize = 255;
 /// Each new witness key costs a verifier a millisecond, so this bounds what a liar can waste.
 const NEW_KEYS_MAX: usize = 4096;
 
-/// A claim that landmarks lead from a block that the verifier trusts to a later one.
+/// A claim that checkpoints lead from a block that the verifier trusts to a later one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Route<B = Broker> {
     /// From genesis to the trusted block.
     drift: Drift<B>,
-    hops: List<(Drift<B>, Landmark), HOPS_MAX>,
+    hops: List<(Drift<B>, Checkpoint), HOPS_MAX>,
 }
 
 impl Registry {
-    /// The way from the block at `from` to the newest landmark that can be reached, if there is any.
+    /// The way from the block at `from` to the newest checkpoint that can be reached, if there is any.
     pub fn route(&self, from: Height) -> Option<Route> {
-        let landmarks = self.landmarks();
-        let table_at = |height| landmarks.table_at(height, self.broker_table());
+        let checkpoints = self.checkpoints();
+        let table_at = |height| checkpoints.table_at(height, self.broker_table());
         let all: Vec<_> =
-            landmarks.kept.iter().map(|(_, each)| each).filter(|each| each.block.height > from).collect();
+            checkpoints.kept.iter().map(|(_, each)| each).filter(|each| each.block.height > from).collect();
         let (mut at, mut trusted, mut ahead, mut hops) = (from, table_at(from), &all[..], Vec::new());
-        let drift = landmarks.drift(Height(0), from, &trusted);
+        let drift = checkpoints.drift(Height(0), from, &trusted);
         while hops.len() < HOPS_MAX {
             // The newest may have too few signers yet. Beyond that, the jump is halved until it is short enough.
             let halves =
                 std::iter::successors(ahead.len().checked_sub(1), |count| (*count > 1).then_some(count / 2));
             let found = [ahead.len()].into_iter().chain(halves).find_map(|count| {
-                let (landmark, own) =
+                let (checkpoint, own) =
                     ahead[..count].last().map(|last| (*last, table_at(last.block.height)))?;
-                landmark.convinces(&trusted, &own).then_some((count, landmark, own))
+                checkpoint.convinces(&trusted, &own).then_some((count, checkpoint, own))
             });
-            let Some((count, landmark, own)) = found else { break };
-            hops.push((landmarks.drift(at, landmark.block.height, &own), landmark.clone()));
-            (at, trusted, ahead) = (landmark.block.height, own, &ahead[count..]);
+            let Some((count, checkpoint, own)) = found else { break };
+            hops.push((checkpoints.drift(at, checkpoint.block.height, &own), checkpoint.clone()));
+            (at, trusted, ahead) = (checkpoint.block.height, own, &ahead[count..]);
         }
         (!hops.is_empty()).then(|| Route { drift, hops: List::first_of(hops) })
     }
@@ -68,7 +68,7 @@ impl Route {
 impl<B: Cosigner> Route<B> {
     /// Where it leads.
     pub fn end(&self) -> Option<BlockId> {
-        self.hops.last().map(|(_, landmark)| landmark.block)
+        self.hops.last().map(|(_, checkpoint)| checkpoint.block)
     }
 
     /// The trusted block is given by its height and the root of its broker table.
@@ -82,21 +82,21 @@ impl<B: Cosigner> Route<B> {
         let mut trusted = drifted(founders, &self.drift, brokers)?;
         BadProof::unless(trusted.is_whole(), "some brokers are hidden, so their stake cannot be counted")?;
         let (mut at, mut new_keys) = (from, 0);
-        for (drift, landmark) in &self.hops {
-            BadProof::unless(landmark.block.height > at, "the landmarks are out of order")?;
-            let own = drifted(&trusted, drift, landmark.brokers)?;
+        for (drift, checkpoint) in &self.hops {
+            BadProof::unless(checkpoint.block.height > at, "the landmarks are out of order")?;
+            let own = drifted(&trusted, drift, checkpoint.brokers)?;
             BadProof::unless(
-                landmark.convinces(&trusted, &own),
+                checkpoint.convinces(&trusted, &own),
                 "too little of the stake signed the landmark",
             )?;
             BadProof::unless(
-                landmark.is_signed(federation, &own),
+                checkpoint.is_signed(federation, &own),
                 "the brokers named did not sign the landmark",
             )?;
-            // Until the landmark is believed its new keys are a stranger's, and could be made to cancel the others.
+            // Until the checkpoint is believed its new keys are a stranger's, and could be made to cancel the others.
             for (BrokerId(id), broker) in drift {
                 let is_known = trusted.get(*id).is_some_and(|old| old.witness() == broker.witness());
-                if let Some(witness) = broker.witness().filter(|_| landmark.has(*id) && !is_known) {
+                if let Some(witness) = broker.witness().filter(|_| checkpoint.has(*id) && !is_known) {
                     new_keys += 1;
                     BadProof::unless(
                         new_keys <= NEW_KEYS_MAX && witness.is_possessed(),
@@ -104,7 +104,7 @@ impl<B: Cosigner> Route<B> {
                     )?;
                 }
             }
-            (at, trusted) = (landmark.block.height, own);
+            (at, trusted) = (checkpoint.block.height, own);
         }
         CertifiedHeader::vouched(leaf, self.end().ok_or(BadProof("the route has no landmark"))?)
     }

@@ -9,9 +9,9 @@ use crate::codec::List;
 
 /// Epochs, by their order in their vault. Each edge begins a stretch of them or ends one, so any list means something.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Orders<const EDGES_MAX: usize = 32>(List<u32, EDGES_MAX>);
+pub struct EpochSet<const EDGES_MAX: usize = 32>(List<u32, EDGES_MAX>);
 
-impl<const EDGES_MAX: usize> Orders<EDGES_MAX> {
+impl<const EDGES_MAX: usize> EpochSet<EDGES_MAX> {
     pub fn of(stretch: Range<u32>) -> Self {
         Self::wherever(vec![stretch.start, stretch.end], |order| stretch.contains(&order))
     }
@@ -34,18 +34,18 @@ impl<const EDGES_MAX: usize> Orders<EDGES_MAX> {
         self.0.iter().filter(|edge| **edge <= order).count() % 2 == 1
     }
 
-    pub fn has_all(&self, others: &Orders) -> bool {
+    pub fn has_all(&self, others: &EpochSet) -> bool {
         self.0.iter().chain(&others.0).all(|edge| self.has(*edge) || !others.has(*edge))
     }
 
     /// These and `others`, as far as they are below `end`.
-    pub fn with<const OTHER: usize>(&self, others: &Orders<OTHER>, end: u32) -> Self {
+    pub fn with<const OTHER: usize>(&self, others: &EpochSet<OTHER>, end: u32) -> Self {
         let edges = [&self.0[..], &others.0, &[end]].concat();
         Self::wherever(edges, |order| order < end && (self.has(order) || others.has(order)))
     }
 
     pub fn add(&mut self, stretch: Range<u32>) {
-        *self = self.with(&Orders::<2>::of(stretch), u32::MAX);
+        *self = self.with(&EpochSet::<2>::of(stretch), u32::MAX);
     }
 
     /// The stretches of `among` that are held, or else those that are not, in order.
@@ -71,10 +71,10 @@ mod tests {
         /// A peer may send any edges, in any order.
         #[test]
         fn orders_act_as_sets(edges in [(); 2].map(|()| proptest::collection::vec(0..12u32, 0..=8)), end in 0..12u32) {
-            let [a, b] = edges.map(|edges| Orders::<32>(List::first_of(edges)));
-            let (both, cut) = (Orders::<16>::default().with(&a, end).with(&b, end), Orders::<8>(List::first_of(a.0.clone())).with(&b, end));
+            let [a, b] = edges.map(|edges| EpochSet::<32>(List::first_of(edges)));
+            let (both, cut) = (EpochSet::<16>::default().with(&a, end).with(&b, end), EpochSet::<8>(List::first_of(a.0.clone())).with(&b, end));
             assert!((0..14).all(|order| both.has(order) == (order < end && (a.has(order) || b.has(order)))));
-            let cut = Orders(List::first_of(cut.0));
+            let cut = EpochSet(List::first_of(cut.0));
             assert!(both.has_all(&cut) && (both.0.len() > 8 || both.0[..] == cut.0[..]));
             assert_eq!(a.has_all(&b), (0..14).all(|order| a.has(order) || !b.has(order)));
             assert!(a.lacking(3..end).eq((3..end).filter(|order| !a.has(*order))));
@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn of_too_many_stretches_the_shortest_are_left_out_but_never_the_newest() {
-        let held = Orders::<8>(List::first_of([0, 500, 510, 511, 520, 523, 530, 531]));
-        assert_eq!(Orders::<6>::default().with(&held, 600).0[..], [0, 500, 520, 523, 530, 531]);
+        let held = EpochSet::<8>(List::first_of([0, 500, 510, 511, 520, 523, 530, 531]));
+        assert_eq!(EpochSet::<6>::default().with(&held, 600).0[..], [0, 500, 520, 523, 530, 531]);
     }
 }

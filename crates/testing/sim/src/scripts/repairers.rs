@@ -1,4 +1,4 @@
-//! The couriers of full blocks.
+//! The repairers of full blocks.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -12,7 +12,7 @@ use protocol::liar::{Habits, Lie};
 use super::*;
 use crate::plan::text;
 
-/// Seed 20022. The wait for each courier grew with the stripe, so the epoch gave way to others before the last turn.
+/// Seed 20022. The wait for each repairer grew with the stripe, so the epoch gave way to others before the last turn.
 #[test]
 fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
     let mut plan = with_liar(7, 6);
@@ -36,8 +36,8 @@ fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
     });
 }
 
-/// Among four peers a full block costs its courier 4 s of the pace. The leader makes them faster than that.
-/// Returns whether a courier was seen to open a full epoch meanwhile: while the liar led, and after it stopped.
+/// Among four peers a full block costs its repairer 4 s of the pace. The leader makes them faster than that.
+/// Returns whether a repairer was seen to open a full epoch meanwhile: while the liar led, and after it stopped.
 fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
     let (mut plan, mut prompt) = (Plan { protocol, ..with_liar(4, 3) }, [false; 2]);
     plan.peers[3].habits = Some(Habits { lies: vec![Lie::FullPayload], percent: 100 });
@@ -57,14 +57,14 @@ fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
             });
             Vec::from_iter(volumes.into_iter().map(|volume| volume.bundle))
         };
-        // What the next courier to send a full stripe opens in the 2 s after that.
+        // What the next repairer to send a full stripe opens in the 2 s after that.
         let opened_promptly = async || {
             let count = sent.borrow().len();
             sleep(Duration::from_millis(50)).await;
-            let Some((courier, _)) = sent.borrow().get(count).copied() else { return Vec::new() };
-            let before = opened(courier);
+            let Some((repairer, _)) = sent.borrow().get(count).copied() else { return Vec::new() };
+            let before = opened(repairer);
             seconds(2).await;
-            Vec::from_iter(opened(courier).into_iter().filter(|bundle| !before.contains(bundle)))
+            Vec::from_iter(opened(repairer).into_iter().filter(|bundle| !before.contains(bundle)))
         };
         let office = Office::open(sim, 0, Rc::default(), PATIENCE);
         let one = async |nth: u64| {
@@ -97,7 +97,7 @@ fn a_courier_opens_the_next_full_epoch_at_once_and_the_archive_catches_up_when_t
     assert!(after, "no courier opened a full epoch before its pace allowed more");
 }
 
-/// With this version's draws only one full stripe is sent after the liar stops, so its courier has no other to open.
+/// With this version's draws only one full stripe is sent after the liar stops, so its repairer has no other to open.
 #[test]
 fn a_courier_opens_the_next_full_epoch_at_once_while_the_liar_leads_and_the_archive_catches_up() {
     let [during, _] = couriers_open_full_epochs_promptly(Protocol::V2);

@@ -15,7 +15,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{BlockId, CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::Stored;
-use protocol::storage::{Shelf, Shelved};
+use protocol::storage::{BlockStore, BlockStoreItem};
 
 use crate::Files;
 use crate::archive::Volumes;
@@ -23,7 +23,7 @@ use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
 
 const RANGE: u64 = 1024;
 const ROSTER_RANGE: u64 = 16;
-/// The heights of the headers that were shelved after a gap. It only grows, since a crash may take the newest.
+/// The heights of the headers that were persisted after a gap. It only grows, since a crash may take the newest.
 const LANDING: &str = "landing";
 const ITEM_BYTES_MAX: u32 = 256 << 20;
 
@@ -45,13 +45,13 @@ struct Place {
 const PLACE_BYTES: usize = 16;
 
 impl Title {
-    pub fn of(item: &Shelved) -> Self {
+    pub fn of(item: &BlockStoreItem) -> Self {
         match item {
-            Shelved::Header(sealed) | Shelved::UncheckedHeader(sealed) => {
+            BlockStoreItem::Header(sealed) | BlockStoreItem::UncheckedHeader(sealed) => {
                 Self::Header(sealed.leaf.header.height)
             }
-            Shelved::Roster(roster) => Self::Roster(roster.epoch),
-            Shelved::Share(leaf, _) => Self::Share(leaf.id()),
+            BlockStoreItem::Roster(roster) => Self::Roster(roster.epoch),
+            BlockStoreItem::Share(leaf, _) => Self::Share(leaf.id()),
         }
     }
 
@@ -102,14 +102,14 @@ impl Reader {
         })
     }
 
-    fn find(&self, title: Title) -> Option<Shelved> {
+    fn find(&self, title: Title) -> Option<BlockStoreItem> {
         let digest = self.digest(title);
         let mut items = self.items(title.file(), |line| line[..4] == digest[..4]);
         items.find_map(|sealed| codec::decode(unseal(&digest, &sealed)?).ok())
     }
 }
 
-impl Shelf for Reader {
+impl BlockStore for Reader {
     fn tip(&self) -> Height {
         Height(self.tip.load(Ordering::Acquire))
     }
@@ -125,14 +125,18 @@ impl Shelf for Reader {
 
     fn certified(&self, height: Height) -> Option<CertifiedHeader> {
         match self.find(Title::Header(height))? {
-            Shelved::Header(sealed) => Some(CertifiedHeader::trust(*sealed)),
-            Shelved::UncheckedHeader(claim) => Some(CertifiedHeader::trust_leaf(*claim)),
+            BlockStoreItem::Header(sealed) => Some(CertifiedHeader::trust(*sealed)),
+            BlockStoreItem::UncheckedHeader(claim) => Some(CertifiedHeader::trust_leaf(*claim)),
             _ => None,
         }
     }
 
     fn roster(&self, epoch: Epoch) -> Option<Roster> {
-        if let Shelved::Roster(roster) = self.find(Title::Roster(epoch))? { Some(*roster) } else { None }
+        if let BlockStoreItem::Roster(roster) = self.find(Title::Roster(epoch))? {
+            Some(*roster)
+        } else {
+            None
+        }
     }
 
     fn archive(&self) -> &dyn protocol::storage::archive::Disk {
@@ -148,7 +152,7 @@ impl Shelf for Reader {
     }
 
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
-        if let Shelved::Share(leaf, share) = self.find(Title::Share(block))? {
+        if let BlockStoreItem::Share(leaf, share) = self.find(Title::Share(block))? {
             Some((*leaf, share))
         } else {
             None
@@ -161,7 +165,7 @@ impl Shelf for Reader {
         // A checksum rests on a title, which is not known here. So a damaged share may count.
         files.flat_map(|file| self.items(file, |_| true)).any(|sealed| {
             let item = codec::decode(&sealed[..sealed.len().saturating_sub(CHECKSUM_BYTES)]);
-            matches!(item, Ok(Shelved::Share(leaf, _)) if heights.contains(&leaf.header.height))
+            matches!(item, Ok(BlockStoreItem::Share(leaf, _)) if heights.contains(&leaf.header.height))
         })
     }
 }
@@ -170,13 +174,17 @@ pub struct Writer {
     pub reader: Arc<Reader>,
     unsynced: BTreeSet<String>,
     has_new_files: bool,
-    /// Whether a header has been shelved after a gap since the last sync.
+    /// Whether a header has been persisted after a gap since the last sync.
     pub has_landed: bool,
 }
 
 impl Writer {
     /// Puts back those of `copies` that a crash took, and makes all that is there durable.
-    pub fn open(files: Arc<dyn Files>, federation: FederationId, copies: &[Shelved]) -> io::Result<Self> {
+    pub fn open(
+        files: Arc<dyn Files>,
+        federation: FederationId,
+        copies: &[BlockStoreItem],
+    ) -> io::Result<Self> {
         let archive = Volumes::open(files.clone(), federation)?;
         let reader = Arc::new(Reader {
             files: files.clone(),
@@ -200,7 +208,7 @@ impl Writer {
         }
         let names = files.names()?;
         let ranges = |series: &str| ranges_of(&names, series);
-        // The last files need not be the ones that were written last, if a leap was cut short.
+        // The last files need not be the ones that were written last, if a checkpoint sync was cut short.
         for series in ["blocks-", "rosters-"] {
             writer.unsynced.extend(ranges(series).iter().map(|range| format!("{series}{range}")));
         }
@@ -219,7 +227,7 @@ impl Writer {
             }
             tip
         };
-        // A leap that was cut short may have left a range that leads to no header.
+        // A checkpoint sync that was cut short may have left a range that leads to no header.
         let mut tips = ranges("blocks-").into_iter().rev().map(tip_by);
         let tip = tips.find(|tip| reader.header(*tip).is_some()).unwrap_or(Height(0));
         reader.tip.store(tip.0, Ordering::Release);
@@ -290,7 +298,7 @@ mod tests {
         for seed in 0..20 {
             let disk = Simulated::default();
             let open = || Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
-            let header = Shelved::Header(Box::new(log.sealed(3)));
+            let header = BlockStoreItem::Header(Box::new(log.sealed(3)));
             open().put(Title::of(&header), codec::encode(&header)).unwrap();
             assert_eq!(open().reader.tip(), Height(3));
             disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
@@ -302,7 +310,7 @@ mod tests {
     fn a_length_that_has_grown_spoils_the_last_item_at_once() {
         let (disk, log) = (Simulated::default(), fixtures::Log::busy(1));
         let mut writer = Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
-        let header = Shelved::Header(Box::new(log.sealed(1)));
+        let header = BlockStoreItem::Header(Box::new(log.sealed(1)));
         writer.put(Title::of(&header), codec::encode(&header)).unwrap();
         assert!(writer.reader.header(Height(1)).is_some());
         disk.write("blocks-0.index", 6, &[1]).unwrap();

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A bad entry past the marks was torn by a crash before anyone relied on it, and is dropped. A bad entry before
-//! them may have been a vote that was sent, so the journal is damaged. Without marks the two would look alike.
+//! them may have been a vote that was sent, so the WAL is damaged. Without marks the two would look alike.
 //! The last mark may be lost in a power cut, and then it is the [`crate::note`] that tells them apart.
 
 use std::io;
@@ -25,8 +25,8 @@ const NEXT: &str = "journal.next";
 const DAMAGED: &str = "journal.damaged";
 
 const MAGIC: [u8; 18] = *b"harborline journal";
-/// Covers the shelf too.
-const VERSION: u16 = proofs::version::JOURNAL;
+/// Covers the block store too.
+const VERSION: u16 = proofs::version::WAL;
 const LABEL_BYTES: usize = MAGIC.len() + 2 + 32 + CHECKSUM_BYTES;
 const MARK_BYTES: usize = 8 + CHECKSUM_BYTES;
 const ENTRIES_AT: usize = LABEL_BYTES + 2 * MARK_BYTES;
@@ -47,7 +47,7 @@ pub enum CannotOpen {
     Disk(#[from] io::Error),
 }
 
-pub struct Journal {
+pub struct Wal {
     files: Arc<dyn Files>,
     federation: FederationId,
     /// Where `unwritten` goes.
@@ -61,20 +61,20 @@ fn mark(len: u64) -> Vec<u8> {
     seal(b"mark", len.to_le_bytes().into())
 }
 
-fn read_label(journal: &[u8]) -> Option<([u8; MAGIC.len()], u16, FederationId)> {
-    codec::decode(unseal(b"label", journal.get(..LABEL_BYTES)?)?).ok()
+fn read_label(wal: &[u8]) -> Option<([u8; MAGIC.len()], u16, FederationId)> {
+    codec::decode(unseal(b"label", wal.get(..LABEL_BYTES)?)?).ok()
 }
 
-fn read_mark(journal: &[u8], which: usize) -> Option<u64> {
-    codec::decode(unseal(b"mark", journal.get(LABEL_BYTES..ENTRIES_AT)?.chunks(MARK_BYTES).nth(which)?)?).ok()
+fn read_mark(wal: &[u8], which: usize) -> Option<u64> {
+    codec::decode(unseal(b"mark", wal.get(LABEL_BYTES..ENTRIES_AT)?.chunks(MARK_BYTES).nth(which)?)?).ok()
 }
 
-impl Journal {
+impl Wal {
     pub fn exists(files: &dyn Files) -> io::Result<bool> {
         Ok(files.len(NAME)? > 0)
     }
 
-    /// Whose journal is there, if one of this version is and its label is undamaged.
+    /// Whose WAL is there, if one of this version is and its label is undamaged.
     pub fn federation_of(files: &dyn Files) -> io::Result<Option<FederationId>> {
         Ok(match read_label(&files.read(NAME, 0, LABEL_BYTES as u64)?) {
             Some((MAGIC, VERSION, found)) => Some(found),
@@ -82,32 +82,31 @@ impl Journal {
         })
     }
 
-    /// Returns the entries too: none if the journal was missing or damaged, or if `decode` refuses one.
+    /// Returns the entries too: none if the WAL was missing or damaged, or if `decode` refuses one.
     pub fn open<T>(
         files: Arc<dyn Files>,
         federation: FederationId,
         decode: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<(Self, Vec<T>), CannotOpen> {
         let bytes = files.read(NAME, 0, u64::MAX)?;
-        let mut journal =
-            Self { files, federation, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
-        let found = if journal.check_label(&bytes)? { parse(&bytes, decode) } else { None };
+        let mut wal = Self { files, federation, len: 0, unwritten: Vec::new(), synced_len: 0, next_mark: 0 };
+        let found = if wal.check_label(&bytes)? { parse(&bytes, decode) } else { None };
         let Some((entries, len)) = found else {
             if !bytes.is_empty() {
                 tracing::error!("the journal is damaged, so this peer starts as if it had none");
-                journal.files.rename(NAME, DAMAGED)?;
+                wal.files.rename(NAME, DAMAGED)?;
             }
-            journal.replace([])?;
-            return Ok((journal, Vec::new()));
+            wal.replace([])?;
+            return Ok((wal, Vec::new()));
         };
-        journal.len = len;
+        wal.len = len;
         // The other mark may be the only good one.
-        journal.next_mark = usize::from(read_mark(&bytes, 1) < read_mark(&bytes, 0));
+        wal.next_mark = usize::from(read_mark(&bytes, 1) < read_mark(&bytes, 0));
         // What follows a torn entry must not come back, and what outlived the process may not be durable yet.
-        journal.files.truncate(NAME, len)?;
-        journal.files.sync_names()?;
-        journal.sync()?;
-        Ok((journal, entries))
+        wal.files.truncate(NAME, len)?;
+        wal.files.sync_names()?;
+        wal.sync()?;
+        Ok((wal, entries))
     }
 
     /// Says whether the label is undamaged.
@@ -154,7 +153,7 @@ impl Journal {
         Ok(())
     }
 
-    /// After a crash the journal is either what it was, or `entries`.
+    /// After a crash the WAL is either what it was, or `entries`.
     pub fn replace(&mut self, entries: impl IntoIterator<Item = Vec<u8>>) -> io::Result<()> {
         (self.len, self.unwritten) = (ENTRIES_AT as u64, Vec::new());
         self.files.truncate(NEXT, 0)?;
@@ -193,20 +192,20 @@ mod tests {
     use super::*;
     use crate::Simulated;
 
-    fn open(disk: &Simulated) -> Result<(Journal, Vec<Vec<u8>>), CannotOpen> {
-        Journal::open(Arc::new(disk.clone()), FederationId(Hash::ZERO), |entry| Some(entry.to_vec()))
+    fn open(disk: &Simulated) -> Result<(Wal, Vec<Vec<u8>>), CannotOpen> {
+        Wal::open(Arc::new(disk.clone()), FederationId(Hash::ZERO), |entry| Some(entry.to_vec()))
     }
 
     /// Two entries that were synced one at a time, and a third that was only written.
     fn written() -> Simulated {
         let disk = Simulated::default();
-        let (mut journal, _) = open(&disk).unwrap();
+        let (mut wal, _) = open(&disk).unwrap();
         for vote in ["notarize", "certify"] {
-            journal.append(vote.into());
-            journal.sync().unwrap();
+            wal.append(vote.into());
+            wal.sync().unwrap();
         }
-        journal.append("skip".into());
-        journal.write().unwrap();
+        wal.append("skip".into());
+        wal.write().unwrap();
         disk
     }
 
@@ -239,14 +238,14 @@ mod tests {
     #[test]
     fn what_followed_a_torn_entry_never_comes_back() {
         let disk = written();
-        let (mut journal, _) = open(&disk).unwrap();
+        let (mut wal, _) = open(&disk).unwrap();
         let torn = disk.len(NAME).unwrap();
-        ["torn", "stale"].into_iter().for_each(|entry| journal.append(entry.into()));
-        journal.write().unwrap();
+        ["torn", "stale"].into_iter().for_each(|entry| wal.append(entry.into()));
+        wal.write().unwrap();
         disk.write(NAME, torn, &[0; 8]).unwrap();
-        let (mut journal, _) = open(&disk).unwrap();
-        journal.append("anew".into());
-        journal.sync().unwrap();
+        let (mut wal, _) = open(&disk).unwrap();
+        wal.append("anew".into());
+        wal.sync().unwrap();
         assert_eq!(open(&disk).unwrap().1.last().unwrap(), b"anew");
     }
 

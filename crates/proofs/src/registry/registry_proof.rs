@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Registry, Rows};
 use crate::{BadProof, BrokerId, Header, PeerId, PeerKey, Shard, Writer};
 
-/// What an excerpt is about. Every one also shows the namespaces, and the next resolution's number.
+/// What a registry proof is about. Every one also shows the namespaces, and the next resolution's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Topic {
     /// The peer with this key, and its broker.
@@ -30,7 +30,7 @@ pub enum Topic {
 
 /// A claim about some rows.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Excerpt(pub(super) Rows);
+pub struct RegistryProof(pub(super) Rows);
 
 /// The rows of a topic.
 #[derive(Default)]
@@ -80,26 +80,26 @@ impl Registry {
         wanted
     }
 
-    pub fn excerpt(&self, topic: Topic) -> Excerpt {
+    pub fn registry_proof(&self, topic: Topic) -> RegistryProof {
         let (wanted, rows) = (self.wanted(topic), &self.rows);
-        Excerpt(Rows {
+        RegistryProof(Rows {
             head: rows.head.clone(),
             brokers: rows.brokers.showing(wanted.brokers),
             accounts: rows.accounts.showing(wanted.accounts),
             peers: rows.peers.showing(wanted.peers.iter().map(|id| id.0)),
             keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
-            landmarks: rows.landmarks.hidden(),
+            checkpoints: rows.checkpoints.hidden(),
             vaults: rows.vaults.showing(wanted.vault),
         })
     }
 
     /// The same registry, with only its brokers in sight.
     pub fn only_brokers(&self) -> Self {
-        Self::of(self.excerpt(Topic::Brokers).0)
+        Self::of(self.registry_proof(Topic::Brokers).0)
     }
 }
 
-impl Excerpt {
+impl RegistryProof {
     /// Rows are found by number, so that a key is *not* enrolled cannot be proved.
     /// Every other row of the topic is shown, or is shown not to exist.
     pub fn check(self, header: &Header, topic: Topic) -> Result<Registry, BadProof> {

@@ -14,16 +14,16 @@ use proofs::{Hash, sort};
 
 use super::pages::Footprint;
 
-pub const BLOCK_MARKS_MAX: usize = 122_000;
+pub const BLOCK_FINGERPRINTS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
 /// How far a mark usually lies from the second guess at its place.
 const NEAR: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(C, packed(4))]
-pub struct Mark(u64, u32);
+pub struct Fingerprint(u64, u32);
 
-impl Mark {
+impl Fingerprint {
     /// Of a key or a folder.
     pub fn of(name: &[u8]) -> Self {
         Self::of_id(&Hash::of_bytes(PURPOSE, &[name]).0)
@@ -54,7 +54,7 @@ impl Mark {
     }
 }
 
-/// Works out [`Mark::of`] for many names, twice as fast as one at a time.
+/// Works out [`Fingerprint::of`] for many names, twice as fast as one at a time.
 #[derive(Default)]
 pub struct Marker(Digests);
 
@@ -64,29 +64,29 @@ impl Marker {
     }
 
     /// In the order of the names.
-    pub fn finish(self) -> impl Iterator<Item = Mark> {
-        self.0.finish().into_iter().map(|hash| Mark::of_id(&hash.0))
+    pub fn finish(self) -> impl Iterator<Item = Fingerprint> {
+        self.0.finish().into_iter().map(|hash| Fingerprint::of_id(&hash.0))
     }
 }
 
 /// One block's marks and its claims' footprints, in order. They never change, so every state that has the block shares them.
 #[derive(Clone, Debug)]
-pub struct Marks {
-    sorted: Arc<[Mark]>,
+pub struct Fingerprints {
+    sorted: Arc<[Fingerprint]>,
     footprints: Arc<Footprints>,
     digest: Hash,
 }
 
-impl Marks {
-    pub fn new(mut marks: Vec<Mark>) -> Self {
-        if !marks.is_sorted() {
-            marks = sort::by_hash(&marks, |mark| mark.0, Mark::cmp);
+impl Fingerprints {
+    pub fn new(mut fingerprints: Vec<Fingerprint>) -> Self {
+        if !fingerprints.is_sorted() {
+            fingerprints = sort::by_hash(&fingerprints, |mark| mark.0, Fingerprint::cmp);
         }
-        marks.dedup();
-        let bytes = Vec::from_iter(marks.iter().map(|mark| mark.to_bytes()));
+        fingerprints.dedup();
+        let bytes = Vec::from_iter(fingerprints.iter().map(|mark| mark.to_bytes()));
         Self {
             digest: Hash::of_bytes("marks", &[bytes.as_flattened()]),
-            sorted: marks.into(),
+            sorted: fingerprints.into(),
             footprints: Arc::default(),
         }
     }
@@ -106,7 +106,7 @@ impl Marks {
         &self.footprints
     }
 
-    pub fn all(&self) -> &[Mark] {
+    pub fn all(&self) -> &[Fingerprint] {
         &self.sorted
     }
 
@@ -119,10 +119,10 @@ impl Marks {
     }
 
     /// Whether the block touched the name that has `mark`, in any way.
-    pub fn contains(&self, mark: Mark) -> bool {
+    pub fn contains(&self, mark: Fingerprint) -> bool {
         // Marks are spread evenly, so two guesses tell where one should be to within a few cache lines.
         let len = self.sorted.len();
-        let place = |mark: Mark| mark.place_among(len);
+        let place = |mark: Fingerprint| mark.place_among(len);
         let Some(found) = self.sorted.get(place(mark)) else { return false };
         let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
         let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];
@@ -131,47 +131,48 @@ impl Marks {
         searched.binary_search_by_key(&mark, |each| each.with_deletion(false)).is_ok()
     }
 
-    pub fn has_deleted(&self, mark: Mark) -> bool {
+    pub fn has_deleted(&self, mark: Fingerprint) -> bool {
         self.sorted.binary_search(&mark.with_deletion(true)).is_ok()
     }
 }
 
-type Encoded = List<[u8; 12], BLOCK_MARKS_MAX>;
-type Footprints = List<Footprint, BLOCK_MARKS_MAX>;
+type Encoded = List<[u8; 12], BLOCK_FINGERPRINTS_MAX>;
+type Footprints = List<Footprint, BLOCK_FINGERPRINTS_MAX>;
 
 /// Stands where the marks' count would, and says that footprints come before that.
 const HAS_FOOTPRINTS: [u8; 3] = [u8::MAX; 3];
 
-impl BorshSerialize for Mark {
+impl BorshSerialize for Fingerprint {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&self.to_bytes())
     }
 }
 
-impl BorshDeserialize for Mark {
+impl BorshDeserialize for Fingerprint {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         BorshDeserialize::deserialize_reader(reader).map(Self::from_bytes)
     }
 }
 
-impl BorshSerialize for Marks {
+impl BorshSerialize for Fingerprints {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if !self.footprints.is_empty() {
             (HAS_FOOTPRINTS, &self.footprints).serialize(writer)?;
         }
-        let marks = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
-        marks.expect("a block's weight bounds its marks").serialize(writer)
+        let fingerprints = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
+        fingerprints.expect("a block's weight bounds its marks").serialize(writer)
     }
 }
 
-impl BorshDeserialize for Marks {
+impl BorshDeserialize for Fingerprints {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (footprints, marks) = match <[u8; 3]>::deserialize_reader(reader)? {
+        let (footprints, fingerprints) = match <[u8; 3]>::deserialize_reader(reader)? {
             HAS_FOOTPRINTS => Some(<(Footprints, Encoded)>::deserialize_reader(reader)?)
                 .filter(|(footprints, _)| !footprints.is_empty() && Footprint::are_well_formed(footprints))
                 .ok_or_else(|| invalid("not a block's footprints"))?,
             count => (Footprints::default(), Encoded::deserialize_reader(&mut count.chain(reader))?),
         };
-        Ok(Self::new(marks.into_iter().map(Mark::from_bytes).collect()).with(footprints.into_vec()))
+        Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect())
+            .with(footprints.into_vec()))
     }
 }

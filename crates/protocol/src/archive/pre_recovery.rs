@@ -1,5 +1,5 @@
 //! The archive of the federations that this one was recovered from. Each survivor serves what its old disk has, and
-//! the new vaults fill their former epochs from that.
+//! the new vaults fill their pre-recovery epochs from that.
 //!
 //! Their registries and committees are gone, so nothing here rests on either. A recovery's genesis is a leaf of the same
 //! log, which proves every earlier header, and it names the last snapshots.
@@ -10,7 +10,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::{Catalog, Contents, STRIPE_ITEMS_MAX};
+use proofs::bundle::{Catalog, Manifest, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
 use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
@@ -18,19 +18,19 @@ use proofs::registry::{Bundle, LAST_BLOCKS_MAX};
 use proofs::seats::{SEATS, Seats};
 use proofs::{BadProof, BlockId, CertifiedHeader, Contact, Genesis, Height, Leaf, Shard};
 
-use super::disk::{gleaned, kept_contents, volumes};
+use super::disk::{kept_manifest, partly_repaired, volumes};
 use crate::Stored;
 use crate::storage::archive::{Page, Pieces, Volume};
-use crate::wire::archive::{FormerBlock, Question};
+use crate::wire::archive::{PreRecoveryBlock, Query};
 use crate::wire::{Answer, Cannot};
 
 /// How many peers are asked about one block at once.
 pub const ASKED_AT_ONCE: usize = 8;
 const LEAVES_MAX: usize = 256;
-/// A salvage looks through this many blocks on the shelf, or four epochs. Older ones have long been archived.
-const SHELVED_MIN: u64 = 4096;
+/// A salvage looks through this many blocks in the block store, or four epochs. Older ones have long been archived.
+const PERSISTED_MIN: u64 = 4096;
 
-impl FormerBlock {
+impl PreRecoveryBlock {
     /// The pieces that its sender has, if it knows.
     pub(super) fn seats(&self) -> Option<Seats> {
         (!self.is_unsure).then(|| self.shares.iter().flat_map(|share| share.seats().iter()).collect())
@@ -103,15 +103,15 @@ impl Trail {
         self.next
     }
 
-    pub fn question(&self) -> Question {
-        Question::Former {
+    pub fn query(&self) -> Query {
+        Query::PreRecovery {
             block: self.next,
             with_pieces: self.part != Part::Header && self.next.height == self.wanted,
         }
     }
 
     /// Takes anyone's answer. One about another block is late, or false.
-    pub fn hear(&mut self, known: &mut Leaves, answer: FormerBlock) -> Result<(), BadProof> {
+    pub fn receive(&mut self, known: &mut Leaves, answer: PreRecoveryBlock) -> Result<(), BadProof> {
         self.step(known, answer.leaf)?;
         let Some((_, pieces)) = &mut self.found else { return Ok(()) };
         answer.shares.into_iter().try_for_each(|share| pieces.add(share))
@@ -152,18 +152,23 @@ impl Part {
 }
 
 fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
-    std::iter::once(stored).chain(stored.shelf.retired())
+    std::iter::once(stored).chain(stored.block_store.retired())
 }
 
 /// Returns a test of whether the reads from now on may have missed something.
 fn watch_reads(stored: &Stored) -> impl Fn() -> bool {
-    let failed_reads = || disks(stored).map(|disk| disk.shelf.archive().failed_reads()).sum::<u64>();
+    let failed_reads = || disks(stored).map(|disk| disk.block_store.archive().failed_reads()).sum::<u64>();
     let failed_before = failed_reads();
-    move || stored.shelf.has_unopened() || failed_reads() != failed_before
+    move || stored.block_store.has_unopened() || failed_reads() != failed_before
 }
 
-pub fn has_former_volumes(stored: &Stored, vault: Shard) -> bool {
-    stored.shelf.archive().volumes(vault, None).iter().any(|it| matches!(it.bundle, Bundle::Former(_)))
+pub fn has_pre_recovery_volumes(stored: &Stored, vault: Shard) -> bool {
+    stored
+        .block_store
+        .archive()
+        .volumes(vault, None)
+        .iter()
+        .any(|it| matches!(it.bundle, Bundle::PreRecovery(_)))
 }
 
 /// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on. A holder is let
@@ -179,7 +184,7 @@ pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Opti
         found.add_pieces(block.height, &mut pieces);
     }
     let shares = List::first_of(pieces.into_iter().map(|(_, share)| share));
-    Some(Answer::Former(FormerBlock { leaf, shares, is_unsure: is_unsure() }.into()))
+    Some(Answer::PreRecovery(PreRecoveryBlock { leaf, shares, is_unsure: is_unsure() }.into()))
 }
 
 /// What this peer's volumes and old disks have of the block at `height`, which may be of any of its federations.
@@ -195,20 +200,20 @@ pub fn all_pieces_at(stored: &Stored, height: Height) -> io::Result<Option<(Leaf
     if is_unsure() { Err(io::Error::other("a disk could not be read")) } else { Ok(found) }
 }
 
-/// A former epoch's contents, if this peer's disks have all of its headers.
-pub(super) fn contents(stored: &Stored, number: u32) -> Option<Contents> {
-    disks(stored).find_map(|disk| kept_contents(disk, Bundle::Former(number))).or_else(|| {
+/// A pre-recovery epoch's manifest, if this peer's disks have all of its headers.
+pub(super) fn contents(stored: &Stored, number: u32) -> Option<Manifest> {
+    disks(stored).find_map(|disk| kept_manifest(disk, Bundle::PreRecovery(number))).or_else(|| {
         let heights = stored.former.heights(number)?;
-        let heirs = disks(stored).filter(|disk| disk.federation.settings.origin > *heights.end());
-        let lost = heirs.min_by_key(|disk| disk.federation.settings.origin)?.former.lost(&heights);
+        let successors = disks(stored).filter(|disk| disk.federation.settings.origin > *heights.end());
+        let lost = successors.min_by_key(|disk| disk.federation.settings.origin)?.former.lost(&heights);
         let (count, mut leaves) =
             (heights.end().since(*heights.start()), Found::among(stored, heights).leaves.into_iter());
         let first = leaves.next().filter(|_| leaves.len() as u64 == count)?.into();
-        Some(Contents::Former { first, later: List::first_of(leaves.map(|leaf| leaf.header)), lost })
+        Some(Manifest::PreRecovery { first, later: List::first_of(leaves.map(|leaf| leaf.header)), lost })
     })
 }
 
-/// Adds what else this peer has of `count` items of a former epoch, from the `first`.
+/// Adds what else this peer has of `count` items of a pre-recovery epoch, from the `first`.
 pub(super) fn add_to_stripe(
     stored: &Stored,
     number: u32,
@@ -222,7 +227,7 @@ pub(super) fn add_to_stripe(
     Some(())
 }
 
-/// What this peer's disks have of some blocks of one former epoch.
+/// What this peer's disks have of some blocks of one pre-recovery epoch.
 struct Found<'a> {
     /// In order.
     leaves: Vec<Leaf>,
@@ -235,14 +240,14 @@ impl<'a> Found<'a> {
         let (first, last, mut leaves) = (*heights.start(), *heights.end(), BTreeMap::new());
         let look = |disk: &'a Stored| {
             let epoch = Bundle::Epoch(disk.federation.settings.epoch_of(last));
-            let filed = catalog(disk, disk.former.with(last).map_or(epoch, Bundle::Former));
+            let filed = catalog(disk, disk.former.with(last).map_or(epoch, Bundle::PreRecovery));
             let archived = filed.as_ref().map(Catalog::leaves).unwrap_or_default();
             let filed = filed.zip(archived.first().map(|leaf| leaf.header.height));
             let archived = archived.into_iter().map(|leaf| (leaf.header.height, leaf));
             leaves.extend(archived.filter(|(height, _)| heights.contains(height)));
             for height in first.through(last) {
-                let handed = || Some(disk.shelf.share(disk.former.handed(height)?)?.0);
-                let alone = || Some(gleanings(disk, height).next()?.0);
+                let handed = || Some(disk.block_store.share(disk.former.handed(height)?)?.0);
+                let alone = || Some(partial_repairs(disk, height).next()?.0);
                 if let Entry::Vacant(entry) = leaves.entry(height)
                     && let Some(leaf) =
                         disk.header(height).map(|header| header.leaf().clone()).or_else(handed).or_else(alone)
@@ -275,9 +280,9 @@ impl<'a> Found<'a> {
                     let all = read.entry(items.start).or_insert_with(|| all.collect()).iter();
                     Some(all.filter(move |(at, _)| usize::from(*at) == place).map(|(_, share)| share.clone()))
                 });
-                let shelved = disk.shelf.share(leaf.id()).map(|(_, share)| share);
-                let alone = gleanings(disk, leaf.header.height).map(|(_, share)| share);
-                for share in archived.into_iter().flatten().chain(shelved).chain(alone) {
+                let persisted = disk.block_store.share(leaf.id()).map(|(_, share)| share);
+                let alone = partial_repairs(disk, leaf.header.height).map(|(_, share)| share);
+                for share in archived.into_iter().flatten().chain(persisted).chain(alone) {
                     if held.count() < PIECES_NEEDED && *held & share.seats() != share.seats() {
                         *held |= share.seats();
                         pieces.push((nth, share));
@@ -288,23 +293,24 @@ impl<'a> Found<'a> {
     }
 }
 
-/// What each of this disk's posts has kept of a block whose former epoch could not be had whole.
-fn gleanings(disk: &Stored, height: Height) -> impl Iterator<Item = (Leaf, Share)> {
+/// What each of this disk's assignments has kept of a block whose pre-recovery epoch could not be had whole.
+fn partial_repairs(disk: &Stored, height: Height) -> impl Iterator<Item = (Leaf, Share)> {
     let epoch = disk.former.with(height).and_then(|number| Some((number, disk.former.heights(number)?)));
     epoch.into_iter().flat_map(move |(number, heights)| {
         let item = height.since(*heights.start()) as u32;
-        volumes(disk, Bundle::Former(number)).filter_map(move |it| gleaned(disk.shelf.archive(), it, item))
+        volumes(disk, Bundle::PreRecovery(number))
+            .filter_map(move |it| partly_repaired(disk.block_store.archive(), it, item))
     })
 }
 
 fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
-    let contents = kept_contents(disk, bundle)?;
+    let contents = kept_manifest(disk, bundle)?;
     let digest = contents.digest();
     contents.check(disk.federation, bundle, digest).ok()
 }
 
 fn stripe(disk: &Stored, volume: Volume, first: u32) -> Pieces {
-    let page = disk.shelf.archive().read(volume, Page::Stripe(first));
+    let page = disk.block_store.archive().read(volume, Page::Stripe(first));
     page.and_then(|page| decode(&page).ok()).unwrap_or_default()
 }
 
@@ -322,21 +328,24 @@ impl Inventory {
     pub fn of(stored: &Stored) -> Self {
         let mut inventory = Self::default();
         for disk in disks(stored) {
-            let archive = disk.shelf.archive();
+            let archive = disk.block_store.archive();
             for volume in archive.vaults().into_iter().flat_map(|vault| archive.volumes(vault, None)) {
                 inventory.add_volume(disk, volume);
-                inventory.add_gleanings(disk, volume);
+                inventory.add_partial_repairs(disk, volume);
             }
             let (settings, tip) = (disk.federation.settings, disk.tip(Height(0)).height);
-            let oldest = tip.minus(SHELVED_MIN.max(4 * settings.epoch_blocks)).max(settings.origin);
+            let oldest = tip.minus(PERSISTED_MIN.max(4 * settings.epoch_blocks)).max(settings.origin);
             let first =
                 disk.header(settings.origin).map(|genesis| (genesis.leaf().clone(), Share::default()));
-            let handed = std::iter::successors(first, |(leaf, _)| disk.shelf.share(leaf.parent()))
+            let handed = std::iter::successors(first, |(leaf, _)| disk.block_store.share(leaf.parent()))
                 .take(LAST_BLOCKS_MAX + 1);
-            let shelved = oldest.next().through(tip).filter_map(|height| disk.header(height)).map(|header| {
-                disk.shelf.share(header.id()).unwrap_or_else(|| (header.leaf().clone(), Share::default()))
-            });
-            handed.chain(shelved).for_each(|block| inventory.add_block(block));
+            let persisted =
+                oldest.next().through(tip).filter_map(|height| disk.header(height)).map(|header| {
+                    disk.block_store
+                        .share(header.id())
+                        .unwrap_or_else(|| (header.leaf().clone(), Share::default()))
+                });
+            handed.chain(persisted).for_each(|block| inventory.add_block(block));
         }
         inventory
     }
@@ -359,11 +368,11 @@ impl Inventory {
         Some(())
     }
 
-    fn add_gleanings(&mut self, disk: &Stored, volume: Volume) -> Option<()> {
-        let Bundle::Former(number) = volume.bundle else { return None };
+    fn add_partial_repairs(&mut self, disk: &Stored, volume: Volume) -> Option<()> {
+        let Bundle::PreRecovery(number) = volume.bundle else { return None };
         let (first, last) = disk.former.heights(number)?.into_inner();
-        let kept =
-            (0..=last.since(first) as u32).filter_map(|item| gleaned(disk.shelf.archive(), volume, item));
+        let kept = (0..=last.since(first) as u32)
+            .filter_map(|item| partly_repaired(disk.block_store.archive(), volume, item));
         kept.for_each(|block| self.add_block(block));
         Some(())
     }

@@ -1,12 +1,12 @@
-//! All that one vault wants of this peer: to free what is no longer its own, to fill its posts, to make a snapshot
-//! and to audit the others. It says what it has done until the vault's record shows that.
+//! All that one vault wants of this peer: to free what is no longer its own, to fill its assignments, to make a
+//! snapshot and to audit the others. It says what it has done until the vault's record shows that.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
 use proofs::codec::{List, decode};
-use proofs::registry::{Bundle, Post, Report, panel};
+use proofs::registry::{Assignment, Bundle, Report, panel};
 use proofs::seats::Seats;
 use proofs::settings::Settings;
 use proofs::transaction::WINDOW_BLOCKS;
@@ -30,7 +30,7 @@ const REPORT_BLOCKS: u64 = 4;
 const PROGRESS_BLOCKS: u64 = 32;
 const LOOK_AGAIN: Duration = ms(500);
 
-pub struct Chore {
+pub struct VaultTask {
     number: Shard,
     /// The height of the call that this answers.
     pub called: Height,
@@ -59,7 +59,7 @@ struct Making {
     made: Option<(Height, Hash)>,
 }
 
-impl Chore {
+impl VaultTask {
     pub fn new(number: Shard, called: Height, now: Tick, has_turn: bool) -> Self {
         let (view, swept, tasks, snapshot, audited, audit, faults, reported) = Default::default();
         Self {
@@ -85,9 +85,9 @@ impl Chore {
         cx: &mut Context<impl Host>,
         work: impl FnOnce(&dyn Disk) -> Outcome + Send + 'static,
     ) {
-        let (number, shelf) = (self.number, cx.chain.stored.shelf.clone());
+        let (number, block_store) = (self.number, cx.chain.stored.block_store.clone());
         self.is_working = true;
-        cx.out.work(Urgency::Archive, move || Done::Chore(number, work(shelf.archive())));
+        cx.out.work(Urgency::Archive, move || Done::VaultTask(number, work(block_store.archive())));
     }
 
     pub fn is_working(&self) -> bool {
@@ -126,12 +126,16 @@ impl Chore {
             is_current && self.swept == view.height && is_audited && is_made && reports.is_empty();
         // Until an epoch is safe its seats must keep it, so that is never kept waiting.
         let is_awaited = |report: &Report| match report {
-            Report::Held { post: since, epochs, snapshots } => view.posts_of(me).any(|post| {
-                let mut unsaid = post.epochs.lacking(view.vault.safe..view.vault.epochs());
-                post.since == *since
-                    && (unsaid.any(|order| epochs.has(order))
-                        || snapshots.iter().any(|at| !view.holds(post, Bundle::Snapshot(self.number, *at))))
-            }),
+            Report::Held { assignment: since, epochs, snapshots } => {
+                view.assignments_of(me).any(|assignment| {
+                    let mut unsaid = assignment.epochs.lacking(view.vault.safe..view.vault.epochs());
+                    assignment.since == *since
+                        && (unsaid.any(|order| epochs.has(order))
+                            || snapshots
+                                .iter()
+                                .any(|at| !view.holds(assignment, Bundle::Snapshot(self.number, *at))))
+                })
+            }
             _ => true,
         };
         let is_due = left == Left::Nothing
@@ -147,7 +151,7 @@ impl Chore {
     }
 
     fn sweep(&mut self, cx: &mut Context<impl Host>, view: &View, me: PeerId, held: &mut Holdings) {
-        let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
+        let mut spent = cx.chain.stored.block_store.archive().volumes(self.number, None);
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
         let scarce = spent.extract_if(.., |volume| view.is_scarce(volume));
@@ -155,11 +159,11 @@ impl Chore {
         let scarce = Vec::from_iter(scarce.filter(|volume| !volume.has_remnants()));
         held.compared.retain(|volume| scarce.binary_search(volume).is_ok());
         let is_new = |same: &&[Volume]| same.len() > 1 && same.iter().any(|it| !held.compared.contains(it));
-        // One former epoch is read at a time.
+        // One pre-recovery epoch is read at a time.
         let rivals = scarce.chunk_by(|a, b| a.bundle == b.bundle).find(is_new).unwrap_or_default().to_vec();
         held.compared.extend(&rivals);
         let items = rivals.first().and_then(|volume| {
-            let Bundle::Former(number) = volume.bundle else { return None };
+            let Bundle::PreRecovery(number) = volume.bundle else { return None };
             let (first, last) = cx.chain.stored.former.heights(number)?.into_inner();
             Some(last.since(first) as u32 + 1)
         });
@@ -187,7 +191,7 @@ impl Chore {
             let volume = Volume::own_snapshot(self.number, since);
             self.work(cx, move |disk| {
                 let contents =
-                    disk.read(volume, Page::Contents).and_then(|bytes| decode::<Contents>(&bytes).ok());
+                    disk.read(volume, Page::Manifest).and_then(|bytes| decode::<Manifest>(&bytes).ok());
                 Outcome::Looked(since, contents.map(|contents| contents.digest()))
             });
         }
@@ -197,10 +201,11 @@ impl Chore {
     /// The audit that waits for this peer's word, if there is one.
     fn open_audit(view: &View, me: PeerId) -> Option<Height> {
         let (since, heard) = view.vault.audit?;
-        let is_unheard =
-            |post: &Post| (post.places & panel(since)).iter().any(|place| !heard.contains(place));
-        view.posts_of(me)
-            .any(|post| !post.is_relieved && post.since < since && is_unheard(post))
+        let is_unheard = |assignment: &Assignment| {
+            (assignment.places & panel(since)).iter().any(|place| !heard.contains(place))
+        };
+        view.assignments_of(me)
+            .any(|assignment| !assignment.is_draining && assignment.since < since && is_unheard(assignment))
             .then_some(since)
     }
 
@@ -212,8 +217,10 @@ impl Chore {
             let safe =
                 epochs.chain(view.vault.snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since)));
             // One that this peer lacks may be lost, contents and all.
-            let own = Vec::from_iter(view.posts_of(me));
-            let safe = Vec::from_iter(safe.filter(|bundle| own.iter().any(|post| view.holds(post, *bundle))));
+            let own = Vec::from_iter(view.assignments_of(me));
+            let safe = Vec::from_iter(
+                safe.filter(|bundle| own.iter().any(|assignment| view.holds(assignment, *bundle))),
+            );
             self.audited =
                 self.audited.filter(|bundle| safe.contains(bundle)).or_else(|| cx.pick(&safe).copied());
             let catalog = self.audited.and_then(|bundle| tools.fetcher.catalog(cx, view, bundle));
@@ -227,27 +234,30 @@ impl Chore {
 
     /// What this peer has done that `view` does not show.
     pub(super) fn reports(&self, view: &View, me: PeerId, held: &Holdings) -> Vec<Report> {
-        let holding = |post: &Post| {
-            let held = held.posts.get(&post.since)?;
+        let holding = |assignment: &Assignment| {
+            let held = held.assignments.get(&assignment.since)?;
             let current =
                 view.vault.snapshots().map(|(since, _)| since).filter(|since| held.snapshots.contains(since));
             let snapshots: List<_, 2> = List::first_of(current);
-            let epochs = post.epochs.with(&held.epochs, view.vault.epochs());
-            let is_news = epochs != post.epochs
-                || snapshots.iter().any(|since| !view.holds(post, Bundle::Snapshot(self.number, *since)));
-            is_news.then_some(Report::Held { post: post.since, epochs, snapshots })
+            let epochs = assignment.epochs.with(&held.epochs, view.vault.epochs());
+            let is_news = epochs != assignment.epochs
+                || snapshots
+                    .iter()
+                    .any(|since| !view.holds(assignment, Bundle::Snapshot(self.number, *since)));
+            is_news.then_some(Report::Held { assignment: assignment.since, epochs, snapshots })
         };
-        let gleaning = |post: &Post| {
+        let partial_repair = |assignment: &Assignment| {
             let former = &view.vault.former;
-            let held = held.posts.get(&post.since)?;
-            // A relieved post speaks only if it cannot show that it has all that it said.
-            (post.is_filling() || !held.doubted(view, post).is_empty()).then_some(())?;
+            let held = held.assignments.get(&assignment.since)?;
+            // A draining assignment speaks only if it cannot show that it has all that it said.
+            (assignment.is_filling() || !held.doubted(view, assignment).is_empty()).then_some(())?;
             let (lacks, disclaimed) = held.lacks(former.count)?;
-            let asked = view.vault.posts.iter().filter(|old| disclaimed.contains(&old.id()));
-            let disclaimed =
-                List::first_of(asked.filter(|old| former.unheard(post, old).count() > 0).map(Post::id));
-            let is_news = former.is_news(post, &lacks) || !disclaimed.is_empty();
-            is_news.then_some(Report::Gleaned { post: post.since, lacks, disclaimed })
+            let asked = view.vault.assignments.iter().filter(|old| disclaimed.contains(&old.id()));
+            let disclaimed = List::first_of(
+                asked.filter(|old| former.unheard(assignment, old).count() > 0).map(Assignment::id),
+            );
+            let is_news = former.is_news(assignment, &lacks) || !disclaimed.is_empty();
+            is_news.then_some(Report::PartlyRepaired { assignment: assignment.since, lacks, disclaimed })
         };
         let is_awaited = |since| {
             view.vault.renewal.is_some_and(|renewal| renewal.since == since && renewal.digest.is_none())
@@ -259,12 +269,14 @@ impl Chore {
             .map(|(since, digest)| Report::Snapshot(since, digest));
         let missed = view.vault.renewal.filter(|renewal| {
             held.has_missed(Bundle::Snapshot(self.number, renewal.since))
-                && view.posts_of(me).any(|post| post.counted & renewal.missed != post.counted)
+                && view
+                    .assignments_of(me)
+                    .any(|assignment| assignment.counted & renewal.missed != assignment.counted)
         });
         let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
-        view.posts_of(me)
+        view.assignments_of(me)
             .filter_map(holding)
-            .chain(view.answered_by(me).filter_map(gleaning))
+            .chain(view.answered_by(me).filter_map(partial_repair))
             .chain(made)
             .chain(missed.map(|renewal| Report::Missed(renewal.since)))
             .chain(faults.map(|(since, places)| Report::Faults(since, places)))
@@ -282,22 +294,23 @@ impl Chore {
     ) -> Option<bool> {
         let view = self.view.as_ref().filter(|view| view.height >= self.called.min(fresh))?;
         let (is_open, nothing) = (view.height < fresh.plus(WINDOW_BLOCKS), Held::default());
-        Some(view.answered_by(me).all(|post| {
-            let held = held.posts.get(&post.since).unwrap_or(&nothing);
+        Some(view.answered_by(me).all(|assignment| {
+            let held = held.assignments.get(&assignment.since).unwrap_or(&nothing);
             let may_be_claimed = |bundle| {
                 let filed = match bundle {
                     Bundle::Epoch(epoch) => settings.closing(epoch),
                     Bundle::Snapshot(_, since) => since,
-                    Bundle::Former(_) => settings.origin,
+                    Bundle::PreRecovery(_) => settings.origin,
                 };
-                view.holds(post, bundle) || is_open && post.is_filling() && filed.max(post.since) < fresh
+                view.holds(assignment, bundle)
+                    || is_open && assignment.is_filling() && filed.max(assignment.since) < fresh
             };
             let oldest = held.epochs.lacking(0..view.vault.epochs()).take(1);
             let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
             let mut lacking = (oldest.map(|order| view.vault.epoch(self.number, order, view.shards)))
                 .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
-            held.epochs.has_all(&post.epochs)
-                && held.doubted(view, post).is_empty()
+            held.epochs.has_all(&assignment.epochs)
+                && held.doubted(view, assignment).is_empty()
                 && !lacking.any(may_be_claimed)
         }))
     }
@@ -317,8 +330,8 @@ impl Chore {
             }
             Outcome::Looked(since, Some(digest)) => self.snapshot.made = Some((since, digest)),
             Outcome::Looked(since, None) => {
-                let (federation, shelf) = (cx.federation(), cx.chain.stored.shelf.clone());
-                let commission = Arc::new(Commission { shard: self.number, since, federation, shelf });
+                let (federation, block_store) = (cx.federation(), cx.chain.stored.block_store.clone());
+                let commission = Arc::new(Commission { shard: self.number, since, federation, block_store });
                 (self.snapshot.commission, self.snapshot.look_at) =
                     (Arc::downgrade(&commission), cx.now.tick + LOOK_AGAIN);
                 cx.out.push(Effect::Keeper(keeper::Input::Snapshot(commission)));

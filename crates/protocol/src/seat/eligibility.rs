@@ -1,7 +1,7 @@
 //! When a restarted peer may vote again. It cannot know that its disk is current.
 //!
 //! It sends a heartbeat with a fresh nonce, and votes from the round after one whose certify votes cover it:
-//! it cannot have voted there before. Only if the log is stuck without it does it fall back on its journal and
+//! it cannot have voted there before. Only if the log is stuck without it does it fall back on its WAL and
 //! on what the committee remembers, and only as [`crate::storage`] allows.
 
 use std::time::Duration;
@@ -15,11 +15,11 @@ use proofs::seats::SEATS;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Height, Round, SealedHeader};
 
-use super::duty::Duty;
-use super::journal::Journal;
+use super::epoch_state::EpochState;
+use super::wal::Wal;
 use super::{Held, Host, route};
 use crate::runtime::{Context, Tick, ms};
-use crate::storage::{Doubt, may_resume};
+use crate::storage::{AbstainReason, may_resume};
 use crate::wire::{Message, SeatMessage, Submission};
 
 /// An idle log with a dead leader moves more often than this.
@@ -33,7 +33,7 @@ const ASK_AGAIN: Duration = ms(500);
 const SPREAD_BLOCKS: u64 = 64;
 const RESEND_BLOCKS: u64 = 16;
 
-pub enum Standing {
+pub enum VoteEligibility {
     Unsure(Box<Unsure>),
     /// It may vote from this round on.
     Sure(Epoch, Round),
@@ -51,7 +51,7 @@ pub struct Heartbeat {
 
 #[derive(Default)]
 pub struct Unsure {
-    /// The operator's word that the journal lacks nothing.
+    /// The operator's word that the WAL lacks nothing.
     is_trusted: bool,
     started: Option<Tick>,
     nonce: Option<u64>,
@@ -63,10 +63,10 @@ pub struct Unsure {
     widened: usize,
 }
 
-impl Standing {
+impl VoteEligibility {
     /// Why `journal` may lack a vote, unless the operator has vouched for it.
-    pub fn doubt(&self, journal: &Journal) -> Option<Doubt> {
-        journal.doubt().filter(|_| !matches!(self, Self::Unsure(unsure) if unsure.is_trusted))
+    pub fn doubt(&self, wal: &Wal) -> Option<AbstainReason> {
+        wal.doubt().filter(|_| !matches!(self, Self::Unsure(unsure) if unsure.is_trusted))
     }
 
     /// The first round of `epoch` in which this peer may vote.
@@ -129,12 +129,12 @@ impl Heartbeat {
     }
 
     /// Any outcome will do: even a denial shows that the block was made after the nonce was.
-    pub fn hear_receipts(
+    pub fn handle_receipts(
         &mut self,
         cx: &Context<impl Host>,
         header: SealedHeader,
         outcomes: &OutcomeProof,
-    ) -> Option<Standing> {
+    ) -> Option<VoteEligibility> {
         let id = self.signed.as_ref()?.id();
         let pool = cx
             .chain
@@ -143,7 +143,7 @@ impl Heartbeat {
         let header = header.verify(pool).ok()?;
         outcomes.receipts(&header).ok()?;
         (self.signed, self.saved) = (None, Some(header.height));
-        Some(Standing::Sure(header.epoch, header.certified_by().statement.round.next()))
+        Some(VoteEligibility::Sure(header.epoch, header.certified_by().statement.round.next()))
     }
 }
 
@@ -157,9 +157,9 @@ impl Unsure {
     pub fn recall(
         &mut self,
         cx: &mut Context<impl Host>,
-        duty: &Duty,
-        doubt: Option<Doubt>,
-    ) -> Option<Standing> {
+        duty: &EpochState,
+        doubt: Option<AbstainReason>,
+    ) -> Option<VoteEligibility> {
         let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
         let (started, is_on_duty) = (*self.started.get_or_insert(cx.now.tick), duty.schedule.is_on_duty());
         if !cx.is_time(cx.chain.moved_at + if is_on_duty { STUCK_AFTER } else { STUCK_OFF_DUTY_AFTER }) {
@@ -184,7 +184,7 @@ impl Unsure {
                 seats_unheard,
                 "the log was stuck, so this peer votes again on the word of its journal"
             );
-            return Some(Standing::Sure(epoch, Round(1)));
+            return Some(VoteEligibility::Sure(epoch, Round(1)));
         }
         if !cx.is_time(self.recall_at) {
             return None;
@@ -229,11 +229,11 @@ impl Unsure {
         self.widened = (self.widened + more).min(SEATS);
     }
 
-    pub fn hear_recalled(
+    pub fn handle_recalled(
         &mut self,
         cx: &mut Context<impl Host>,
         held: &mut Held,
-        duty: &mut Duty,
+        duty: &mut EpochState,
         from: MemberId,
         nonce: u64,
         votes: &[Vote],
@@ -246,11 +246,11 @@ impl Unsure {
         }
         self.recalled.1.push(from);
         for vote in votes.iter().filter(|vote| vote.statement.epoch == self.recalled.0) {
-            if !held.journal.votes(self.recalled.0).any(|known| known == vote.statement) {
+            if !held.wal.votes(self.recalled.0).any(|known| known == vote.statement) {
                 if !vote.is_by(&duty.pool, duty.me) {
                     return;
                 }
-                held.journal.compare(vote.statement, cx.out);
+                held.wal.compare(vote.statement, cx.out);
                 duty.recall(cx, held, vote.statement);
             }
         }

@@ -14,7 +14,7 @@ use crate::{Hash, Key, Position, Value, Writer};
 
 /// A [`Row`], with the same encoding. If it came from a disk, its key and value may be anything.
 #[derive(Clone, Copy, Debug)]
-pub struct LentRow<'a> {
+pub struct BorrowedRow<'a> {
     pub key: &'a [u8],
     pub value: Option<&'a [u8]>,
     pub writer: Writer,
@@ -22,7 +22,7 @@ pub struct LentRow<'a> {
 }
 
 /// What follows the key in a row's encoding.
-pub(crate) struct Contents<'a>(pub LentRow<'a>);
+pub(crate) struct Contents<'a>(pub BorrowedRow<'a>);
 
 impl BorshSerialize for Contents<'_> {
     #[inline]
@@ -55,7 +55,7 @@ fn pack_short(short: &[u8], bytes: &mut Vec<u8>) {
     bytes.extend_from_slice(short);
 }
 
-impl<'a> LentRow<'a> {
+impl<'a> BorrowedRow<'a> {
     #[inline]
     pub(crate) fn pack(self, bytes: &mut Vec<u8>) {
         pack_short(self.key, bytes);
@@ -91,14 +91,14 @@ impl<'a> LentRow<'a> {
 
 /// A [`Kept`].
 #[derive(Clone, Copy, Debug)]
-pub struct Lent<'a> {
+pub struct Borrowed<'a> {
     pub path: &'a [u8],
-    pub row: LentRow<'a>,
+    pub row: BorrowedRow<'a>,
     /// Its [`Past`](crate::row::Past), as a keeper stores that.
     pub past: &'a [u8],
 }
 
-impl Lent<'_> {
+impl Borrowed<'_> {
     pub(crate) fn past_digest(self) -> PastDigest {
         PastDigest::of_stored(self.past)
     }
@@ -140,7 +140,7 @@ impl Packed {
         }
     }
 
-    pub fn push(&mut self, lent: Lent) {
+    pub fn push(&mut self, lent: Borrowed) {
         self.offsets.push(self.bytes.len());
         self.starts.push(start_of(lent.path));
         pack_short(lent.path, &mut self.bytes);
@@ -173,13 +173,13 @@ impl Packed {
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Lent<'_> {
+    pub fn get(&self, index: usize) -> Borrowed<'_> {
         let end = self.offsets.get(index + 1).copied().unwrap_or(self.bytes.len());
         let bytes = &mut &self.bytes[self.offsets[index]..end];
-        Lent { path: take_short(bytes), row: LentRow::unpack(bytes), past: bytes }
+        Borrowed { path: take_short(bytes), row: BorrowedRow::unpack(bytes), past: bytes }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Lent<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = Borrowed<'_>> {
         (0..self.len()).map(|index| self.get(index))
     }
 

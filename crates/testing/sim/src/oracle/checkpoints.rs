@@ -1,16 +1,16 @@
-//! Every landmark with its signers, those that the registry has forgotten too, and so where a route must exist.
+//! Every checkpoint with its signers, those that the registry has forgotten too, and so where a route must exist.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofs::registry::{Action, Broker, Deed, Registry};
+use proofs::registry::{Action, Broker, CommittedAction, Registry};
 use proofs::{BrokerId, Height};
 
-struct Landmark {
+struct Checkpoint {
     brokers: BTreeMap<BrokerId, Broker>,
     signers: BTreeSet<BrokerId>,
 }
 
-impl Landmark {
+impl Checkpoint {
     fn unsigned(registry: &Registry) -> Self {
         let brokers = registry.brokers().map(|(id, broker)| (id, broker.clone())).collect();
         Self { brokers, signers: BTreeSet::new() }
@@ -27,19 +27,19 @@ impl Landmark {
 }
 
 /// Genesis is the first.
-pub struct Landmarks(BTreeMap<Height, Landmark>);
+pub struct Checkpoints(BTreeMap<Height, Checkpoint>);
 
-impl Landmarks {
+impl Checkpoints {
     pub fn new(genesis: &Registry) -> Self {
-        Self(BTreeMap::from([(Height(0), Landmark::unsigned(genesis))]))
+        Self(BTreeMap::from([(Height(0), Checkpoint::unsigned(genesis))]))
     }
 
     pub fn open(&mut self, height: Height, registry: &Registry) {
-        self.0.insert(height, Landmark::unsigned(registry));
+        self.0.insert(height, Checkpoint::unsigned(registry));
     }
 
     /// `deeds` were committed on top of `registry`.
-    pub fn hear(&mut self, registry: &Registry, deeds: &[Deed]) {
+    pub fn receive(&mut self, registry: &Registry, deeds: &[CommittedAction]) {
         for deed in deeds {
             if let Action::Cosign(height, _) = *deed.action {
                 let (_, peer) = registry.find(&deed.signer).expect("only a peer cosigns");
@@ -49,16 +49,16 @@ impl Landmarks {
         }
     }
 
-    /// The first block from which signatures lead to a landmark at `goal` or later, or would if every broker signed
-    /// one `today`. That is genesis, unless half of the stake changed its keys with no landmark to bridge them.
+    /// The first block from which signatures lead to a checkpoint at `goal` or later, or would if every broker signed
+    /// one `today`. That is genesis, unless half of the stake changed its keys with no checkpoint to bridge them.
     pub fn first_leading_to(&self, goal: Height, today: &Registry) -> Height {
         let signers = today.brokers().map(|(id, _)| id).collect();
-        let next = Landmark { signers, ..Landmark::unsigned(today) };
+        let next = Checkpoint { signers, ..Checkpoint::unsigned(today) };
         let (mut ends, mut first) = (vec![&next], None);
-        for (height, landmark) in self.0.iter().rev() {
-            let leads_on = ends.iter().any(|end| landmark.leads_to(end));
+        for (height, checkpoint) in self.0.iter().rev() {
+            let leads_on = ends.iter().any(|end| checkpoint.leads_to(end));
             first = leads_on.then_some(*height).or(first);
-            ends.extend((leads_on || *height >= goal).then_some(landmark));
+            ends.extend((leads_on || *height >= goal).then_some(checkpoint));
         }
         first.unwrap_or_default()
     }

@@ -1,16 +1,16 @@
-//! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
+//! Checkpoints, as a newcomer checks them, and the forgeries that it must refuse.
 
 use fixtures::{Log, card, found, secret, settings, voting};
 use harborline_protocol::seconding::Seconding;
 use harborline_protocol::wire::Advance;
-use proofs::bundle::Contents;
+use proofs::bundle::Manifest;
+use proofs::checkpoint::Route;
 use proofs::codec::{List, decode, encode};
 use proofs::genesis::Founding;
-use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Roster;
 use proofs::provenance::{Provenance, Witnesses};
-use proofs::registry::{Action, Bundle, Decree, Order, Refusal, Topic, Voter, cosigned_digest};
+use proofs::registry::{Action, BrokerOp, Bundle, GovernanceOp, Refusal, Topic, Voter, cosigned_digest};
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
 use proofs::{
@@ -21,20 +21,20 @@ use crate::{COMMITTED, refused};
 
 const PERIOD: u64 = 24;
 
-/// By `broker`'s peer, with the witness key of this name, of the newest landmark.
+/// By `broker`'s peer, with the witness key of this name, of the newest checkpoint.
 fn cosign(log: &Log, broker: u32, key: &str) -> SignedTransaction {
     let state = &log.block(log.tip.id.height.0 / PERIOD * PERIOD).state;
     let digest = cosigned_digest(log.genesis.id(), state.id, state.header().brokers);
     log.act(&format!("b{broker}.0"), Action::Cosign(state.id.height, voting(key).sign(&digest)))
 }
 
-fn to_landmark(log: &mut Log) {
+fn to_checkpoint(log: &mut Log) {
     log.idle(PERIOD - log.tip.id.height.0 % PERIOD);
 }
 
-/// Goes on to the next landmark, which the first few brokers sign, each with the key of this name.
-fn landmark(log: &mut Log, keys: &[&str]) {
-    to_landmark(log);
+/// Goes on to the next checkpoint, which the first few brokers sign, each with the key of this name.
+fn checkpoint(log: &mut Log, keys: &[&str]) {
+    to_checkpoint(log);
     let signed: Vec<_> = (0..).zip(keys).map(|(broker, key)| cosign(log, broker, key)).collect();
     assert!(log.add(&signed).iter().all(|verdict| *verdict == COMMITTED));
 }
@@ -50,22 +50,22 @@ fn reach(log: &Log) -> Option<u64> {
 }
 
 fn rekey(log: &mut Log, broker: u32, key: &str) {
-    let order = Order::Rekey { root: None, witness: Some(Voter::of(&voting(key))) };
+    let order = BrokerOp::Rekey { root: None, witness: Some(Voter::of(&voting(key))) };
     assert_eq!(log.submit(log.order(broker, order)), COMMITTED);
 }
 
 #[test]
 fn a_landmark_needs_over_half_of_the_stake_and_a_bad_cosignature_spoils_no_other() {
     let mut log = Log::default();
-    landmark(&mut log, &["b0", "b1"]);
+    checkpoint(&mut log, &["b0", "b1"]);
     assert_eq!(reach(&log), None);
     // Only the key on its broker's card counts.
     let signed = [cosign(&log, 1, "b1"), cosign(&log, 2, "b2.0"), cosign(&log, 3, "b3")];
     assert_eq!(log.add(&signed), [refused(Refusal::Needless), refused(Refusal::BadCosignature), COMMITTED]);
     assert_eq!(reach(&log), Some(24));
-    landmark(&mut log, &["b0"]);
+    checkpoint(&mut log, &["b0"]);
     assert_eq!(reach(&log), Some(24));
-    landmark(&mut log, &["b0", "b1", "b2"]);
+    checkpoint(&mut log, &["b0", "b1", "b2"]);
     assert_eq!(reach(&log), Some(72));
 
     let (route, genesis) = (log.tip.registry.route(Height(0)).unwrap(), log.genesis.header());
@@ -84,10 +84,10 @@ fn where_every_witness_key_has_changed_the_jump_is_made_in_hops() {
     for (broker, key) in ["k0", "k1", "k2", "k3"].into_iter().enumerate() {
         rekey(&mut log, broker as u32, key);
         keys[broker] = key;
-        landmark(&mut log, &keys);
+        checkpoint(&mut log, &keys);
     }
     let hops_only = proofs::codec::encoded_len(&log.tip.registry.route(Height(0)).unwrap());
-    (0..3).for_each(|_| landmark(&mut log, &keys));
+    (0..3).for_each(|_| checkpoint(&mut log, &keys));
     assert_eq!(reach(&log), Some(7 * PERIOD));
     assert_eq!(proofs::codec::encoded_len(&log.tip.registry.route(Height(0)).unwrap()), hops_only);
 
@@ -100,7 +100,7 @@ fn where_every_witness_key_has_changed_the_jump_is_made_in_hops() {
 fn a_broker_that_keeps_changing_its_keys_adds_few_records_and_strands_no_client() {
     let mut log = Log::default();
     let change = |log: &Log, key: &str| {
-        log.order(3, Order::Rekey { root: None, witness: Some(Voter::of(&voting(key))) })
+        log.order(3, BrokerOp::Rekey { root: None, witness: Some(Voter::of(&voting(key))) })
     };
     (0..8).for_each(|turn| rekey(&mut log, 3, &format!("k{turn}")));
     assert_eq!(log.submit(change(&log, "k8")), refused(Refusal::TooOften));
@@ -111,7 +111,7 @@ fn a_broker_that_keeps_changing_its_keys_adds_few_records_and_strands_no_client(
 
     log.idle(63 * PERIOD);
     assert_eq!(log.submit(change(&log, "k8")), refused(Refusal::TooOften));
-    landmark(&mut log, &["b0", "b1", "b2"]);
+    checkpoint(&mut log, &["b0", "b1", "b2"]);
     assert_eq!(
         [log.submit(change(&log, "k8")), log.submit(change(&log, "k9"))],
         [COMMITTED, refused(Refusal::TooOften)]
@@ -126,9 +126,9 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
     let genesis = found(&[(1, 1); 5], settings());
     let (mut real, mut forged) = (Log::new(genesis.clone()), Log::new(genesis.clone()));
     // The forgers can certify anything, as if they had every voting key. In their history two brokers have all the stake.
-    let coup = [Decree::Stake(BrokerId(0), 100), Decree::Admit(fixtures::applicant(5, 1))];
+    let coup = [GovernanceOp::Stake(BrokerId(0), 100), GovernanceOp::Admit(fixtures::applicant(5, 1))];
     assert_eq!(forged.submit(forged.resolve(&[0, 1, 2, 3], &coup)), COMMITTED);
-    (0..2).for_each(|_| landmark(&mut forged, &["b0", "b1"]));
+    (0..2).for_each(|_| checkpoint(&mut forged, &["b0", "b1"]));
     let coup = forged.block(1).state.header();
     let route = forged.tip.registry.route(coup.height).unwrap();
     assert_eq!(follow(&forged, &route, coup), Ok(48));
@@ -140,8 +140,8 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
         )),
         proofs::codec::encode(&route),
     );
-    let (drift, landmark_bytes) = bytes.split_at(drift.len() - 2);
-    let moved: Route = proofs::codec::decode(&[&[0, 0, 1], drift, &landmark_bytes[3..]].concat()).unwrap();
+    let (drift, checkpoint_bytes) = bytes.split_at(drift.len() - 2);
+    let moved: Route = proofs::codec::decode(&[&[0, 0, 1], drift, &checkpoint_bytes[3..]].concat()).unwrap();
     assert_eq!(
         follow(&forged, &moved, &genesis.header()),
         Err(BadProof("too little of the stake signed the landmark"))
@@ -150,7 +150,7 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
     // Old witness keys fool one who has only genesis, but not one whose invitation pins a later block.
     (0..3).for_each(|broker| rekey(&mut real, broker, &format!("k{broker}")));
     let mut leaked = Log::new(genesis);
-    landmark(&mut leaked, &["b0", "b1", "b2"]);
+    checkpoint(&mut leaked, &["b0", "b1", "b2"]);
     assert_eq!(reach(&leaked), Some(24));
     let pin = real.tip.header();
     assert!(follow(&leaked, &leaked.tip.registry.route(pin.height).unwrap(), pin).is_err());
@@ -161,7 +161,7 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
 fn a_contact_that_hides_brokers_from_the_genesis_front_cannot_sign_a_landmark_alone() {
     let genesis = found(&[&[(10, 1); 10][..], &[(1, 1)]].concat(), settings());
     let front_showing = |topic| {
-        let registry = genesis.registry().excerpt(topic).into_registry().into();
+        let registry = genesis.registry().registry_proof(topic).into_registry().into();
         let rest =
             (Founding { registry, ..genesis.founding().clone() }, genesis.pool().roster(), genesis.id());
         Genesis::from_front(&mut &[&genesis.to_front()[..12], &encode(&rest)].concat()[..])
@@ -171,7 +171,7 @@ fn a_contact_that_hides_brokers_from_the_genesis_front_cannot_sign_a_landmark_al
 
     // Broker 10 has under a hundredth of the stake, and no one else signs.
     let mut forged = Log::new(genesis.clone());
-    to_landmark(&mut forged);
+    to_checkpoint(&mut forged);
     let (block, brokers) = (forged.tip.id, forged.tip.header().brokers);
     let signature = voting("b10").sign(&cosigned_digest(genesis.id(), block, brokers));
     let (no_drift, hops, signers) = (0u16, 1u8, (2u16, [0u8, 1 << 2]));
@@ -191,37 +191,37 @@ fn the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer() {
     let id_of = |log: &Log, name: &str| log.tip.registry.find(&secret(name).peer_key()).unwrap().0;
     let obey = |log: &mut Log, order| assert_eq!(log.submit(log.order(0, order)), COMMITTED);
     let enrol = |log: &mut Log, name: &str| {
-        obey(log, Order::Enrol { card: card(&log.genesis, 0, name), may_write: true })
+        obey(log, BrokerOp::Enrol { card: card(&log.genesis, 0, name), may_write: true })
     };
-    let revoke = |log: &mut Log, name: &str| obey(log, Order::Revoke(id_of(log, name)));
+    let revoke = |log: &mut Log, name: &str| obey(log, BrokerOp::Revoke(id_of(log, name)));
 
     // A new root key leaves a peer's key in place, and withdraws any other.
     for _ in 0..2 {
-        obey(&mut log, Order::Rekey { root: None, witness: None });
+        obey(&mut log, BrokerOp::Rekey { root: None, witness: None });
         assert_eq!(witness(&log), key_of("b0.1"));
         enrol(&mut log, "passing");
         revoke(&mut log, "passing");
     }
     revoke(&mut log, "b0.1");
     assert_eq!(witness(&log), key_of("b0.0"));
-    let rotation = Order::Rotate(id_of(&log, "b0.0"), card(&log.genesis, 0, "rotated"));
+    let rotation = BrokerOp::Rotate(id_of(&log, "b0.0"), card(&log.genesis, 0, "rotated"));
     obey(&mut log, rotation);
     assert_eq!(witness(&log), key_of("rotated"));
     revoke(&mut log, "rotated");
     assert_eq!(witness(&log), None);
 
     // Each change stays on record, so they are rationed. That never leaves a retired key in place.
-    let mut heirs = 0;
+    let mut successors = 0;
     for name in (0..10).map(|number| format!("heir{number}")) {
         enrol(&mut log, &name);
-        heirs += usize::from(witness(&log) == key_of(&name));
+        successors += usize::from(witness(&log) == key_of(&name));
         revoke(&mut log, &name);
         assert_eq!(witness(&log), None);
     }
-    assert_eq!(heirs, 6);
+    assert_eq!(successors, 6);
 }
 
-/// A verifier that asks about the landmark at the log's tip.
+/// A verifier that asks about the checkpoint at the log's tip.
 #[derive(Clone)]
 struct Verifier<'a> {
     log: &'a Log,
@@ -233,7 +233,7 @@ struct Verifier<'a> {
 
 impl<'a> Verifier<'a> {
     fn new(log: &'a mut Log) -> Self {
-        to_landmark(log);
+        to_checkpoint(log);
         let tip = CertifiedHeader::genesis(&log.genesis);
         Self { log, tip, knows_its_pool: true, busy: "" }
     }
@@ -253,7 +253,7 @@ impl<'a> Verifier<'a> {
         let mut seconding = Seconding::by_pool(log.tip.id, tip, pool);
         for (names, height) in [(ayes, Some(PERIOD)), (noes, Some(PERIOD - 1)), (self.busy, None)] {
             let tip = height.map(|height| Advance { header: log.sealed(height), consistency: None });
-            names.split_whitespace().for_each(|name| seconding.hear(contact(name).key, tip.as_ref()));
+            names.split_whitespace().for_each(|name| seconding.receive(contact(name).key, tip.as_ref()));
         }
         seconding.is_carried()
     }
@@ -279,11 +279,11 @@ fn no_true_tip_seconds_a_block_of_another_branch() {
     let mut real = Log::default();
     real.idle(LAST);
     let own = fixtures::peer(0, 0).contact().unwrap();
-    let is_seconded = |landmark, tip: u64| {
+    let is_seconded = |checkpoint, tip: u64| {
         (0..=tip).any(|old| {
-            let mut seconding = Seconding::by_own_peer(landmark, Some(&own));
+            let mut seconding = Seconding::by_own_peer(checkpoint, Some(&own));
             let consistency = (old < tip).then(|| (Height(old), real.extends(old, tip)));
-            seconding.hear(own.key, Some(&Advance { header: real.sealed(tip), consistency }));
+            seconding.receive(own.key, Some(&Advance { header: real.sealed(tip), consistency }));
             seconding.is_carried()
         })
     };
@@ -321,7 +321,8 @@ fn keys_that_a_retired_quorum_never_erased_cannot_forge_a_branch_for_one_who_kno
     let mut real = Log::default();
     for broker in 0..4 {
         let successor = card(&real.genesis, broker, &format!("successor{broker}"));
-        for order in [Order::Enrol { card: successor, may_write: true }, Order::Revoke(PeerId(broker))] {
+        for order in [BrokerOp::Enrol { card: successor, may_write: true }, BrokerOp::Revoke(PeerId(broker))]
+        {
             assert_eq!(real.submit(real.order(broker, order)), COMMITTED);
         }
     }
@@ -329,7 +330,8 @@ fn keys_that_a_retired_quorum_never_erased_cannot_forge_a_branch_for_one_who_kno
     forged.idle(2);
     assert_ne!(forged.tip.id, real.block(2).state.id);
     let epochs = List::first_of([(forged.pool(2).roster().clone(), forged.sealed(2))]);
-    let claim = Provenance { landmark: None, epochs, leaf: forged.tip.leaf.clone(), tie: Default::default() };
+    let claim =
+        Provenance { checkpoint: None, epochs, leaf: forged.tip.leaf.clone(), tie: Default::default() };
     assert!(claim.verify(&real.genesis, Witnesses::Doubted).is_err(), "retired keys certified it");
 }
 
@@ -342,7 +344,7 @@ fn contents_whose_roster_has_seats_without_members_are_refused() {
         let mut opening = log.genesis.leaf();
         opening.header.next_pool = Some(roster.digest());
         let headers = (1..=settings().epoch_blocks).map(|height| log.sealed(height));
-        let contents = Contents::of_epoch(opening, roster, headers);
+        let contents = Manifest::of_epoch(opening, roster, headers);
         let digest = contents.digest();
         let catalog = contents.check(log.genesis.federation(), Bundle::Epoch(Epoch(1)), digest)?;
         catalog.walk_from(&CertifiedHeader::genesis(&log.genesis)).map(|walked| walked.closing.id())
@@ -353,17 +355,17 @@ fn contents_whose_roster_has_seats_without_members_are_refused() {
     assert!(walk(Roster { members: List::default(), ..real.clone() }).is_err());
 }
 
-/// `verify` has only the genesis file, and no one to second a landmark.
+/// `verify` has only the genesis file, and no one to second a checkpoint.
 #[test]
 fn a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused() {
     let mut forged = Log::new(found(&[(1, 4); 4], settings()));
-    landmark(&mut forged, &["b0", "b1", "b2"]);
+    checkpoint(&mut forged, &["b0", "b1", "b2"]);
     let (route, leaf) =
         (forged.tip.registry.route(Height(0)).unwrap(), forged.block(PERIOD).state.leaf.clone());
     let tie =
         ConsistencyProof::from_leaves(Height(PERIOD), Height(PERIOD), std::slice::from_ref(&leaf)).unwrap();
     let claim =
-        Provenance { landmark: Some((route, leaf.clone()).into()), epochs: Default::default(), leaf, tie };
+        Provenance { checkpoint: Some((route, leaf.clone()).into()), epochs: Default::default(), leaf, tie };
     assert!(claim.clone().verify(&forged.genesis, Witnesses::Believed).is_ok());
     let verified = claim.verify(&forged.genesis, Witnesses::Doubted);
     assert!(verified.is_err(), "it rests on three machines, and on no seat's vote");
@@ -380,7 +382,7 @@ fn the_largest_contents_of_a_long_epoch_fit_what_a_peer_takes_from_an_archivist(
     (member.name, member.contact.address) =
         ("n".repeat(64).parse().unwrap(), "a".repeat(255).parse().unwrap());
     let roster = Roster { members: List::first_of(std::iter::repeat(member)), ..real.clone() };
-    let contents = Contents::of_epoch(log.genesis.leaf(), roster, std::iter::repeat_n(block, 20_000));
-    let bytes_max = Contents::epoch_bytes_max(Settings { epoch_blocks: 20_000, ..settings() });
+    let contents = Manifest::of_epoch(log.genesis.leaf(), roster, std::iter::repeat_n(block, 20_000));
+    let bytes_max = Manifest::epoch_bytes_max(Settings { epoch_blocks: 20_000, ..settings() });
     assert!(proofs::codec::encoded_len(&contents) < bytes_max);
 }

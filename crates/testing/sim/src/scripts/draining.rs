@@ -1,7 +1,7 @@
 //! A disk that is lost while its peer's places are passing to others.
 
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Post, Resolution, Vault};
+use proofs::registry::{Action, Assignment, GovernanceOp, Resolution, Vault};
 use proofs::{BrokerId, PeerId, Shard};
 
 use super::*;
@@ -20,35 +20,40 @@ fn says_mended(world: &mut World, place: Place) -> bool {
 
 async fn set_stake(sim: &Sim, broker: BrokerId, stake: u32) {
     let (client, plan) = (sim.connect(0, PATIENCE), &sim.plan);
-    let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(broker, stake)]) };
+    let resolution =
+        Resolution { sequence: 0, governance_ops: List::first_of([GovernanceOp::Stake(broker, stake)]) };
     let approve = |by| resolution.approve(client.genesis().id(), BrokerId(by as u32), &plan.root(by));
     let approvals = List::first_of((0..plan.stakes.len()).map(approve));
     let (root, resolve) = (client.broker(plan.root(1)), Action::Resolve(resolution, approvals));
     insist(async || root.act(resolve.clone()).await).await.expect("all have approved");
 }
 
-/// Seed 638 of a lifetime, staged. With no stake the peer has only the relieved post, and with some it has a new one too.
+/// Seed 638 of a lifetime, staged. With no stake the peer has only the draining assignment, and with some it has a new
+/// one too.
 #[test]
 fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_been_relieved() {
     for stake in [0, 200] {
         let mut plan = calm(4).with_rows(30);
         (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (10, u8::MAX);
         play(plan, async |sim| {
-            let first_post = |world: &mut World| {
+            let first_assignment = |world: &mut World| {
                 let vault = world.outside.oracle.registry().vault(Shard(0))?;
-                vault.posts.iter().find(|post| post.peer == PeerId(0)).cloned()
+                vault.assignments.iter().find(|assignment| assignment.peer == PeerId(0)).cloned()
             };
             let is_filled = |world: &mut World| {
-                first_post(world).is_some_and(|post| post.epochs.has(1) && post.has_snapshot)
+                first_assignment(world)
+                    .is_some_and(|assignment| assignment.epochs.has(1) && assignment.has_snapshot)
             };
             assert!(within(sim, 300, is_filled).await);
 
-            // Its heirs have no room, so the post stays.
-            (1..4).for_each(|heir| restart_with_room(sim, heir, Some(0)));
+            // Its successors have no room, so the assignment stays.
+            (1..4).for_each(|successor| restart_with_room(sim, successor, Some(0)));
             set_stake(sim, BrokerId(0), stake).await;
-            let is_relieved = |world: &mut World| first_post(world).is_some_and(|post| !post.is_filling());
-            assert!(within(sim, 300, is_relieved).await);
-            let relieved = sim.with(first_post).expect("it has one").since;
+            let is_draining = |world: &mut World| {
+                first_assignment(world).is_some_and(|assignment| !assignment.is_filling())
+            };
+            assert!(within(sim, 300, is_draining).await);
+            let draining = sim.with(first_assignment).expect("it has one").since;
 
             restart_with_room(sim, 1, Some(0));
             assert!(
@@ -72,7 +77,10 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
                 !world.outside.oracle.is_faulty(0)
             };
             assert!(within(sim, 300, is_mended).await, "it is never mended");
-            assert!(sim.with(first_post).is_some_and(|post| post.since == relieved && !post.is_filling()));
+            assert!(
+                sim.with(first_assignment)
+                    .is_some_and(|assignment| assignment.since == draining && !assignment.is_filling())
+            );
             sim.with(|World { hosts, outside, .. }| {
                 let federation = outside.genesis.id();
                 outside.oracle.audit_vaults(&|place| Some(hosts[place].disks.archive(federation)));
@@ -81,25 +89,29 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
     }
 }
 
-/// It has reported more epochs that are not safe than it fills at once, and its new post lacks every one.
+/// It has reported more epochs that are not safe than it fills at once, and its new assignment lacks every one.
 #[test]
 fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_second_post() {
     let mut plan = calm(4).with_rows(30);
     (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, 2);
     play(plan, async |sim| {
-        let has_post = |world: &mut World, is: &dyn Fn(&Vault, &Post) -> bool| {
+        let has_assignment = |world: &mut World, is: &dyn Fn(&Vault, &Assignment) -> bool| {
             let vault = world.outside.oracle.registry().vault(Shard(0)).expect("it is there");
-            vault.posts.iter().any(|post| post.peer == PeerId(0) && !post.is_relieved && is(vault, post))
+            vault.assignments.iter().any(|assignment| {
+                assignment.peer == PeerId(0) && !assignment.is_draining && is(vault, assignment)
+            })
         };
         reach(sim, 40).await;
         (1..4).for_each(|other| restart_with_room(sim, other, Some(0)));
-        let is_ahead = |vault: &Vault, post: &Post| post.epochs.has(vault.safe + 20);
-        assert!(within(sim, 900, |world| has_post(world, &is_ahead)).await);
+        let is_ahead = |vault: &Vault, assignment: &Assignment| assignment.epochs.has(vault.safe + 20);
+        assert!(within(sim, 900, |world| has_assignment(world, &is_ahead)).await);
 
         restart_with_room(sim, 0, Some(0));
         kill(sim, 3);
-        let has_two =
-            |world: &mut World| has_post(world, &is_ahead) && has_post(world, &|_, post| !post.epochs.has(0));
+        let has_two = |world: &mut World| {
+            has_assignment(world, &is_ahead)
+                && has_assignment(world, &|_, assignment| !assignment.epochs.has(0))
+        };
         assert!(within(sim, 300, has_two).await, "it stands in for no one");
         restart_with_room(sim, 0, Some(0));
         within(sim, 10, |_| false).await;
