@@ -228,7 +228,8 @@ impl Core {
 
     pub async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
         let advance = self.ask(from, Query::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
-        let header = self.certify(from, advance.header.leaf.header.height, Some(advance)).await?;
+        // Boxing erases the type of this deep future, which would take every caller to the compiler's recursion limit.
+        let header = self.certify(from, advance.header.leaf.header.height, Some(advance)).boxed().await?;
         // A peer that stands still at an epoch's end may be too old for the next, which only that epoch's roster shows.
         if header.height == self.height() && header.epoch < self.open_epoch() && self.age(&header) > RECENT {
             _ = Box::pin(self.walk_to(from, header.epoch.next())).await;
