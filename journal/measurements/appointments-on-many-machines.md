@@ -1,0 +1,7 @@
+# Appointments on many machines
+
+## The first question
+
+On 32 cores, 1,000 peers with crews of one [fill the machine](gateways-and-appointments.md) at 1,000 appointments a second, and their 200 seats take 13 cores with no load.
+A pool with larger crews does not fit there at all. So one machine cannot say what 3,000 peers spend by role and by kind of message once members are off duty most of the time,
+nor which size of crew is best. 882db9df was measured on 88 two-core machines, and needed half of them with no load, so we use as many.
