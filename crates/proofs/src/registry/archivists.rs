@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bundle::Bundle;
-use super::places::{Lines, Places, WEAK_PLACES_MAX};
+use super::places::{Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
 use super::{Assignment, Draft, Entry, Health, Refusal, Renewal, Report, Vault, VaultDuty, panel};
 use crate::codec::List;
@@ -232,10 +232,9 @@ impl Draft<'_> {
         }
         let each = count.div_ceil(settings.epoch_blocks).min(VAULTS_A_BLOCK_MAX);
         let turn = (0..each).map(|nth| Shard(((self.height.0 % count * each + nth) % count) as u16));
-        let lines = Lines::default();
         for number in BTreeSet::from_iter(turn.chain(grown).chain(std::mem::take(&mut self.reported))) {
             let closing = (grown == Some(number)).then(|| last.id().root);
-            self.tend(number, closing, &last.header, &lines);
+            self.tend(number, closing, &last.header);
         }
         if self.has_filed {
             self.sum_up();
@@ -278,11 +277,11 @@ impl Draft<'_> {
         Some(())
     }
 
-    fn tend(&mut self, number: Shard, closing: Option<Hash>, last: &Header, lines: &Lines) -> Option<()> {
+    fn tend(&mut self, number: Shard, closing: Option<Hash>, last: &Header) -> Option<()> {
         let was = self.registry.vault(number)?;
         let mut vault = was.clone();
         vault.epochs = List::first_of(was.epochs.iter().copied().chain(closing));
-        let places = Places { draft: self, lines, number };
+        let places = Places { draft: self, number };
         places.count(&mut vault);
         self.promote_epochs(number, &mut vault);
         self.promote_snapshot(&mut vault);

@@ -89,6 +89,7 @@ impl Registry {
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
         draft.replace_absent_witness();
+        draft.renew_lines();
         draft.reassign();
         draft.tend_archive(last);
         draft.rotate(&last.header, stalled);

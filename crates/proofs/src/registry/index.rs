@@ -1,7 +1,10 @@
 //! Ways to find peers without looking at them all. They follow from the rows, and are changed only with them.
 
+use std::sync::Arc;
+
 use imbl::{HashMap, OrdSet};
 
+use super::stake_line::Lines;
 use super::{Entry, Presence, Registry, Rows};
 use crate::seats::SEATS;
 use crate::{BrokerId, Height, PeerId, PeerKey, Protocol, Writer};
@@ -22,6 +25,7 @@ pub struct Index {
     pub by_load: OrdSet<(BrokerId, u32, PeerId)>,
     by_seat: OrdSet<(u8, PeerId)>,
     pub by_readiness: OrdSet<(Protocol, PeerId)>,
+    pub(super) lines: Arc<Lines>,
 }
 
 fn seat(id: PeerId) -> u8 {
@@ -51,6 +55,9 @@ impl Index {
         }
         refile(&mut self.by_broker, entries.map(|entry| Some((entry?.peer.broker, id))));
         let present = entries.map(|entry| entry.filter(|entry| entry.presence.is_present()));
+        if present[0].is_some() != present[1].is_some() {
+            self.lines = Arc::default();
+        }
         refile(&mut self.by_presence, present.map(|entry| Some((entry?.presence, id))));
         refile(&mut self.by_load, present.map(|entry| Some((entry?.peer.broker, entry?.load(), id))));
         refile(&mut self.by_readiness, present.map(|entry| Some((entry?.readiness(), id))));

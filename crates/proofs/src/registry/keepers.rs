@@ -8,12 +8,12 @@
 //! That word may be a lie, and a keeper that is let go deletes its rows. So no keeper at all is let go unless the
 //! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::index::ANYONE;
-use super::places::{Line, owner_of};
+use super::stake_line::owner_of;
 use super::{Account, Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Height, PeerId, Shard, Shards};
@@ -151,12 +151,12 @@ impl Draft<'_> {
     }
 
     pub(super) fn reassign(&mut self) {
-        let (mut hands, mut moves, line) = (self.candidates(), MOVES_A_BLOCK, OnceCell::new());
+        let (mut hands, mut moves) = (self.candidates(), MOVES_A_BLOCK);
         for shard in self.shards_to_look_at() {
             let mut keepers = self.thin_out(shard);
             let places = usize::from(self.settings.keepers_per_shard);
             while let Some(hand) =
-                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places, &line)
+                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places)
             {
                 moves -= usize::from(keepers.len() == places);
                 self.appoint(hand.id, shard);
@@ -267,14 +267,7 @@ impl Draft<'_> {
     }
 
     /// The candidate that `shard` should gain, if it is short, or if it `may_move` and would be better off.
-    fn best_for(
-        &self,
-        shard: Shard,
-        keepers: &[Hand],
-        hands: &[Hand],
-        may_move: bool,
-        line: &OnceCell<Line>,
-    ) -> Option<Hand> {
+    fn best_for(&self, shard: Shard, keepers: &[Hand], hands: &[Hand], may_move: bool) -> Option<Hand> {
         let (listed, is_short) =
             (self.registry.keeper_ids(shard), keepers.len() < self.settings.keepers_per_shard.into());
         if !(is_short || may_move) || listed.len() == usize::from(u8::MAX) {
@@ -290,7 +283,7 @@ impl Draft<'_> {
         let worst = brokers.values().copied().max().unwrap_or_default();
         // A place that is empty, or is some broker's second, can be had without taking any broker's last.
         let is_open = is_short || worst.0 > 1;
-        let eligible = LazyCell::new(|| self.eligible(shard, line.get_or_init(|| self.stakes(false))));
+        let eligible = LazyCell::new(|| self.eligible(shard));
         let idlest = |broker: &BrokerId| {
             let id = self.registry.present_of(*broker).find(|id| !listed.contains(id))?;
             Some(self.registry.entry(id)?.hand(id))
@@ -326,7 +319,8 @@ impl Draft<'_> {
 
     /// The brokers that come first for `shard`'s places, and alone may take another broker's last place by having an
     /// idler peer. Idle peers cost nothing to enrol, so these are the owners of fixed points on the line of stake.
-    fn eligible(&self, shard: Shard, line: &Line) -> BTreeSet<BrokerId> {
+    fn eligible(&self, shard: Shard) -> BTreeSet<BrokerId> {
+        let line = self.stakes(false);
         let points = POINTS_A_PLACE * u64::from(self.settings.keepers_per_shard);
         let owner = |part: u64| {
             let total = line.last()?.0;

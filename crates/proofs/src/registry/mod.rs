@@ -27,6 +27,7 @@ mod recover;
 mod registry_proof;
 mod rotation;
 mod rows;
+mod stake_line;
 mod upgrade;
 mod vault;
 mod witness;

@@ -9,10 +9,10 @@
 //! all 30. But a revoked peer never returns, and is replaced at once. Where each archivist has many places, a broker that
 //! returns has its places back at once. Nor does a vault wait while it is short of a quorum.
 
-use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::stake_line::owner_of;
 use super::vault::{ASSIGNMENTS_MAX, places};
 use super::{Assignment, AssignmentId, Draft, Vault};
 use crate::codec::List;
@@ -29,22 +29,9 @@ const DRAINING_MAX: usize = 3;
 /// A place has this many deputies among all brokers, and then as many among those that are present.
 const DEPUTIES: u8 = 8;
 
-/// The brokers on a line, each with where its stake ends.
-pub(super) type Line = Vec<(u64, BrokerId)>;
-
-/// The broker whose stake covers `point`, which must be on the line.
-pub(super) fn owner_of(line: &Line, point: u64) -> BrokerId {
-    line[line.partition_point(|(end, _)| *end <= point)].1
-}
-
-/// The line of all brokers and of those that are present, each laid when a block first needs it.
-#[derive(Default)]
-pub(super) struct Lines([OnceCell<Line>; 2]);
-
 /// One vault's places, as the brokers stand in this block.
 pub(super) struct Places<'a> {
     pub draft: &'a Draft<'a>,
-    pub lines: &'a Lines,
     pub number: Shard,
 }
 
@@ -58,16 +45,6 @@ struct Repair {
 }
 
 impl Draft<'_> {
-    pub(super) fn stakes(&self, only_present: bool) -> Line {
-        let counts = |id| !only_present || self.registry.present_of(id).next().is_some();
-        let brokers = self.registry.brokers().filter(|(id, broker)| broker.stake > 0 && counts(*id));
-        let lay = |end: &mut u64, (id, broker): (_, &super::Broker)| {
-            *end += u64::from(broker.stake);
-            Some((*end, id))
-        };
-        brokers.scan(0, lay).collect()
-    }
-
     /// One audit may have come while it was restarting.
     pub(super) fn is_up(&self, assignment: &Assignment) -> bool {
         assignment.former.is_none()
@@ -97,13 +74,9 @@ impl Draft<'_> {
 }
 
 impl Places<'_> {
-    fn line(&self, only_present: bool) -> &Line {
-        self.lines.0[usize::from(only_present)].get_or_init(|| self.draft.stakes(only_present))
-    }
-
     /// The owners of fixed points on the line of stake, one in each two-hundredth of it.
     fn owners(&self) -> List<BrokerId, SEATS> {
-        let line = self.line(false);
+        let line = self.draft.stakes(false);
         let owner = |place: usize| {
             let (total, part) = (line.last()?.0, ((place + usize::from(self.number.0)) % SEATS) as u64);
             let within = Hash::of("place", &(self.number, place as u8)).number() % total;
@@ -116,7 +89,7 @@ impl Places<'_> {
     /// drawn afresh each time, liars who never leave would in the end have all the places.
     fn brokers(&self, vault: &Vault, place: usize) -> impl Iterator<Item = BrokerId> {
         let deputy = move |turn: u8| {
-            let line = self.line(turn >= DEPUTIES);
+            let line = self.draft.stakes(turn >= DEPUTIES);
             let lot = Hash::of("deputy", &(self.number, place as u8, turn)).number();
             Some(owner_of(line, lot % line.last()?.0))
         };
@@ -316,7 +289,7 @@ impl Places<'_> {
         let duties = registry.entry(assignment.peer).into_iter().flat_map(|entry| &entry.duties);
         let load: usize = duties.map(|duty| usize::from(duty.places)).sum();
         load > EXTRA_PLACES_MAX && {
-            let total = self.line(true).last().map_or(0, |(end, _)| *end);
+            let total = self.draft.stakes(true).last().map_or(0, |(end, _)| *end);
             let stake = registry.broker(assignment.broker).map_or(0, |broker| broker.stake);
             let peers = self.draft.takers(assignment.broker, &BTreeSet::new()).len() as u128;
             let all = (settings.shards.count() * SEATS) as u128;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::places::owner_of;
+use super::stake_line::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Header, Height, PeerId, Protocol, Shard};
@@ -68,7 +68,7 @@ impl Draft<'_> {
         let line = self.stakes(false);
         let total = line.last()?.0;
         let draw =
-            |turn: u8| owner_of(&line, Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total);
+            |turn: u8| owner_of(line, Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total);
         (0..TRIES_MAX).map(draw).find(|broker| self.registry.present_of(*broker).any(&is_fit))
     }
 
