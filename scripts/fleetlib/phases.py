@@ -35,9 +35,10 @@ def spans(phases):
         first += phase.seconds
 
 
-def write_trace(path, phases, brokers, part, first_seed):
-    """Each phase has a seed of its own, and so keys and ids of its own."""
-    due = re.compile(rb'(?<="at_ms":)\d+')
+def write_trace(path, phases, brokers, part, first_seed, renumber):
+    """Each phase has a seed of its own, and so keys and ids of its own. `renumber` maps the workload's brokers to the federation's."""
+    due, broker = re.compile(rb'(?<="at_ms":)\d+'), re.compile(rb'(?<="broker":)\d+')
+    renumbered = lambda number: b"%d" % renumber(int(number[0]))
     with open(path, "wb") as trace:
         for seed, (phase, span) in enumerate(zip(phases, spans(phases)), first_seed):
             words = harborline(
@@ -46,6 +47,6 @@ def write_trace(path, phases, brokers, part, first_seed):
             )
             later = lambda at_ms: b"%d" % (int(at_ms[0]) + span.start * 1000)
             with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as workload:
-                trace.writelines(due.sub(later, line, 1) for line in workload.stdout)
+                trace.writelines(broker.sub(renumbered, due.sub(later, line, 1), 1) for line in workload.stdout)
                 if workload.wait():
                     raise Trouble(f"phase {phase.name}: {workload.stderr.readline().decode().strip()}")

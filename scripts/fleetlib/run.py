@@ -47,8 +47,8 @@ def is_freight(args: argparse.Namespace) -> bool:
         return False
     if False in kinds:
         raise Trouble("one run takes freight or plain keys: give the other phases to a second command")
-    if args.load_only or args.loaders:
-        raise Trouble("every machine offers freight through its own gateways: leave out --load-only and --loaders")
+    if args.load_only:
+        raise Trouble("a machine offers freight through its own gateways: leave out --load-only")
     if args.brokers < args.peers and args.brokers % len(args.hosts):
         raise Trouble("for freight, --brokers must be a multiple of the number of hosts, or at least --peers")
     return True
@@ -64,6 +64,15 @@ class Run:
         if is_freight(args):
             self.loaders.reverse()
         self.part = f"{self.loaders.index(args.place)}/{len(self.loaders)}" if args.place in self.loaders else None
+        self.workload_part, self.stride = self.part, len(self.loaders)
+        if self.part and is_freight(args):
+            self.part, self.stride = f"{args.place}/{len(args.hosts)}", len(args.hosts)
+
+    def write_trace(self, first_seed: int) -> None:
+        """Freight passes over the brokers whose gateways are on the first hosts, if those offer no load."""
+        loaders = len(self.loaders)
+        brokers = [broker for broker in range(self.args.brokers) if broker % self.stride >= self.stride - loaders]
+        phases.write_trace(self.folder / "trace", self.args.phases, len(brokers), self.workload_part, first_seed, brokers.__getitem__)
 
     def take_part(self):
         self.prepare()
@@ -94,8 +103,7 @@ class Run:
         self.name, self.folder = f"run-{number}", args.dir / f"run-{number}"
         self.folder.mkdir()
         if self.part:
-            first_seed = args.seed + SEEDS_A_RUN * number
-            phases.write_trace(self.folder / "trace", args.phases, args.brokers, self.part, first_seed)
+            self.write_trace(args.seed + SEEDS_A_RUN * number)
         federation.await_ready(args.dir, args.wait)
         exchange.publish("ready", True)
         if self.is_first:

@@ -146,7 +146,9 @@ def phase_lines(phase):
     )
     yield f"results   {listing(phase['results'].most_common())}"
     yield f"p99       of the worst second in each {step} s: {' '.join(map(ms, p99s))}"
-    yield f"stages    p50/p99 ms: {listing((name, ms(*waits)) for name, waits in phase['stages_ms'].items())}"
+    # Only the client library tells its stages, so freight has none.
+    if any(map(any, phase["stages_ms"].values())):
+        yield f"stages    p50/p99 ms: {listing((name, ms(*waits)) for name, waits in phase['stages_ms'].items())}"
     if race := phase["races"]:
         yield (
             f"races     ended after {ms(*race['ended_ms'])} ms; {race['wins']} wins in {race['entries']} entries, "
