@@ -11,10 +11,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use super::stake_line::owner_of;
+use super::stake_line::{Line, Lines, owner_of};
 use super::vault::{ASSIGNMENTS_MAX, places};
-use super::{Assignment, AssignmentId, Draft, Vault};
+use super::{Assignment, AssignmentId, Broker, Draft, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -45,6 +46,28 @@ struct Repair {
 }
 
 impl Draft<'_> {
+    /// Forgets outdated lines. A block calls this after its last change to a broker or to who is present.
+    pub(super) fn renew_lines(&mut self) {
+        let brokers = Some(self.registry.brokers_root());
+        if self.registry.index.lines.brokers != brokers {
+            self.registry.index.lines = Arc::new(Lines { brokers, ..Lines::default() });
+        }
+    }
+
+    pub(super) fn stakes(&self, only_present: bool) -> &Line {
+        let lines = &self.registry.index.lines;
+        assert_eq!(lines.brokers, Some(self.registry.brokers_root()), "the lines of stake are outdated");
+        lines.laid[usize::from(only_present)].get_or_init(|| {
+            let counts = |id| !only_present || self.registry.present_of(id).next().is_some();
+            let brokers = self.registry.brokers().filter(|(id, broker)| broker.stake > 0 && counts(*id));
+            let lay = |end: &mut u64, (id, broker): (_, &Broker)| {
+                *end += u64::from(broker.stake);
+                Some((*end, id))
+            };
+            brokers.scan(0, lay).collect()
+        })
+    }
+
     /// One audit may have come while it was restarting.
     pub(super) fn is_up(&self, assignment: &Assignment) -> bool {
         assignment.former.is_none()
