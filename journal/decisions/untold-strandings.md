@@ -40,7 +40,8 @@ A keeper cuts out only the strangers that have rows in a run, so its work does n
 
 ## What is left
 
-- Copies are sorted by day, so finding every owner there ever was would read all of a broker's past. An owner is dropped 31 days after the day of the last claim with it. What it does to those ended appointments is only in their histories.
+- Copies are sorted by day, so finding every owner there ever was reads all of a broker's past. At first an owner was dropped 31 days after the last claim with it, and what it then did reached no feed.
+  A feed now starts from those 31 days and fetches every owner's rows. Only once a row comes from an owner that it does not know does it read the past, in the background, and leave strangers out. A stranger can so cost each feed that one read.
 - An owner with whom the broker has booked can still send it notes without end.
 
 ## What was tried against it

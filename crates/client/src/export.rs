@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::provenance::{Provenance, Vouched, Witnesses};
 use proofs::registry::{Registry, RegistryProof, Topic};
-use proofs::row::{Kept, Past, Row};
+use proofs::row::{Kept, Past, Row, Start};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::tree::{self, Planter};
@@ -116,6 +116,15 @@ fn unless(holds: bool, otherwise: &str) -> io::Result<()> {
     if holds { Ok(()) } else { Err(io::Error::other(otherwise)) }
 }
 
+/// The writes to one key, the newest included.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Writes {
+    /// It is 0 if the first have been forgotten.
+    pub first: Height,
+    /// It leaves out those that have been forgotten.
+    pub count: usize,
+}
+
 /// The start of a file: the claim about its block, and that block's registry, with its brokers in sight.
 pub struct Front {
     pub provenance: Provenance,
@@ -162,24 +171,24 @@ pub fn read<E: From<BadProof> + From<io::Error>>(
 }
 
 /// Reads what follows the [`Front`], with the rows as a new federation is to have them: only markers that were tampered
-/// with differ, and a deleted key is given with no value. Each comes with the height of its key's first write.
+/// with differ, and a deleted key is given with no value. Each comes with its key's writes.
 /// `table` is the root in the front's header.
 pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
     input: impl Read,
     table: proofs::Hash,
-    mut found: impl FnMut(Row, Height) -> Result<(), E>,
+    mut found: impl FnMut(Row, Writes) -> Result<(), E>,
 ) -> Result<(), E> {
-    read_shards(input, table, |row: Row, first| {
-        let was_rewritten = first < row.position.height;
-        found(crate::txn::idempotency::restored(row, was_rewritten), first)
+    read_shards(input, table, |row: Row, writes: Writes| {
+        let was_rewritten = writes.first < row.position.height;
+        found(crate::txn::idempotency::restored(row, was_rewritten), writes)
     })
 }
 
-/// `found` is given each key's newest row, and the height of the first write that its history has.
+/// `found` is given each key's newest row.
 fn read_shards<E: From<BadProof> + From<io::Error>>(
     mut input: impl Read,
     table: proofs::Hash,
-    mut found: impl FnMut(Row, Height) -> Result<(), E>,
+    mut found: impl FnMut(Row, Writes) -> Result<(), E>,
 ) -> Result<(), E> {
     for number in 0.. {
         let (proof, runs) = <(EntryProof, Vec<Run>)>::deserialize_reader(&mut input)?;
@@ -190,8 +199,9 @@ fn read_shards<E: From<BadProof> + From<io::Error>>(
         unless(is_chain, &format!("the newest writes to shard {number} are wrong"))?;
         let mut newest = BTreeMap::new();
         for row in runs.iter().flat_map(Run::rows) {
-            let first = newest.get(&row.key).map_or(row.position.height, |(_, first)| *first);
-            newest.insert(row.key.clone(), (row, first));
+            let none = Writes { first: row.position.height, count: 0 };
+            let Writes { first, count } = newest.get(&row.key).map_or(none, |(_, writes)| *writes);
+            newest.insert(row.key.clone(), (row, Writes { first, count: count + 1 }));
         }
         let (mut planter, mut last) = (Planter::default(), None);
         while let Some(kept) = read_row(&mut input)? {
@@ -200,14 +210,19 @@ fn read_shards<E: From<BadProof> + From<io::Error>>(
                 "the rows are out of order",
             )?;
             planter.push(kept.lend());
-            let first = kept.past().heights.first().copied().unwrap_or(kept.row.position.height);
+            let Past { start, heights } = kept.past();
+            let first = match start {
+                Start::Forgotten(_) => Height(0),
+                _ => heights.first().copied().unwrap_or(kept.row.position.height),
+            };
+            let count = heights.len() + 1;
             match newest.get_mut(&kept.row.key) {
-                Some((_, since)) => *since = first,
-                None => found(kept.row, first)?,
+                Some((_, later)) => *later = Writes { first, count: count + later.count },
+                None => found(kept.row, Writes { first, count })?,
             }
         }
         unless(planter.finish().root() == entry.tree, &format!("the rows of shard {number} are wrong"))?;
-        newest.into_values().try_for_each(|(row, first)| found(row, first))?;
+        newest.into_values().try_for_each(|(row, writes)| found(row, writes))?;
         if usize::from(number) + 1 == proof.shards.count() {
             break;
         }

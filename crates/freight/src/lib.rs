@@ -48,7 +48,7 @@ pub use ops::load::Details;
 pub use ops::maker::doubted;
 pub use ops::moving::MoveRequest;
 pub use ops::old_receipt::{appointments_in, receipt};
-pub use ops::old_runs::trailer_in;
+pub use ops::old_runs::{makers_key, trailer_in};
 pub use ops::owner::deed_for;
 pub use ops::run::{Space, TrailerEntry, TrailerRun, TrailerRuns};
 pub use ops::site::{Facilities, Facility, FacilityEntry};

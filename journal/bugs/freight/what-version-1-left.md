@@ -10,23 +10,39 @@ Two rows cannot show that the earlier was not itself a rival's. So bookings are 
 **A rival outwrote a plan's history.** After 10,000 writes, a late deed looks like the first. To ask that the deed's transaction also wrote the plan fails, since the rival can write both at once.
 Such a maker is now unknown, and nothing is sealed there. That also closes an honest facility that was saved so often under version 1.
 
-**A rival took a trailer's name.** An import sees every run, so it writes the deed for a name that only one broker had runs under. A name that two had is left to the clients' rule.
-After an upgrade in place, a client searches the old runs before it seals to a deed's holder. That is 1,161 keys for each trailer, once a day in each process.
+**A rival took a trailer's name.** The name is that of the broker that made its first run, deleted or not. An import sees every run. It writes the deed, or else a row that lists the only brokers that loads may be sealed to.
+After an upgrade in place, a client works that out before it seals to a deed's holder. At first it read three years of days, and let any broker with a run there have the name. That leaked the loads of a trailer whose runs were further off,
+or had been deleted, or that a rival had also offered once.
+
+**An import gave away a deleted name.** An export names only a key's last writer, but it has the heights of all writes. A held key takes three writes to change hands, so with one or two the last writer is the first holder.
+The import keeps such a name for that broker, and closes any other whose deed is not untouched. That also closes an honest plan with no deed and three writes, whose export is the same as a stolen one's. Only a plain write makes a plan with no deed.
+First writers in the export would spare it, for an old block and its proof for each such key, and would do nothing for the files of 882db9df.
+
+**A rival evicted old bookings** under a name that the present rows gave it. Readers now drop the evictions of an owner that the histories show not to be the maker. They look only in pages that have both old cells and evictions.
 
 A resolution that points a name at another folder was considered, and not built. It comes after the loads have been read, so it cures no leak. And titles are cached for good: each booking would have to depend on its deed.
 
-## What no rule can do
+## Finding every run
 
-Version 1 filed a run under `space/DAY/`, and a folder's shard follows from its hash. There are 2.5 million days, and no row lists a trailer's runs.
-Take two logs that differ only by one run, on a day that a rule does not read. Every proof that the rule checks shows the same rows in both, so it gives both the same answer.
-In the log without the run it must let a new name be taken and booked, or no upgraded federation could ever have a new trailer. So it must read every day, or the whole store, for each new name.
-Seats hold no rows, and a transaction cannot carry those proofs. Only an import reads the whole store.
+Version 1 filed a run under `space/DAY/`, and a folder's shard follows from its hash. There are 2.5 million days, and no row lists a trailer's runs. A rule that skips a day gives the same answer whether or not a run is there, so it must read every day or the whole store.
+We first took that for a proof that nothing could be done. But the days in use are the same for all trailers, and frozen. So a broker finds them once, and saves them under a MAC by its sealing key, which no token has and `revoke` replaces.
+
+| way to search | cost, by arithmetic | |
+| --- | --- | --- |
+| Copy each shard, as an export does | the size of the store | used until a shard has cost as much as the next way would |
+| Prove each day's folder | 2.5 million ranges at about 400 bytes, whatever the store's size | used for larger shards |
+| The old owner publishes a proof of one run | one row | it cannot list its own runs either, and loads leak until it has |
+| Ask keepers which days they hold | one question a shard | any number of keepers may lie by leaving one out |
+
+A process then reads two keys for each such day and the history of each run, once for each trailer. Neither search has been timed on a large store. The second is tested only in the client, on 3,000 folders.
 
 ## Wrong answers
 
 | what was wrong | the rule now | what was rejected |
 | --- | --- | --- |
-| A key that was saved with white space booked again when it was sent bare | Where version 1 booked the wanted time or run for this broker, its markers are listed once, and 2,826 paddings are tried against their names, with no read | Matching by the request's digest would refuse a second truck under a new key. Listing for every keyed request would cost each process all of its broker's markers. A hash cannot be undone, so other paddings and other requests still need the key as it was first sent, as they did under 882db9df |
+| A key that was saved with white space booked again when it was sent bare | Where version 1 booked the wanted time or run for this broker, its markers are listed once, and 2,826 paddings are tried against their names, with no read | Listing for every keyed request would cost each process all of its broker's markers |
+| A padding that is not among those booked again | A hash cannot be undone. So a request for the very load, details and time or pallets of an old booking is "unknown" if its key has no marker. A second truck needs other details | A refusal would say that nothing was booked, which may be false |
+| A write under version 1 was told "Nothing changed", and a twin under its key booked after the switch | Only a marker gives a key a final answer, so every such write is "unknown" | "Unknown" only in the last half epoch left out a twin that was held up for longer. To store the refusal would use up the key |
 | An old plan had no time zone rules | 882db9df had release 2026f built in, so its offsets are a frozen table of 26 KB | Cargo cannot link two compatible versions of the rules' crate |
 | After a restore, a claim beyond a run's size was a booking | An import ranks each trailer's rows, and a claim is earlier than the run if its row is | A date in the run's value is the owner's word, and could hide an honest booking |
 | After a restore, a deleted list of pages hid a moved appointment | A move's claims are its first rows, so a gap in a transaction's row numbers sends the reader to the broker's copies | To keep the tombstone would miss a list that was written over |
@@ -44,10 +60,16 @@ Both then try to save each, and a third broker books there: after a switch in pl
 | A load is sealed to the rival after a switch | Never |
 | A restore hides a booking | Never. It can close a facility whose deed a rival wrote and deleted, since the maker is then unknown |
 | The maker loses its name in a switch | In 29 histories. In the shortest that involves no deletion, it saves its plan again after the rival's deed, which makes that deed the earlier row. Two rows cannot tell that from a rival's plan beside the maker's deed, and a receipt has only those rows to go by. So this is still a known issue |
-| A load is sealed to the rival after an import | In 22. In 19 both rows were deleted, so the name is free. In 3 the rival replaced a plan that never had a deed, which an export cannot tell from an honest second save. Neither is new, and both are now a known issue |
+| A load is sealed to the rival after an import | In 22. In 19 both rows were deleted, so the name is free. In 3 the rival replaced a plan that never had a deed, which an export cannot tell from an honest second save. Neither was new. Now never |
 
 By reading only:
 
 - The writer of a late deed cannot take a deed of version 2, which would outrank the plan. Seats refuse that while another broker holds either old row.
 - An honest cell gives way only if its owner wrote a plan by hand, with false `recuts` or with another length under standing appointments; or, after an import from version 1, at a door that the plan had dropped. Its holder is shown a stranding, and no door goes twice.
 - A move's deadline is no earlier than what the client already required, since a move cannot start in the past.
+
+## What is left
+
+- **A rival can still spoil a name**, though it reads no load. Seats see no histories, so they give a modified client a trailer's deed, and deny a facility's maker one. Receipts and restores go by the present rows, so readers cannot move the name by themselves. A resolution could.
+- **After an import such a rival's evictions count**, since the maker is then unknown. To drop them would revive cells that an honest owner had evicted and sold again.
+- **A key needs the padding that it was first sent with**, as under 882db9df, if its request left no booking standing at the switch. Two equal writes of plain keys are ordinary, so nothing marks one as a repeat.

@@ -36,13 +36,6 @@ const CONTACT_GAP: Duration = Duration::from_secs(1);
 pub const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Client {
-    /// Whether the tip names a next pool that runs a newer protocol version.
-    pub async fn is_about_to_switch(&self) -> Result<bool, Error> {
-        let (core, tip) = (&self.core, self.tip());
-        Ok(tip.next_pool.is_some()
-            && core.pool(tip.epoch.next(), core.deadline()).boxed().await?.protocol() > tip.protocol)
-    }
-
     /// The newest header that peers can show, however old it is.
     pub async fn latest(&self) -> Result<CertifiedHeader, Error> {
         self.core.report(self.core.latest(self.core.deadline()).await?).await

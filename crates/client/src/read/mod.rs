@@ -1,6 +1,7 @@
 //! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
+pub mod census;
 pub mod coalesce;
 pub mod filter;
 pub mod forward;

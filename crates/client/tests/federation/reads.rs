@@ -1,11 +1,12 @@
 //! One honest keeper is enough for a read, and no number of liars is enough for a wrong one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use harborline_client::{At, Client, Config, Error};
 use parking_lot::Mutex;
-use proofs::{Height, Position, codec};
+use proofs::{Height, Key, Position, codec};
 use protocol::Message;
 use protocol::wire::{Answer, Query, keeper};
 use tokio::time::sleep;
@@ -296,5 +297,27 @@ async fn a_block_or_a_receipt_is_of_no_height_that_a_restart_could_take_back() {
     let receipt = client.receipt(&key("dock/a/0800"), height).await.map(drop);
     for given in [block, receipt] {
         assert!(matches!(given, Err(Error::HeaderFile { .. })), "{given:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_of_shards_or_of_many_folders_finds_every_key_deleted_or_not() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let folders = Vec::from_iter((0..3000).map(|nth| key(&format!("dock/{nth}/k")).folder()));
+    let keys = BTreeSet::from_iter(folders.iter().step_by(97).map(|folder| key(&format!("{folder}k"))));
+    let rows = keys.iter().cloned().zip([Some(value("x")), None].into_iter().cycle());
+    let written = broker.request().put(&Vec::from_iter(rows)).await.unwrap().position.unwrap().height;
+    // The rows are first in runs, and then folded.
+    for height in [written, written.plus(80)] {
+        federation.reach(height).await;
+        let (client, mut copied, mut probed) = (broker.client(), BTreeSet::new(), BTreeSet::new());
+        client.latest().await.unwrap();
+        for shard in client.genesis().federation().settings.shards.all() {
+            let mut add = |key: &Key| _ = copied.insert(key.clone());
+            assert!(client.keys_of_shard(shard, usize::MAX, &mut add).await.unwrap());
+        }
+        client.keys_of_folders(folders.clone(), &mut |key| _ = probed.insert(key.clone())).await.unwrap();
+        assert_eq!((&copied, &probed), (&keys, &keys));
     }
 }

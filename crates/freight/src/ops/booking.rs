@@ -7,7 +7,7 @@ use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
 use proofs::Hash;
-use proofs::claims::{Against, Guard};
+use proofs::claims::{Against, Claim, Guard};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -141,7 +141,13 @@ impl Freight {
             }
             id = self.unused_id(tx, &survey, ask, &secret).await?;
         } else if self.had_booked(&survey.views, wanted.span()) {
-            Box::pin(self.check_for_padded_key(ask)).await?;
+            let is_alike = |claim: &Claim| {
+                wanted
+                    .span()
+                    .in_claim()
+                    .is_some_and(|span| span.pages().any(|(_, part)| part == claim.area.span))
+            };
+            Box::pin(self.check_not_booked_by_version_1(ask, &survey.views, &is_alike, load)).await?;
         }
         let published = self.bookable(tx, &survey).await?;
         let candidates = Candidates::new(&survey, &published, wanted, self.now())?;

@@ -16,6 +16,7 @@ use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Protocol}
 use serde::{Deserialize, Serialize};
 
 use crate::freight::from_row;
+use crate::model::convert::page_of;
 use crate::model::name::{Id, Name};
 use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::ops::keys::{folder, key};
@@ -113,6 +114,18 @@ pub fn around_cells(facility: &Name, [first, last]: [Page; 2]) -> [Key; 2] {
 
 pub fn runs(page: Page) -> Folder {
     folder(format!("space/{}/", day_of(page)))
+}
+
+/// Version 1 took no later day.
+pub fn last_run_day() -> Page {
+    page_of(Date::constant(9000, 12, 31))
+}
+
+/// The day of the run under `key`, if that is exactly what [`run_key`] makes of a day that version 1 took.
+pub fn run_day(key: &Key) -> Option<Page> {
+    let day = key.as_str().strip_prefix("space/").filter(|_| has_deed(key))?.get(..10)?;
+    let day: Date = day.parse().ok()?;
+    (day_of(Page::FIRST)..=day_of(last_run_day())).contains(&day).then(|| page_of(day))
 }
 
 pub fn run_key(trailer: &Name, page: Page) -> Key {

@@ -63,6 +63,11 @@ pub fn lists_pages(key: &Key) -> bool {
     key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(PAGES)
 }
 
+/// The days on which version 1 had any run, as the broker found them.
+pub fn old_days(broker: &str) -> Key {
+    key(format!("@{broker}/.freight/old-days"))
+}
+
 /// Where version 1 kept a sealed load.
 pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))

@@ -36,8 +36,9 @@ pub struct Known {
     pub settled_notes: Cache<Occasion, (), 8192>,
     /// The facilities where it is noting some.
     noting: Mutex<BTreeMap<claims::Resource, Arc<tokio::sync::Mutex<()>>>>,
-    /// The owners of version 1's runs of a trailer, from one day to another.
-    pub old_runs: Cache<(claims::Label, std::ops::RangeInclusive<u32>), Arc<[proofs::BrokerId]>, 8192>,
+    /// Who first made each trailer under version 1.
+    pub old_runs: Cache<claims::Label, Option<crate::ops::old_runs::Makers>, 8192>,
+    pub old_days: crate::ops::old_days::Search,
     /// Where version 1's markers may lie.
     pub old_markers: std::sync::OnceLock<crate::ops::naming::EarlierMarkers>,
     /// Whether anything can be sealed to each key, which takes a square root to tell.

@@ -1,10 +1,13 @@
 //! Who first made a facility or a run under protocol version 1.
 //!
 //! Version 1 let a stolen key delete a plan and its deed, and a rival then write either or both again. The present rows
-//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival.
+//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival, and its
+//! evictions do not count.
 
-use client::Snapshot;
-use proofs::claims::Page;
+use std::sync::Arc;
+
+use client::{KeyRange, Snapshot};
+use proofs::claims::{Edit, Entry, Fact, Kind, Page, Party, Resource};
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Sharing;
 use proofs::row::Row;
@@ -33,13 +36,41 @@ pub fn doubted(deed: Row) -> Row {
     Row { value: Value::new(DOUBTED).ok(), ..deed }
 }
 
-fn too_often(what: impl std::fmt::Display) -> String {
+pub fn too_often(what: impl std::fmt::Display) -> String {
     format!(
         "{what} was deleted or written anew under protocol version 1, and its maker is not known. It needs another name"
     )
 }
 
+fn is_eviction(row: &Row) -> bool {
+    Entry::parse(row).is_some_and(|(_, entry)| {
+        matches!(
+            entry.fact,
+            Fact::Eviction | Fact::Amendment { by: Party::Owner, edit: Edit::Release(_), .. }
+        )
+    })
+}
+
 impl Freight {
+    /// If `rows` have evictions by a rival that took the name of `resource`, this is `all` of those pages' other rows.
+    /// `page` is the first of the pages.
+    pub(crate) async fn without_usurpers_evictions(
+        &self,
+        snapshot: &Snapshot,
+        (resource, page): (&Resource, Page),
+        rows: &[Row],
+        all: KeyRange,
+    ) -> Result<Option<Arc<[Row]>>, Error> {
+        let id = Name::of_label(&resource.name.label).filter(|_| rows.iter().any(is_eviction));
+        let Some(id) = id else { return Ok(None) };
+        match self.maker(snapshot, &id, (resource.name.kind == Kind::Trailer).then_some(page)).await? {
+            Maker::Broker(maker) if maker != resource.owner => Ok(Some(
+                snapshot.scan(&[all]).await?[0].iter().filter(|row| !is_eviction(row)).cloned().collect(),
+            )),
+            _ => Ok(None),
+        }
+    }
+
     /// Fails if another broker than the owner of `title` may have made the facility, or the trailer's `run`.
     pub(crate) async fn check_made_by_owner(
         &self,
@@ -90,16 +121,21 @@ impl Freight {
         if let Some(known) = self.known().makers.get(&places[0]) {
             return Ok(known);
         }
-        let maker = Box::pin(self.find_maker(snapshot, &places)).await?;
+        let (_, maker) = Box::pin(self.find_maker(snapshot, &places)).await?;
         self.known().makers.put(places[0].clone(), maker);
         Ok(maker)
     }
 
     /// `places` are those of a plan and its deed. Whichever had a value first decides, and in a tie that is the deed.
-    async fn find_maker(&self, snapshot: &Snapshot, places: &[Key; 2]) -> Result<Maker, Error> {
+    /// A known maker comes with the height of that value.
+    pub(crate) async fn find_maker(
+        &self,
+        snapshot: &Snapshot,
+        places: &[Key; 2],
+    ) -> Result<(Height, Maker), Error> {
         let rows = snapshot.get(places).await?;
         if rows[1].value().is_some_and(|value| value.as_bytes() == DOUBTED) {
-            return Ok(Maker::Unknown);
+            return Ok((Height(0), Maker::Unknown));
         }
         let mut written = Vec::new();
         for row in rows.iter().rev().filter_map(ProvenRow::row) {
@@ -111,7 +147,7 @@ impl Freight {
             && !plan.is_whole()
             && !is_imported(deed)
         {
-            return Ok(Maker::Unknown);
+            return Ok((Height(0), Maker::Unknown));
         }
         let are_restored = written.iter().all(|(row, _)| row.position.height == Height(0));
         // One broker wrote both of a pair that began in one block, so a row that is still its first spares that block.
@@ -128,7 +164,7 @@ impl Freight {
                 first = first.into_iter().chain(its).min_by_key(|(made, _)| *made);
             }
         }
-        Ok(first.map_or(Maker::NoOne, |(_, maker)| maker))
+        Ok(first.unwrap_or((Height(0), Maker::NoOne)))
     }
 
     /// Who first held the key whose row is now `newest`, and from which height.

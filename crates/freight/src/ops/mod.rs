@@ -20,6 +20,7 @@ pub mod lookup;
 pub mod maker;
 pub mod moving;
 pub mod naming;
+pub mod old_days;
 pub mod old_receipt;
 pub mod old_runs;
 pub mod outdated;

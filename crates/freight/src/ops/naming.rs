@@ -10,11 +10,13 @@ use std::sync::Arc;
 use client::{MarkerPlace, RequestKey, Tx};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use proofs::claims::{Claim, View};
 use proofs::{Hash, Height, Key, Position};
 use tokio::sync::OnceCell;
 
 use crate::model::name::Id;
 use crate::ops::keys;
+use crate::ops::load::Load;
 use crate::ops::write::Ask;
 use crate::{Error, Freight, Keyring, SealingKey};
 
@@ -156,7 +158,7 @@ impl Freight {
     /// a marker exists, this has the attempt made again, which then finds it.
     ///
     /// It lists the broker's markers once, so call it only where version 1 booked what `ask` wants for this broker.
-    pub(crate) async fn check_for_padded_key(&self, ask: &Ask<'_>) -> Result<(), Error> {
+    async fn check_for_padded_key(&self, ask: &Ask<'_>) -> Result<(), Error> {
         let Some(request_key) = ask.key.as_ref().filter(|_| ask.padded_key.get().is_none()) else {
             return Ok(());
         };
@@ -175,6 +177,33 @@ impl Freight {
             }
             None => Ok(()),
         }
+    }
+
+    /// Fails if `ask`, whose key has no marker yet, may repeat a booking of `load` that version 1 made in `views`. Only a claim
+    /// that `is_alike` can be that booking.
+    pub(crate) async fn check_not_booked_by_version_1(
+        &self,
+        ask: &Ask<'_>,
+        views: &[View],
+        is_alike: &(dyn Fn(&Claim) -> bool + Sync),
+        load: &Load,
+    ) -> Result<(), Error> {
+        self.check_for_padded_key(ask).await?;
+        let is_old = |claim: &&Claim| claim.time.is_none() && claim.holder == self.broker_id();
+        let alike = views.iter().flat_map(View::claims).filter(is_old).filter(|claim| is_alike(claim));
+        let ids =
+            Vec::from_iter(alike.filter_map(|claim| Id::in_tag(claim.tag)).filter(|_| ask.key.is_some()));
+        let bookings = Vec::from_iter(ids.iter().map(|id| Some((self.broker_id(), *id))));
+        let loads = self.loads(&bookings, self.client().tip().height).await?;
+        // A marker's name cannot be undone, so nothing shows that the key had no white space that `paddings` lacks.
+        let Some((id, _)) = ids.into_iter().zip(loads).find(|(_, its)| its.as_ref() == Some(load)) else {
+            return Ok(());
+        };
+        let why = format!(
+            "protocol version 1 booked this load here as {id}, perhaps under this request key with white space around it. \
+             To book it a second time, change its details"
+        );
+        Err(client::Error::unsettled(why).into())
     }
 
     async fn list_all_markers(&self, markers: &EarlierMarkers, height: Height) -> Result<(), Error> {

@@ -1,24 +1,30 @@
 //! Whose a trailer's name is by the runs that protocol version 1 had under it.
 //!
-//! Version 1 gave a trailer no owner, but only each run. Each day's runs have their own folder, so no scan finds a trailer's
-//! runs, and seats check none. An import sees them all, and writes the deed. After an upgrade in place, clients search some
-//! years of days: before they ask for a deed, and before they seal a load to a deed's holder.
+//! Version 1 gave a trailer no owner, but only each run, and seats check none. The name is that of the broker that made
+//! the first run, on whatever day. An import works that out from every row, and after an upgrade in place clients do.
+//! Clients check it before they ask for a deed, and before they seal a load to a deed's holder.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
+use client::{Snapshot, Tx};
+use futures::{StreamExt, TryStreamExt, stream};
 use proofs::claims::{self, Kind, Page};
-use proofs::{BrokerId, Key};
+use proofs::read::ProvenRow;
+use proofs::{BrokerId, Height, Key};
 
-use crate::ops::frozen;
+use crate::freight::from_row;
+use crate::ops::maker::{Maker, too_often};
 use crate::ops::run::Which;
+use crate::ops::write::Ask;
+use crate::ops::{frozen, keys};
 use crate::{Error, Freight};
 
-/// Runs within this many days of today, or of the run in question, count first.
+/// Among makers whose order is lost, those with runs within this many days of today, or of the new run, come first.
 const NEAR_DAYS: u32 = 31;
-/// Then those from a year before today to two years after.
-const DAYS_BEFORE: u32 = 366;
-const DAYS_AFTER: u32 = 731;
+const HISTORIES_AT_ONCE: usize = 16;
+
+/// The brokers that made a trailer's first runs. There are several if their order is lost, and none if the first is not known.
+pub type Makers = BTreeSet<BrokerId>;
 
 /// The trailer, if version 1 kept one of its runs, or that run's deed, under `key`.
 pub fn trailer_in(key: &Key) -> Option<claims::Name> {
@@ -26,77 +32,107 @@ pub fn trailer_in(key: &Key) -> Option<claims::Name> {
     claims::Name::new(Kind::Trailer, key.as_str().split('/').nth(2).filter(|_| is_of_run)?)
 }
 
-fn around(page: Page, before: u32, after: u32) -> RangeInclusive<u32> {
-    page.day().saturating_sub(before)..=page.day() + after
-}
-
-fn near(page: Page) -> RangeInclusive<u32> {
-    around(page, NEAR_DAYS, NEAR_DAYS)
+/// Where an import lists the numbers of a trailer's makers in JSON, unless one of them holds its `deed`.
+pub fn makers_key(deed: &Key) -> Key {
+    keys::key(format!("{}makers", deed.folder()))
 }
 
 impl Freight {
-    /// Refuses a trailer's name if version 1 has runs under it, and all are rivals'. Near runs count before the others.
-    pub(crate) async fn check_old_runs(&self, which: &Which) -> Result<(), Error> {
-        let today = self.now().page();
-        let (by_run, by_today) =
-            (self.old_owners(which, near(which.page)).await?, self.old_owners(which, near(today)).await?);
-        let mut owners = [by_run, by_today].concat();
-        if owners.is_empty() {
-            owners = self.old_owners(which, around(today, DAYS_BEFORE, DAYS_AFTER)).await?.to_vec();
+    /// Refuses a trailer's name if version 1 gave it to another broker.
+    pub(crate) async fn check_old_runs(&self, tx: &Tx, ask: &Ask<'_>, which: &Which) -> Result<(), Error> {
+        let Some(mut makers) = self.trailer_makers(tx, ask, which).await? else { return Ok(()) };
+        if makers.len() > 1 {
+            let near = |page: Page| page.day().saturating_sub(NEAR_DAYS)..=page.day() + NEAR_DAYS;
+            let days = BTreeSet::from_iter(near(which.page).chain(near(self.now().page())));
+            let deed = |page| frozen::deed_key(&frozen::run_key(&which.trailer, page));
+            let deeds = Vec::from_iter(days.into_iter().filter_map(Page::new).map(deed));
+            let deeds = self.at_tip().snapshot().await?.rows(&deeds).await?;
+            let near = &makers & &deeds.iter().flatten().map(|row| row.writer.broker).collect();
+            makers = if near.is_empty() { makers } else { near };
         }
-        match owners.first().filter(|_| !owners.contains(&self.broker_id())) {
-            Some(owner) => self.check_owner(format!("trailer {}", which.trailer), *owner).await,
-            None => Ok(()),
+        let what = format!("trailer {}", which.trailer);
+        match makers.get(&self.broker_id()).or(makers.first()) {
+            Some(maker) => self.check_owner(what, *maker).await,
+            None => Err(Error::Conflict(too_often(what))),
         }
     }
 
-    /// Fails if only others than the `holder` of a trailer's deed had runs under that name. A modified client skips
-    /// [`Self::check_old_runs`], and would read the loads that are meant for them.
+    /// Fails if version 1 gave the name to another broker than the `holder` of its deed. A modified client skips
+    /// [`Self::check_old_runs`], and would read the loads that are meant for that broker.
     pub(crate) async fn check_deed_against_old_runs(
         &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
         which: &Which,
         holder: BrokerId,
     ) -> Result<(), Error> {
-        let (today, mut others) = (self.now().page(), Vec::new());
-        let searched = around(today, DAYS_BEFORE, DAYS_AFTER);
-        // The runs that earned the deed may have left the days that are searched, while a rival's have not.
-        let earlier = searched.start().saturating_sub(DAYS_BEFORE + DAYS_AFTER)..=*searched.start();
-        for days in [near(which.page), searched] {
-            others.extend(self.old_owners(which, days).await?.iter());
-            if others.contains(&holder) {
-                return Ok(());
-            }
-        }
-        if others.is_empty() || self.old_owners(which, earlier).await?.contains(&holder) {
-            return Ok(());
-        }
-        let (trailer, other, holder) =
-            (&which.trailer, self.name_of(others[0]).await?, self.name_of(holder).await?);
+        let makers = self.trailer_makers(tx, ask, which).await?;
+        let Some(makers) = makers.filter(|makers| !makers.contains(&holder)) else { return Ok(()) };
+        let what = format!("trailer {}", which.trailer);
+        let Some(maker) = makers.first() else { return Err(Error::Conflict(too_often(what))) };
+        let (maker, holder) = (self.name_of(*maker).await?, self.name_of(holder).await?);
         Err(Error::Conflict(format!(
-            "trailer {trailer} was offered by {other} under protocol version 1, and {holder} has taken its name. Ask {other} \
-             where to book"
+            "{what} was offered by {maker} under protocol version 1, and {holder} has taken its name. Ask {maker} where to book"
         )))
     }
 
-    /// The brokers that had runs of the trailer on `days`, by their earliest runs.
-    async fn old_owners(&self, which: &Which, days: RangeInclusive<u32>) -> Result<Arc<[BrokerId]>, Error> {
+    /// There are none if version 1 had no run of the trailer, or if an import has given its maker the deed.
+    async fn trailer_makers(&self, tx: &Tx, ask: &Ask<'_>, which: &Which) -> Result<Option<Makers>, Error> {
         if !self.client().may_have_old_rows() {
-            return Ok(Arc::default());
+            return Ok(None);
         }
-        let (known, asked) = (&self.known().old_runs, (which.trailer.label(), days.clone()));
-        if let Some(owners) = known.get(&asked) {
-            return Ok(owners);
+        let (known, label) = (&self.known().old_runs, which.trailer.label());
+        if let Some(makers) = known.get(&label) {
+            return Ok(makers);
         }
-        let deeds =
-            days.filter_map(Page::new).map(|page| frozen::deed_key(&frozen::run_key(&which.trailer, page)));
-        let (deeds, mut owners) = (Vec::from_iter(deeds), Vec::new());
         // The rows are frozen, so they need share neither a transaction's height nor its deadline.
-        for row in self.at_tip().snapshot().await?.rows(&deeds).await?.into_iter().flatten() {
-            if !owners.contains(&row.writer.broker) {
-                owners.push(row.writer.broker);
-            }
+        let makers = if self.client().tip().protocol_since > Height(0) {
+            let present = self.present_key(tx, ask).await.ok();
+            let days = Box::pin(self.old_days(present.as_ref())).await?;
+            Box::pin(self.first_makers(&self.at_tip().snapshot().await?, which, days)).await?
+        } else {
+            let place = makers_key(&which.trailer.of_kind(Kind::Trailer).deed_key());
+            let row = self.at_tip().snapshot().await?.rows(&[place]).await?.remove(0);
+            row.map(|row| from_row::<Vec<u32>>(&row).into_iter().flatten().map(BrokerId).collect())
+        };
+        // Any other request may have believed a sealing key that has been replaced.
+        if ask.uses_sealing_key {
+            known.put(label, makers.clone());
         }
-        known.put(asked, owners.as_slice().into());
-        Ok(owners.into())
+        Ok(makers)
+    }
+
+    async fn first_makers(
+        &self,
+        snapshot: &Snapshot,
+        which: &Which,
+        days: Vec<Page>,
+    ) -> Result<Option<Makers>, Error> {
+        let runs = days.into_iter().map(|page| frozen::run_key(&which.trailer, page));
+        let places = Vec::from_iter(runs.map(|run| [run.clone(), frozen::deed_key(&run)]));
+        let (rows, mut asked) = (snapshot.get(places.as_flattened()).await?, Vec::new());
+        for (nth, row) in rows.iter().map(ProvenRow::row).enumerate() {
+            asked.extend(row.map(|row| async move {
+                let history = self.client().history(&row.key, row.position.height).await?;
+                let began = history.heights().first().filter(|_| history.is_whole());
+                Ok::<_, Error>((began.copied().unwrap_or_default(), nth / 2))
+            }));
+        }
+        let runs: BTreeSet<_> = stream::iter(asked).buffer_unordered(HISTORIES_AT_ONCE).try_collect().await?;
+        let mut first: Option<(Height, Makers)> = None;
+        for (began, nth) in runs {
+            if first.as_ref().is_some_and(|(made, _)| *made < began) {
+                break;
+            }
+            let (made, maker) = match self.find_maker(&self.at_tip().snapshot().await?, &places[nth]).await? {
+                (made, Maker::Broker(maker)) => (made, Some(maker)),
+                (_, Maker::Unknown) => (began, None),
+                (_, Maker::NoOne) => continue,
+            };
+            first.take_if(|(earliest, _)| made < *earliest);
+            let (earliest, makers) = first.get_or_insert((made, Makers::new()));
+            makers.extend(maker.filter(|_| made == *earliest));
+        }
+        Ok(first.map(|(_, makers)| makers))
     }
 }

@@ -11,7 +11,7 @@ use client::{At, Place, Watched};
 use parking_lot::Mutex;
 use proofs::claims::{Copies, Entry, Fact, Kind, Label, Page, Resource};
 use proofs::row::Row;
-use proofs::{Height, Shard, Time};
+use proofs::{BrokerId, Height, Shard, Time};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -25,7 +25,7 @@ use crate::{Error, Freight, State};
 const POLL_PERIOD: Duration = Duration::from_secs(8);
 /// A poll asks one shard after another at this pace, so that it does not crowd out the broker's own reads.
 const SHARD_PAUSE: Duration = Duration::from_millis(2);
-/// An owner's rows are followed for this long after the day of the broker's last claim with that owner.
+/// A feed starts by reading the broker's claims of this long ago and later. It reads the rest only if it meets another owner.
 const FOLLOWED_MINUTES: u32 = 31 * DAY_MINUTES;
 
 pub struct Portfolio {
@@ -33,6 +33,17 @@ pub struct Portfolio {
     facilities: Mutex<BTreeMap<Resource, Held>>,
     /// The pages of version 1's appointments at facilities that were deleted with their deeds, and may be made again.
     unowned: Mutex<BTreeMap<Label, BTreeSet<Page>>>,
+    owners: Mutex<Owners>,
+}
+
+/// The owners with whom the broker has ever had a claim. They can amend one that is long past, and a feed tells of that too.
+#[derive(Default)]
+struct Owners {
+    known: BTreeSet<BrokerId>,
+    /// Until they are all known, every owner's rows are fetched.
+    are_all_known: bool,
+    /// Whether a row has come from an owner that is not known, and may be a stranger that sends rubbish.
+    has_met_another: bool,
 }
 
 /// What the broker has, or has had, at one facility.
@@ -50,7 +61,7 @@ pub type Suspects = BTreeMap<Id, Height>;
 pub struct Polls {
     due: Option<Instant>,
     running: JoinSet<(Option<Shard>, Suspects)>,
-    /// The shards that are being polled. `None` stands for a search for the owners of deleted facilities.
+    /// The shards that are being polled. `None` stands for a search for owners.
     shards: BTreeSet<Option<Shard>>,
 }
 
@@ -78,10 +89,12 @@ impl Polls {
 
     fn begin(&mut self, portfolio: &Arc<Portfolio>, followed: &Arc<BTreeSet<Id>>) {
         self.due = Some(Instant::now() + POLL_PERIOD);
-        if !portfolio.unowned.lock().is_empty() && self.shards.insert(None) {
+        let lacks_owners = !portfolio.unowned.lock().is_empty() || portfolio.wants_former_owners();
+        if lacks_owners && self.shards.insert(None) {
             let portfolio = portfolio.clone();
             self.running.spawn(async move {
                 _ = Box::pin(portfolio.find_owners()).await;
+                _ = Box::pin(portfolio.find_former_owners()).await;
                 (None, Suspects::new())
             });
         }
@@ -99,16 +112,21 @@ impl Polls {
 impl Portfolio {
     /// Reads the claims that matter to a feed that goes on `from` a place after the switch to version 2.
     pub async fn load(freight: Freight, from: Place) -> Result<Self, Error> {
-        let portfolio =
-            Self { freight: freight.clone(), facilities: Mutex::default(), unowned: Mutex::default() };
         let (client, from) = (freight.client(), freight.client().height_of(from).await?);
         let time = if from == Height(0) {
             Time(0)
         } else {
             client.block_time(from.min(client.tip().height)).await?
         };
-        let (first, height) =
-            (Minute::of_block(time).minus(FOLLOWED_MINUTES).page(), from.max(client.tip().height));
+        Self::read(&freight, Minute::of_block(time).minus(FOLLOWED_MINUTES).page(), from).await
+    }
+
+    /// The claims in the page `first` and later ones, at the height `from` or later.
+    async fn read(freight: &Freight, first: Page, from: Height) -> Result<Self, Error> {
+        let owners = Owners { are_all_known: first == Page::FIRST, ..Owners::default() }.into();
+        let (facilities, unowned) = Default::default();
+        let portfolio = Self { freight: freight.clone(), facilities, unowned, owners };
+        let (client, height) = (freight.client(), from.max(freight.client().tip().height));
         let own = Copies(freight.broker_id()).own(first..=Page::LAST);
         let add = |row| {
             portfolio.add(&[row]);
@@ -145,6 +163,25 @@ impl Portfolio {
         Ok(())
     }
 
+    fn wants_former_owners(&self) -> bool {
+        let owners = self.owners.lock();
+        owners.has_met_another && !owners.are_all_known
+    }
+
+    async fn find_former_owners(&self) -> Result<(), Error> {
+        if self.wants_former_owners() {
+            let all = Self::read(&self.freight, Page::FIRST, Height(0)).await?.owners();
+            let owners = &mut *self.owners.lock();
+            owners.known.extend(all);
+            owners.are_all_known = true;
+        }
+        Ok(())
+    }
+
+    fn owners(&self) -> BTreeSet<BrokerId> {
+        self.owners.lock().known.clone()
+    }
+
     /// Adds the claims among `copies`.
     pub fn add(&self, copies: &[Row]) {
         for row in copies {
@@ -154,9 +191,13 @@ impl Portfolio {
                 self.hold(resource, [page], row.position.height);
             }
         }
+        let (owners, mut writers) =
+            (&mut *self.owners.lock(), copies.iter().filter_map(|row| Copies::owner_in(row.key.name())));
+        owners.has_met_another |= writers.any(|owner| !owners.known.contains(&owner));
     }
 
     fn hold(&self, resource: Resource, pages: impl IntoIterator<Item = Page>, since: Height) {
+        self.owners.lock().known.insert(resource.owner);
         let facilities = &mut *self.facilities.lock();
         let held = facilities.entry(resource).or_insert(Held { pages: BTreeSet::new(), unchecked: since });
         held.pages.extend(pages);
@@ -195,13 +236,10 @@ impl Portfolio {
     /// The copies that a feed must fetch.
     pub fn watched(&self) -> Watched {
         let holder = self.freight.broker_id();
-        if !self.unowned.lock().is_empty() {
+        if !self.unowned.lock().is_empty() || !self.owners.lock().are_all_known {
             return Watched::Folder(Copies(holder).folder());
         }
-        Watched::Copies {
-            holder,
-            owners: self.facilities.lock().keys().map(|resource| resource.owner).collect(),
-        }
+        Watched::Copies { holder, owners: self.owners().into_iter().collect() }
     }
 
     /// The facilities with an appointment to come. One proof gives the plans in one shard.

@@ -107,7 +107,8 @@ impl Freight {
             places: &|_| places.to_vec(),
             is_borne_out: &|_, writes| Some(writes.iter().any(is_saved)),
         };
-        let body = |tx: Tx| Box::pin(async move { self.decide_size(&tx, which, pallets, replaces).await });
+        let body =
+            |tx: Tx| Box::pin(async move { self.decide_size(&tx, ask, which, pallets, replaces).await });
         let (saved, position) = self.write(ask, &evidence, body).await?.stored(ask)?;
         let run =
             Box::pin(self.at_least(position.height).run_as_left(which, pallets, &saved.value, position))
@@ -118,6 +119,7 @@ impl Freight {
     async fn decide_size(
         &self,
         tx: &Tx,
+        ask: &Ask<'_>,
         which: &Which,
         pallets: u16,
         replaces: Replaces,
@@ -128,7 +130,7 @@ impl Freight {
         match &title {
             Some(title) => self.check_owner(which.title(), title.resource.owner).await?,
             None => {
-                self.check_old_runs(which).await?;
+                Box::pin(self.check_old_runs(tx, ask, which)).await?;
                 claims.deeds = List::first_of([resource.name.clone()]);
             }
         }
@@ -278,7 +280,9 @@ impl Freight {
         let (run, resource, span) =
             (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
         if self.had_booked(std::slice::from_ref(&survey.view), Span::of_claim(span)) {
-            Box::pin(self.check_for_padded_key(ask)).await?;
+            let is_alike = |claim: &Claim| claim.area.lanes.iter().count() == usize::from(pallets);
+            let views = std::slice::from_ref(&survey.view);
+            Box::pin(self.check_not_booked_by_version_1(ask, views, &is_alike, load)).await?;
         }
         self.check_to_come(which)?;
         tx.depend_on_key(&resource.plan_key(Some(which.page)));
@@ -298,7 +302,7 @@ impl Freight {
             return Err(Error::Taken(self.taken(why, holders).await?));
         };
         if !title.is_old {
-            Box::pin(self.check_deed_against_old_runs(which, resource.owner)).await?;
+            Box::pin(self.check_deed_against_old_runs(tx, ask, which, resource.owner)).await?;
         }
         let claims = Arc::new(claims);
         tx.claim(claims.clone());

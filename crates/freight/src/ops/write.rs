@@ -204,12 +204,8 @@ impl Freight {
             }
             Err(trouble) => {
                 let refusal = refusal.clone().filter(|refusal| trouble == client::Error::unsettled(refusal));
-                // Another call under this key may already be on its way to the new version.
-                let may_be_overtaken = refusal.is_some()
-                    && ask.refusal.is_none()
-                    && ask.key.is_some()
-                    && (self.client().is_about_to_switch().await != Ok(false)
-                        || self.client().tip().protocol >= Protocol::V2);
+                // Another call under this key may yet be saved: by a program of version 1, or after the switch.
+                let may_be_overtaken = ask.key.is_some() && !is_upgraded;
                 Err(refusal.filter(|_| !may_be_overtaken).unwrap_or(trouble.into()))
             }
         }

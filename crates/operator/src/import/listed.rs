@@ -8,11 +8,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
+use client::export::Writes;
 use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{Height, Key, Position, Protocol, Shard, Shards};
+use proofs::{BrokerId, Height, Key, Position, Protocol, Shard, Shards};
 use protocol::keeper::in_order;
 
 use super::owners::Owners;
@@ -34,14 +35,20 @@ enum Entry {
     Row(Row, Option<Height>),
     /// The deed that the holder of a plan or a run gets, unless the import has one from no later than this height.
     Due(Row, Option<Height>),
-    /// The deed due for a plan or a run that was written again or deleted after this height, at which it was first written.
-    Replaced(Row, Height),
-    /// When a deed was last written or deleted. If that is after a replaced plan was first written, a thief may have
-    /// deleted both and a rival taken the name. No export says who wrote first, so the deed is [`freight::doubted`].
-    Deeded(Key, Height),
-    /// The key of a trailer's deed, with an entry about one of its runs of version 1. If only one broker had runs, and the import
-    /// has no deed of that name, that broker gets the deed. Nothing but an import can find every run.
-    Trailer(Key, Box<Entry>),
+    /// The deed due for a plan or a run that was written again or deleted, with that plan's writes.
+    Replaced(Row, Writes),
+    /// A deed's newest row, its height and its writes. If that is after a replaced plan was first written, a thief may have
+    /// deleted both and a rival taken the name.
+    Deeded(Row, Height, Writes),
+    /// The key of a trailer's deed, with when one of its runs or their deeds was first written under version 1, and by whom
+    /// if that is known.
+    Trailer(Key, Height, Option<BrokerId>),
+}
+
+/// Who first held the key whose newest row is `row`, if an export shows that. It names only the last writer, but a held key
+/// takes three writes to change hands: a value, its holder's deletion, and another broker's value.
+fn first_holder(row: &Row, writes: Writes) -> Option<BrokerId> {
+    (writes.count < 3).then_some(row.writer.broker)
 }
 
 impl Entry {
@@ -52,22 +59,27 @@ impl Entry {
         [deed.map(|deed| Self::Due(deed, first)), Some(Self::Row(row, last))]
     }
 
-    /// What the heights of the `first` and `last` writes to the key of `row` say about a deed.
-    fn of_history(row: &Row, first: Height, last: Height) -> [Option<Self>; 2] {
-        let replaced =
-            freight::deed_for(row).filter(|_| first < last).map(|deed| Self::Replaced(deed, first));
-        [replaced, freight::is_deed(&row.key).then(|| Self::Deeded(row.key.clone(), last))]
+    /// What the `writes` to the key of `row` say about a deed. The newest is at the height `last`.
+    fn of_history(row: &Row, writes: Writes, last: Height) -> [Option<Self>; 2] {
+        let replaced = freight::deed_for(row).filter(|_| writes.count > 1);
+        let deeded = freight::is_deed(&row.key).then(|| Self::Deeded(row.clone(), last, writes));
+        [replaced.map(|deed| Self::Replaced(deed, writes)), deeded]
     }
 
-    fn of_trailer(&self) -> Option<Self> {
-        let (Self::Row(row, _) | Self::Due(row, _)) = self else { return None };
-        Some(Self::Trailer(freight::trailer_in(&row.key)?.deed_key(), self.clone().into()))
+    /// Lines of JSON have no `writes`, and there a run counts before a deed.
+    fn of_trailer(row: &Row, writes: Option<Writes>) -> Option<Self> {
+        let trailer = freight::trailer_in(&row.key)?;
+        let writes = writes.unwrap_or(Writes { first: Height(freight::is_deed(&row.key).into()), count: 1 });
+        (row.value.is_some() || writes.count > 1)
+            .then(|| Self::Trailer(trailer.deed_key(), writes.first, first_holder(row, writes)))
     }
 
     fn key(&self) -> &Key {
         match self {
-            Self::Row(row, _) | Self::Due(row, _) | Self::Replaced(row, _) => &row.key,
-            Self::Deeded(key, _) | Self::Trailer(key, _) => key,
+            Self::Row(row, _) | Self::Due(row, _) | Self::Replaced(row, _) | Self::Deeded(row, ..) => {
+                &row.key
+            }
+            Self::Trailer(key, ..) => key,
         }
     }
 }
@@ -114,24 +126,34 @@ impl Listed {
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
         let Some((old, rows)) = export else {
-            lines::read(path, owners, |row| listed.add(Entry::with_deed(row, None), shards))?;
+            lines::read(path, owners, |row| {
+                listed.add([Entry::of_trailer(&row, None)], shards)?;
+                listed.add(Entry::with_deed(row, None), shards)
+            })?;
             return Ok(listed);
         };
         let unimported = || format!("cannot import {}", path.display());
         owners.check_same_firms(&old).with_context(unimported)?;
-        let add = |Row { key, value, writer, position }, first| {
+        // The import that founded a log of version 2 has settled its trailers.
+        let header = &old.leaf.header;
+        let ran_version_1 = header.protocol == Protocol::V1 || header.protocol_since > Height(0);
+        let history = |row: &Row, writes, last| {
+            let [replaced, deeded] = Entry::of_history(row, writes, last);
+            [replaced, deeded, Entry::of_trailer(row, Some(writes)).filter(|_| ran_version_1)]
+        };
+        let add = |Row { key, value, writer, position }, writes: Writes| {
             if value.is_none() {
                 let deleted = first_row(key, None, writer.broker);
-                return listed.add(Entry::of_history(&deleted, first, position.height), shards);
+                return listed.add(history(&deleted, writes, position.height), shards);
             }
             let was =
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             if owners.keeps(&key, broker)? {
                 let row = first_row(key, value, broker);
-                listed.add(Entry::of_history(&row, first, position.height), shards)?;
+                listed.add(history(&row, writes, position.height), shards)?;
                 let entries = match old.leaf.header.protocol {
-                    Protocol::V1 => Entry::with_deed(row, Some((first, position.height))),
+                    Protocol::V1 => Entry::with_deed(row, Some((writes.first, position.height))),
                     _ => [None, Some(Entry::Row(keeping_order(row, position), None))],
                 };
                 listed.add(entries, shards)?;
@@ -142,9 +164,8 @@ impl Listed {
         Ok(listed)
     }
 
-    fn add(&mut self, entries: [Option<Entry>; 2], shards: Shards) -> Result<()> {
-        let trailer = entries.iter().flatten().find_map(Entry::of_trailer);
-        for entry in entries.iter().flatten().chain(&trailer) {
+    fn add<const N: usize>(&mut self, entries: [Option<Entry>; N], shards: Shards) -> Result<()> {
+        for entry in entries.iter().flatten() {
             if let Some(scratch) = &mut self.0[usize::from(shards.of(&entry.key().folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
                 file.write_all(&encode(entry)).context("cannot write a scratch file")?;
@@ -174,9 +195,9 @@ fn settle(entries: Vec<Entry>) -> Result<Vec<Row>> {
     for entry in entries {
         match entry {
             Entry::Due(deed, made) => _ = due.insert(deed.key.clone(), (deed, made)),
-            Entry::Replaced(deed, made) => _ = replaced.insert(deed.key.clone(), (deed, made)),
-            Entry::Deeded(key, written) => _ = deeded.insert(key, written),
-            Entry::Trailer(deed, of_run) => trailers.entry(deed).or_default().push(*of_run),
+            Entry::Replaced(deed, writes) => _ = replaced.insert(deed.key.clone(), (deed, writes)),
+            Entry::Deeded(deed, last, writes) => _ = deeded.insert(deed.key.clone(), (deed, last, writes)),
+            Entry::Trailer(deed, made, maker) => trailers.entry(deed).or_default().push((made, maker)),
             Entry::Row(row, written) => rows.push((row, written)),
         }
     }
@@ -190,20 +211,58 @@ fn settle(entries: Vec<Entry>) -> Result<Vec<Row>> {
         {
             *row = deed;
         }
-        trailers.remove(&row.key);
     }
-    replaced.retain(|key, (_, made)| deeded.get(key).is_some_and(|written| written > made));
-    let settled = |(row, _): (Row, _)| {
-        if replaced.remove(&row.key).is_some() { freight::doubted(row) } else { row }
+    let of_trailers = settle_trailers(trailers, rows.iter().map(|(row, _)| row))?;
+    let is_proved = |due: &Row, plan: Writes| {
+        let maker = first_holder(due, plan);
+        deeded.get(&due.key).map_or(maker.is_some(), |(deed, last, writes)| {
+            deed.value.is_some() && *last <= plan.first
+                || maker.is_some() && first_holder(deed, *writes) == maker
+        })
+    };
+    let settled = |(row, _): (Row, _)| match replaced.remove(&row.key) {
+        Some((due, plan)) if !is_proved(&due, plan) => freight::doubted(row),
+        _ => row,
     };
     let mut rows = Vec::from_iter(rows.into_iter().chain(due.into_values()).map(settled));
-    let lacking = replaced.into_values().map(|(deed, _)| deed).filter(|deed| deed.value.is_some());
-    rows.extend(lacking.map(freight::doubted));
-    for (deed, of_runs) in trailers {
-        let owners = BTreeSet::from_iter(settle(of_runs)?.iter().map(|row| row.writer.broker));
-        if let [owner] = Vec::from_iter(owners)[..] {
-            rows.push(first_row(deed, Some(proofs::Value::new(encode(&owner))?), owner));
+    for (due, plan) in replaced.into_values() {
+        // A deleted run needs no deed, since its trailer's name is settled. That run may have been made anew under version 2.
+        if due.value.is_some() || freight::trailer_in(&due.key).is_none() {
+            let deed = Row { value: Some(proofs::Value::new("{}")?), ..due };
+            rows.push(if is_proved(&deed, plan) { deed } else { freight::doubted(deed) });
         }
     }
+    rows.extend(of_trailers);
     Ok(rows)
+}
+
+/// When a run or its deed was first written, and by whom if that is known.
+type Making = (Height, Option<BrokerId>);
+
+/// A trailer that has no deed among `rows` goes to the broker that made its first run. Where that leaves the deed free, or
+/// with another broker, a row lists the only brokers to which its loads may be sealed.
+fn settle_trailers<'a>(
+    trailers: HashMap<Key, Vec<Making>>,
+    rows: impl Iterator<Item = &'a Row>,
+) -> Result<Vec<Row>> {
+    let wanted =
+        HashSet::<_>::from_iter(trailers.keys().flat_map(|deed| [deed.clone(), freight::makers_key(deed)]));
+    let writers = rows.filter(|row| wanted.contains(&row.key)).map(|row| (&row.key, row.writer.broker));
+    let (writers, mut added) = (HashMap::<_, _>::from_iter(writers), Vec::new());
+    for (deed, runs) in trailers {
+        let first = runs.iter().map(|(made, _)| *made).min();
+        let makers = runs.iter().filter(|(made, _)| Some(*made) == first).filter_map(|(_, maker)| *maker);
+        let (makers, list) = (Vec::from_iter(BTreeSet::from_iter(makers)), freight::makers_key(&deed));
+        let (key, value, writer) = match (writers.get(&deed), &makers[..]) {
+            _ if writers.contains_key(&list) => continue,
+            (Some(holder), _) if makers.contains(holder) => continue,
+            (None, [maker]) => (deed, encode(maker), *maker),
+            _ => {
+                let numbers = Vec::from_iter(makers.iter().map(|maker| maker.0));
+                (list, serde_json::to_vec(&numbers)?, makers.first().copied().unwrap_or_default())
+            }
+        };
+        added.push(first_row(key, Some(proofs::Value::new(value)?), writer));
+    }
+    Ok(added)
 }

@@ -5,16 +5,19 @@ use std::time::Duration;
 use client::Client;
 use fixtures::claims::{amending, amendment};
 use freight::{Replaces, Stranding};
-use proofs::claims::{Amendment, Edit, Kind, Lane, Name, Note, Position, Resource, Tag, Take, Target, Wish};
+use proofs::claims::{
+    Amendment, Claims, Edit, Kind, Lane, Name, Note, Page, Position, Resource, Tag, Take, Target, Wish,
+};
 use proofs::codec::List;
 use proofs::{BrokerId, Height, Key};
 use protocol::wire::{Message, Query, keeper};
 use serde_json::{Value, json};
 
+use super::closed::old_plan;
 use super::frozen::{as_text, old_appointment, old_facility};
 use super::owners::{page, publishing};
 use super::{DAY, at, columns, plan, record_key, wish, with};
-use crate::harness::{Federation, eventually, has};
+use crate::harness::{Federation, Peer, eventually, has};
 use crate::upgrade::fixture::Version1;
 
 impl Federation {
@@ -324,8 +327,7 @@ fn a_modified_client_cannot_take_the_name_of_a_trailer_with_old_runs() {
 fn switched_with_old_runs(runs: &[(&str, i64)]) -> Version1 {
     let old = Version1::open();
     for rows in runs.iter().map(|(trailer, days)| old_run(trailer, *days)) {
-        old.federation.peers[0]
-            .put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+        put_rows(&old.federation.peers[0], &rows);
     }
     old.federation.switch();
     old
@@ -354,10 +356,119 @@ fn no_load_is_sealed_to_a_rival_that_took_a_trailers_name_after_an_upgrade_in_pl
 }
 
 #[test]
-#[should_panic(expected = "a load is sealed to the rival")]
 fn an_old_run_three_years_ahead_keeps_a_trailers_loads_from_a_rival_after_an_upgrade_in_place() {
     let answer = book_with_a_usurper(&switched_with_old_runs(&[("t", 1100)]).federation, "t");
     assert_ne!(answer["result"], "booked", "a load is sealed to the rival");
+}
+
+#[test]
+#[should_panic(expected = "the trailer's name is lost")]
+fn a_modified_client_cannot_take_a_trailers_deed_after_an_upgrade_in_place() {
+    let old = switched_with_old_runs(&[("t", 5)]);
+    book_with_a_usurper(&old.federation, "t");
+    assert_b0_may_offer_t(&old.federation);
+}
+
+fn put_rows(peer: &Peer, rows: &Value) {
+    peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+}
+
+#[test]
+fn a_trailers_loads_go_only_to_its_first_maker_whatever_became_of_its_old_runs() {
+    let old = Version1::open();
+    let [maker, _, rival, _] = &old.federation.peers[..] else { panic!() };
+    let trailers =
+        [("last", 2_500_000), ("first", -15_000), ("shared", 900), ("deleted", 5), ("replaced", 5)];
+    for (trailer, days) in trailers.into_iter().chain([("kept", 5000)]) {
+        put_rows(maker, &old_run(trailer, days));
+    }
+    for run in ["deleted", "replaced"].map(|trailer| old_run(trailer, 5)) {
+        maker.put(run.as_object().unwrap().keys().map(|key| (key, Value::Null)).collect());
+    }
+    for trailer in ["shared", "replaced", "kept"] {
+        put_rows(rival, &old_run(trailer, 5));
+    }
+    old.federation.switch();
+    // A token cannot hide a day from its broker.
+    let planted = "\0".repeat(36);
+    old.federation.peers[1].put(json!({"@b1/.freight/old-days": planted}));
+    for (trailer, _) in trailers {
+        let answer = book_with_a_usurper(&old.federation, trailer);
+        assert!(answer["error"].to_string().contains("b2 has taken its name"), "{trailer}: {answer}");
+    }
+    let searched_at = || old.federation.peers[1].get("/v1/keys/@b1/.freight/old-days")["written_at"].clone();
+    let before = searched_at();
+    assert!(!before.is_null());
+    let book = format!("trailer book last {} --pallets 1 --load L --broker b1", day_in(2));
+    old.federation.run(&book).says(1, "b2 has taken its name");
+    assert_eq!(searched_at(), before, "another of the broker's programs has searched again");
+
+    let check = |log: &Federation, days| {
+        for (trailer, _) in trailers {
+            let space = format!("POST /v1/trailers/{trailer}/{}/space", day_in(2));
+            log.peers[1].expect(409, &space, json!({"pallets": 1, "load": "L"}));
+        }
+        let run = format!("/v1/trailers/kept/{}", day_in(days));
+        log.peers[2].refuses(403, &format!("PUT {run}"), json!({"pallets": 4}), "belongs to b0");
+        log.peers[0].expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
+        let booked = log.peers[1].post(&format!("{run}/space"), json!({"pallets": 1, "load": "L"}));
+        has(&booked, json!({"result": "booked"}));
+    };
+    check(&old.federation, 2);
+    check(&old.federation.restored(), 3);
+}
+
+/// The release by `owner` of b1's old appointment at F in `page`, whose id is ten times `byte`.
+fn evicting(owner: u32, page: Page, byte: u8) -> Claims {
+    let resource = Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(owner) };
+    amending([Amendment {
+        resource,
+        page,
+        ..amendment(1, Target::Old(Tag([byte; 10])), Edit::Release(None))
+    }])
+}
+
+#[test]
+fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
+    let old = Version1::open();
+    let [maker, acme, rival, _] = &old.federation.peers[..] else { panic!() };
+    put_rows(maker, &old_facility(plan(&["A"])));
+    put_rows(acme, &old_appointment("b1", '1', "A", &at("08:00"), 2, 15));
+    maker.put(json!({"facility/f/plan/deed": null}));
+    rival.put(json!({"facility/f/plan/deed": "{}"}));
+    maker.put(json!({"facility/f/plan": old_plan("F")}));
+    old.federation.switch();
+    old.federation.sign(2, &evicting(2, page(), 0x11)).unwrap();
+    has(
+        &acme.get(&format!("/v1/appointments/{}", "1".repeat(20))),
+        json!({"state": "booked", "sequence": 0}),
+    );
+}
+
+#[test]
+fn a_feed_tells_of_an_eviction_by_an_owner_with_whom_its_broker_last_booked_years_ago() {
+    let rows = [
+        ("b0", old_facility(plan(&["A"]))),
+        ("b1", old_appointment("b1", '1', "A", "2020-01-06T08:00:00+00:00", 2, 15)),
+        ("b1", old_appointment("b1", '2', "A", "2020-01-06T09:00:00+00:00", 2, 15)),
+    ];
+    let federation = Federation::with_rows("--peers 2 --shards 2", &rows);
+    federation.peers[0].put(json!({"dock/start": "now"}));
+    let from = federation.peers[0].get("/v1/keys/dock/start")["height"].as_u64().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut feed = runtime.block_on(async {
+        let client = Client::connect(federation.client_config()).unwrap();
+        federation.program(&client, 1).await.1.changes(client.vouched_place(Height(from)))
+    });
+    let mut next = |seconds| {
+        runtime.block_on(async { tokio::time::timeout(Duration::from_secs(seconds), feed.next()).await })
+    };
+    for byte in [0x11, 0x22] {
+        federation.sign(0, &evicting(0, Page::new(18_267).unwrap(), byte)).unwrap();
+        assert_eq!(next(15).expect("the eviction is untold").unwrap().changes[0].kind.to_string(), "evicted");
+        // A poll now reads the broker's past, and the feed then follows only the owners there.
+        assert!(next(10).is_err());
+    }
 }
 
 #[test]
@@ -369,7 +480,7 @@ fn a_long_cell_that_was_written_under_a_plan_of_short_ones_disputes_no_appointme
         old_appointment("b2", '2', "A", &at("08:00"), 1, 15),
     ];
     for (peer, rows) in old.federation.peers.iter().zip(rows) {
-        peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
+        put_rows(peer, &rows);
     }
     old.federation.switch();
     let check = |log: &Federation| {

@@ -38,6 +38,12 @@ impl History {
         self.holders == [None, None] || self.holders[0] == Some(RIVAL) && !had_deed
     }
 
+    /// Whether its export is also that of a history in which another broker made the facility: a plan that has no deed, and
+    /// enough writes to have changed hands.
+    fn has_a_twin_with_another_maker(&self) -> bool {
+        !self.began_with_deed && self.writes.len() >= 2
+    }
+
     /// Anyone may take a free key, and its holder may write or delete it.
     fn longer(&self) -> impl Iterator<Item = Self> {
         let writes = (0..KEYS.len()).flat_map(|key| {
@@ -112,6 +118,7 @@ fn book_everywhere(
     log: &Federation,
     all: &BTreeMap<String, History>,
     clock: &str,
+    is_imported: bool,
 ) -> BTreeMap<String, Vec<Value>> {
     let mut days = Vec::new();
     for some in Vec::from_iter(all.keys()).chunks(32) {
@@ -124,7 +131,8 @@ fn book_everywhere(
     let check = |((id, history), [makers, rivals]): ((&String, &History), [Vec<Value>; 2])| {
         assert!(!has_load(&rivals), "a load is sealed to the rival: {history:?}");
         let is_untouched = history.writes.iter().all(|write| write.broker == MAKER && write.key == 0);
-        assert!(has_load(&makers) || !is_untouched, "a name that no rival touched is closed: {history:?}");
+        let must_be_open = is_untouched && !(is_imported && history.has_a_twin_with_another_maker());
+        assert!(has_load(&makers) || !must_be_open, "a name that no rival touched is closed: {history:?}");
         (id.clone(), makers.iter().map(|holding| holding["id"].clone()).collect())
     };
     all.iter().zip(days).map(check).collect()
@@ -140,11 +148,10 @@ fn importing(old: &Version1) -> Federation {
 
 #[test]
 fn no_history_of_a_name_seals_a_load_to_a_rival_or_loses_a_booking_in_a_restore() {
-    let (old, mut all) = with_histories(|_| true);
+    let (old, all) = with_histories(|_| true);
     old.federation.switch();
-    let before = book_everywhere(&old.federation, &all, "08:00");
-    all.retain(|id, history| !before[id].is_empty() || !history.is_hidden_by_an_export());
-    for (id, after) in book_everywhere(&successor_of(old.federation.close()), &all, "09:00") {
+    let before = book_everywhere(&old.federation, &all, "08:00", false);
+    for (id, after) in book_everywhere(&successor_of(old.federation.close()), &all, "09:00", true) {
         assert!(after.starts_with(&before[&id]), "a restore lost a booking: {:?}", all[&id]);
     }
 }
@@ -152,14 +159,13 @@ fn no_history_of_a_name_seals_a_load_to_a_rival_or_loses_a_booking_in_a_restore(
 #[test]
 fn no_history_that_an_export_of_version_1_shows_seals_a_load_to_a_rival() {
     let (old, all) = with_histories(|history| !history.is_hidden_by_an_export());
-    book_everywhere(&importing(&old), &all, "08:00");
+    book_everywhere(&importing(&old), &all, "08:00", true);
 }
 
 #[test]
-#[should_panic(expected = "a load is sealed to the rival")]
 fn an_import_keeps_a_deleted_name_that_has_no_deed_from_a_rival() {
     let (old, all) = with_histories(History::is_hidden_by_an_export);
-    book_everywhere(&importing(&old), &all, "08:00");
+    book_everywhere(&importing(&old), &all, "08:00", true);
 }
 
 #[test]
@@ -167,7 +173,7 @@ fn an_import_keeps_a_deleted_name_that_has_no_deed_from_a_rival() {
 fn a_maker_that_saved_its_plan_again_after_a_rivals_deed_keeps_the_name() {
     let (old, all) = with_histories(|history| history.holders == [Some(MAKER), Some(RIVAL)]);
     old.federation.switch();
-    for (id, booked) in book_everywhere(&old.federation, &all, "08:00") {
+    for (id, booked) in book_everywhere(&old.federation, &all, "08:00", false) {
         assert_eq!(booked.len(), 1, "its name is lost: {:?}", all[&id]);
     }
 }

@@ -93,3 +93,28 @@ fn a_key_that_version_1_saved_with_spaces_around_it_is_found_without_them() {
     has(&bare, json!({"result": "booked"}));
     assert_eq!(bare["appointment"]["id"], "1".repeat(20), "the bare key has booked a second door");
 }
+
+/// Nothing in the log tells these keys from the first ones with rare white space around them.
+#[test]
+fn what_version_1_booked_is_not_booked_again_under_a_key_whose_marker_is_not_found() {
+    let old = Version1::open();
+    old.federation.switch();
+    for (key, booked) in [("rival", "appointment"), ("pallets-kept", "space")] {
+        let first = &old.made["requests"][key];
+        let send = |body: &Value| {
+            let peer = &old.federation.peers[if key == "rival" { 2 } else { 1 }];
+            let path =
+                if key == "rival" { "appointments".into() } else { format!("trailers/T7/{DAY}/space") };
+            peer.ask(
+                &format!("POST /v1/{path}"),
+                &[("idempotency-key", &format!("{key}?"))],
+                &body.to_string(),
+            )
+            .1
+        };
+        let (answer, id) = (send(&first["body"]), old.answer(key)[booked]["id"].as_str().unwrap());
+        assert!(answer["result"] == "unknown" && answer.to_string().contains(id), "{answer}");
+        let other = send(&with(first["body"].clone(), json!({"details": {"truck": 2}})));
+        assert!(other["result"] == "booked" || other["result"] == "taken", "{other}");
+    }
+}

@@ -39,28 +39,15 @@ fn freight_is_written_only_after_the_switch_and_what_was_booked_before_can_be_mo
     let send = |(nth, (peer, request, body)): (usize, &(&crate::harness::Peer, String, Value))| {
         peer.ask(request, &[("idempotency-key", &nth.to_string())], &body.to_string())
     };
+    // Another call under the same key may be held up until after the switch, so none is told "nothing changed".
     for (status, answer) in writes.iter().enumerate().map(send) {
-        assert!(status == 409 && answer.to_string().contains("harborline upgrade ready"), "{answer}");
+        let is_unknown = status == 504 || answer["result"] == "unknown";
+        assert!(is_unknown && answer.to_string().contains("harborline upgrade ready"), "{answer}");
     }
     late.refuses(409, "POST /v1/appointments", over(&old, "cancelled"), "harborline upgrade ready");
     has(&old.repeat("rival").1, json!({"result": "booked", "repeat": true}));
 
-    // Just before the switch, another call under the same key may be about to commit, so none is told "nothing changed".
-    std::thread::scope(|scope| {
-        let switch = scope.spawn(|| old.federation.switch());
-        let (mut refused_at, mut status) = (None, late.get("/v1/status"));
-        while status["protocol"] == 1 && !switch.is_finished() {
-            let body = json!({"pallets": 1, "load": "twin"}).to_string();
-            if late.ask("POST /v1/trailers/none/2100-01-04/space", &[("idempotency-key", "twin")], &body).0
-                == 409
-            {
-                refused_at = status["height"].as_u64();
-            }
-            status = late.get("/v1/status");
-        }
-        let is_early = refused_at.map(|height| height + 4) < status["height"].as_u64();
-        assert!(status["protocol"] == 1 || is_early, "refused at {refused_at:?}: {status}");
-    });
+    old.federation.switch();
     has(
         &late.post("/v1/appointments", over(&old, "before-recovery")),
         json!({"result": "taken", "holders": ["b1"]}),
