@@ -36,6 +36,36 @@ Seeds 10,015 to 10,042 with at most 16 founders passed too, but for 10024, which
 
 A test of tombstones that end a listing was said to have been dropped. The history has none, so `a_rivals_tombstones_do_not_end_a_listing_in_a_transaction` is new.
 
+## Changed by their authors after dd16e7e4
+
+Each of these had failed before it was changed. Someone who wrote none of them then read them all.
+
+| test | the change | finding |
+| --- | --- | --- |
+| `no_member_defers_a_block_that_revokes_a_key` | It revoked three outsiders, where it had revoked four peers that might be members | **Restored.** It revokes those three and four members, with the same 100 ms, and passes. We did not find why it had failed |
+| The repairers' twin under version 2 | It looked for a prompt opening while the liar led, and not after | **Restored.** Version 2's liar fills half as many epochs, which left no backlog. `under_version_2_too_a_courier_opens_the_next_full_epoch_at_once_when_the_liar_stops` gives it twice the time, asserts both, and passes |
+| The outside check of untold strandings | 30 s became 30 s in which the holder's gateways answered | **Tightened to the promised 15 s** of such service. Plain time was wrong, since the run kills the gateways that write the note. At dd16e7e4 the rule was also excused as a known issue. With fewer such seconds, the note is still due by the record's end |
+| `a_read_needs_one_honest_keeper_and_with_none_is_never_wrong` | Brokers wait for a first block | The test was wrong. A fresh read needs a block, the first takes 2.5 s, and some clients wait 2 s. It still allows no failed read, on ten seeds where it had one |
+| `readers_share_a_proof_and_one_who_comes_later_has_another_nonce` | `<` became `<=` | The test was wrong, since one block can have both nonces. `<=` alone was weaker, but the test now also drops the second nonce and requires that reader to fail, which is what `<` stood for |
+| The simulation's load clients | They show a pass by an enrolled key | The model was wrong: a real gateway shows one, and members charge the link's caller. That commit's change to the clients leaves the offered load alone. Strangers keep their own tests in `mempool/ingress.rs`, but none of those is a load test |
+| The thief in `only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it` | It shows each new proof that the stolen peer gets | As strict, with the same bound. A keeper keeps a link's newest proof, so no older one can help. The test with long epochs shows an old proof again, on an old link and a new one |
+| `a_booking_waits_for_the_round_trips_between_sites_and_an_added_peer_has_a_site` | At least 1.5 round trips became 1, before its first commit | The test was wrong. It is a lower bound, and two peers need only one round trip: the far one notarizes on the proposal and the leader's vote, and sends both its votes back. `a_long_stream_and_its_end_come_back_whole_after_one_round_trip` checks the delay exactly |
+
+## The threat model
+
+We compared it, line by line, with those of 882db9df and dd16e7e4.
+
+| what had changed | now |
+| --- | --- |
+| The frozen machine's minute of loads, and the expelled owner's, had moved to the reference on sealing | Both are in the threat model again |
+| "Spreading its stake over many voters wins a broker few batchers" was gone | Restored, beside its known issue |
+| A link that brought a forgery was moved to the strangers' worker. The promise went with the code, in 46981296 | Restored, and listed as a known issue |
+| A key that filled its broker's queue kept out no "other" key, and then no "lighter" one | It says what the fair queue gives each other key |
+| Room for 8 KB amid strangers had become "4 to 8 KB" | It is 8 KB by arithmetic, unless enrolled keys fill the same queue too. The limit no longer binds enrolled links |
+
+**A revoked key's reading was not narrowed.** 882db9df promised refusal by members from the next block, and by others within 128 blocks. A peer that holds the registry ignores proofs of enrolment,
+and any other honours one for 96 blocks and lags by 32 at most. 882db9df did better than it promised at a keeper that held no lease for the key.
+
 ## Still eased
 
 That a client which two brokers share spares the quiet one was long checked only against a model. `an_overloaded_client_spares_a_quiet_broker` now checks it with real clients and peers.
