@@ -19,7 +19,7 @@ from model import NEVER, Model, Plan, Stamp, at, fold, instant
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
-TELLING = 30  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
+TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release")
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
@@ -54,7 +54,7 @@ def is_undecided(call):
 
 def awaits_the_switch(call):
     """Whether a write was refused because freight is read-only until the log has switched. Its key may then be used again."""
-    return call["status"] == 409 and "upgrade ready" in words(call)
+    return "upgrade ready" in words(call)
 
 
 def name_changes(found):

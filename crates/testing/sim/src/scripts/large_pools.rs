@@ -265,7 +265,8 @@ fn no_member_defers_a_block_that_revokes_a_key() {
             reach(sim, 100).await;
             let pool = sim.with(|world| world.outside.genesis.pool().clone());
             let is_outside = |peer: &Place| sim.with(|world| pool.find(&world.hosts[*peer].key).is_none());
-            for (client, peer) in (1..4).zip((0..).filter(is_outside)) {
+            let (outsiders, members): (Vec<_>, Vec<_>) = (0..164).rev().partition(is_outside);
+            for (client, peer) in (1..4).cycle().zip([&outsiders[..3], &members[..4]].concat()) {
                 let root = sim.connect(client, PATIENCE).broker(sim.plan.root(peer));
                 let revoke = proofs::registry::BrokerOp::Revoke(proofs::PeerId(peer as u32));
                 root.order(proofs::BrokerId(peer as u32), revoke).await.unwrap();

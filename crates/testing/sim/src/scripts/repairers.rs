@@ -38,7 +38,7 @@ fn a_full_block_is_archived_within_its_turn_though_no_courier_delivers() {
 
 /// Among four peers a full block costs its repairer 4 s of the pace. The leader makes them faster than that.
 /// Returns whether a repairer was seen to open a full epoch meanwhile: while the liar led, and after it stopped.
-fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
+fn couriers_open_full_epochs_promptly(protocol: Protocol, bookings: u64) -> [bool; 2] {
     let (mut plan, mut prompt) = (Plan { protocol, ..with_liar(4, 3) }, [false; 2]);
     plan.peers[3].habits = Some(Habits { lies: vec![Lie::FullPayload], percent: 100 });
     plan.settings.epoch_blocks = 2;
@@ -77,7 +77,7 @@ fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
                 during.extend(opened_promptly().await);
             }
         };
-        select(join_all((0..50).map(one)), Box::pin(watch)).await;
+        select(join_all((0..bookings).map(one)), Box::pin(watch)).await;
         sim.with(|World { hosts, outside, .. }| hosts[3].reform(outside));
         let goal = sim.with(|world| sim.plan.settings.epoch_of(world.outside.oracle.saved));
         let deadline = sim.now_ms() + 60_000;
@@ -93,13 +93,19 @@ fn couriers_open_full_epochs_promptly(protocol: Protocol) -> [bool; 2] {
 
 #[test]
 fn a_courier_opens_the_next_full_epoch_at_once_and_the_archive_catches_up_when_the_liar_stops() {
-    let [_, after] = couriers_open_full_epochs_promptly(Protocol::V1);
+    let [_, after] = couriers_open_full_epochs_promptly(Protocol::V1, 50);
     assert!(after, "no courier opened a full epoch before its pace allowed more");
 }
 
 /// With this version's draws only one full stripe is sent after the liar stops, so its repairer has no other to open.
 #[test]
 fn a_courier_opens_the_next_full_epoch_at_once_while_the_liar_leads_and_the_archive_catches_up() {
-    let [during, _] = couriers_open_full_epochs_promptly(Protocol::V2);
+    let [during, _] = couriers_open_full_epochs_promptly(Protocol::V2, 50);
     assert!(during, "no courier opened a full epoch before its pace allowed more");
+}
+
+/// In twice the time, the liar fills about as many epochs as it does under version 1.
+#[test]
+fn under_version_2_too_a_courier_opens_the_next_full_epoch_at_once_when_the_liar_stops() {
+    assert_eq!(couriers_open_full_epochs_promptly(Protocol::V2, 100), [true; 2]);
 }
