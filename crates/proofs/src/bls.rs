@@ -2,16 +2,21 @@
 //!
 //! Many signatures of one digest add up to one, and a key has only one signature of any digest.
 
+mod hashed;
+mod pairing;
+
+use std::borrow::Borrow;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine, min_sig};
+use blst::{BLST_ERROR, MultiPoint, blst_p1_affine, blst_p2_affine, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Decode, EncodeFixed};
+use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, ScalarReadCfg};
 
 use crate::{Hash, memo};
 
-const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// A batch with a false signature passes once in 2^128 tries.
@@ -41,6 +46,16 @@ type LazyPoint = OnceLock<Option<Box<min_sig::PublicKey>>>;
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlsSignature(pub [u8; 48]);
 
+/// A signature with its point, if it is one. It has not been checked, but can be added to many sums at little cost.
+#[derive(Clone, Copy)]
+pub struct DecodedSignature(BlsSignature, Option<min_sig::Signature>);
+
+impl<S: Borrow<BlsSignature>> From<S> for DecodedSignature {
+    fn from(signature: S) -> Self {
+        Self(*signature.borrow(), signature.borrow().point())
+    }
+}
+
 impl VotingSecret {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self(min_sig::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough to make a key"))
@@ -51,7 +66,13 @@ impl VotingSecret {
     }
 
     pub fn sign(&self, digest: &Hash) -> BlsSignature {
-        let sign = || BlsSignature(self.0.sign(&digest.0, SIGNING, &[]).compress());
+        let sign = || {
+            let secret =
+                Scalar::decode_cfg(commonware_codec::Copying(&self.0.to_bytes()), &ScalarReadCfg::RejectZero);
+            BlsSignature(
+                (hashed::to_curve(digest) * &secret.expect("a secret key is a scalar")).encode_fixed(),
+            )
+        };
         let signature = memo::of("sign", &(self.0.to_bytes(), digest), sign);
         memo::note(MADE_BY, &signature, || Some::<Makers>(vec![(self.key(), *digest)]));
         signature
@@ -104,13 +125,12 @@ impl BlsSignature {
     }
 
     /// Adds signatures up without checking them. Returns nothing if one is not even a point.
-    pub fn aggregate<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
-        let parts: Vec<_> = parts.into_iter().collect();
-        let points = parts.iter().map(|part| part.point()).collect::<Option<Vec<_>>>()?;
-        let sum = min_sig::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
-        let sum = Self(sum.to_signature().compress());
+    pub fn aggregate(parts: impl IntoIterator<Item: Into<DecodedSignature>>) -> Option<Self> {
+        let parts: Vec<DecodedSignature> = parts.into_iter().map(Into::into).collect();
+        let points = parts.iter().map(|part| part.1).collect::<Option<Vec<_>>>()?;
+        let sum = Self((!points.is_empty()).then(|| points.add())?.to_signature().compress());
         memo::note(MADE_BY, &sum, || {
-            let makers = parts.iter().map(|part| memo::recall::<Makers>(MADE_BY, part));
+            let makers = parts.iter().map(|part| memo::recall::<Makers>(MADE_BY, &part.0));
             makers.collect::<Option<Vec<_>>>().map(|makers| makers.concat())
         });
         Some(sum)
@@ -142,7 +162,6 @@ impl BlsSignature {
 }
 
 /// Checks that the product of `e(weight * H(digest), keys)` over all claims is `e(sum of weight * signature, G2)`.
-/// All the pairs share one Miller loop's squarings, and one final exponentiation.
 ///
 /// The weights are a hash of all the claims, so no one can choose errors that cancel. The first claim's weight is 1,
 /// since an error there alone has nothing to cancel it.
@@ -158,17 +177,16 @@ fn all_hold(claims: &[(BlsSignature, Vec<&VotingKey>, Hash)]) -> Option<()> {
         blake3::Hasher::new_keyed(&Hash::of("weights", claims).0).finalize_xof().fill(&mut weights);
         sum.add_aggregate(&others.mult(&weights, WEIGHT_BITS));
     }
-    let mut pairing = Pairing::new(true, SIGNING);
-    // The library takes a weight of no bits as 1, and `()` as no signature.
-    let weights = std::iter::once(&[][..]).chain(weights.chunks(WEIGHT_BITS / 8));
-    for ((_, keys, digest), weight) in claims.iter().zip(weights) {
-        let key = blst_p2_affine::from(sum_of(keys)?);
-        let added =
-            pairing.mul_n_aggregate(&key, false, &(), false, weight, 8 * weight.len(), &digest.0, &[]);
-        (added == BLST_ERROR::BLST_SUCCESS).then_some(())?;
+    let hashes =
+        G1::batch_to_affine(&Vec::from_iter(claims.iter().map(|(.., digest)| hashed::to_curve(digest))));
+    let weighted = hashes[1..].iter().zip(weights.chunks(WEIGHT_BITS / 8)).map(|(hash, weight)| {
+        blst_p1_affine::from([min_sig::Signature::from(*hash)].mult(weight, WEIGHT_BITS).to_signature())
+    });
+    let mut pairs = vec![(sum.to_signature().into(), *MINUS_GENERATOR)];
+    for (hash, (_, keys, _)) in std::iter::once(hashes[0]).chain(weighted).zip(claims) {
+        pairs.push((hash, sum_of(keys)?.into()));
     }
-    pairing.raw_aggregate(&MINUS_GENERATOR, &sum.to_signature().into());
-    (pairing.as_fp12().final_exp() == blst_fp12::default()).then_some(())
+    pairing::product_is_one(&pairs).then_some(())
 }
 
 /// Added all at once, keys share their divisions.
@@ -212,5 +230,18 @@ impl fmt::Debug for BlsSignature {
 impl fmt::Debug for VotingSecret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "the secret key of {:?}", self.key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_is_the_standard_one_whether_or_not_its_hash_is_remembered() {
+        for nth in 0..40u8 {
+            let (secret, digest) = (VotingSecret::from_seed([nth; 32]), Hash([nth / 2 % 7; 32]));
+            assert_eq!(secret.sign(&digest).0, secret.0.sign(&digest.0, hashed::SIGNING, &[]).compress());
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::bls::{BlsSignature, VotingSecret};
+use crate::bls::{BlsSignature, DecodedSignature, VotingSecret};
 use crate::committee::Committee;
 use crate::pool::{MemberId, Pool};
 use crate::seats::Seats;
@@ -93,11 +93,11 @@ impl Aggregate {
     pub fn of(
         statement: Statement,
         committee: &Committee,
-        votes: &[(MemberId, BlsSignature)],
+        votes: &[(MemberId, impl Copy + Into<DecodedSignature>)],
     ) -> Option<Self> {
         let mut seats = Seats::default();
         votes.iter().for_each(|(member, _)| seats |= committee.seats_of(*member));
-        let signature = BlsSignature::aggregate(votes.iter().map(|(_, signature)| signature))?;
+        let signature = BlsSignature::aggregate(votes.iter().map(|(_, signature)| *signature))?;
         Some(Self { statement, seats, signature })
     }
 
