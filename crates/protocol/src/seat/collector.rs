@@ -4,13 +4,14 @@
 //! committee there are always some, so votes are also checked a few dozen at a time while the rest are on their way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use proofs::Round;
-use proofs::bls::BlsSignature;
+use proofs::bls::{BlsSignature, DecodedSignature};
 use proofs::certificate::{Aggregate, Certificate, Evidence, Statement, Vote, VoteKind};
 use proofs::committee::Committee;
 use proofs::pool::MemberId;
-use proofs::seats::Seats;
+use proofs::seats::{SEATS, Seats};
 
 use super::{Done, Host};
 use crate::runtime::{Effects, Urgency};
@@ -18,17 +19,24 @@ use crate::runtime::{Effects, Urgency};
 /// So many votes are checked together, ahead of the count.
 const EARLY_VOTES: usize = 24;
 
-type Signed = (MemberId, BlsSignature);
+/// A vote's signature. The first job that needs its point decodes it for all.
+type Signature = Arc<(BlsSignature, OnceLock<DecodedSignature>)>;
+type Signed = (MemberId, DecodedSignature);
+
+fn decode(votes: &[(MemberId, Signature)]) -> Vec<Signed> {
+    votes.iter().map(|(voter, shared)| (*voter, *shared.1.get_or_init(|| shared.0.into()))).collect()
+}
 
 struct Ballot {
     committee: Committee,
     /// Each voter's votes, none of which contradicts another.
     votes: BTreeMap<MemberId, Vec<Vote>>,
+    signatures: BTreeMap<VoteKind, BTreeMap<MemberId, Signature>>,
     seats: BTreeMap<VoteKind, Seats>,
     /// Vote kinds whose votes are being added up, or have been.
     closed: BTreeSet<VoteKind>,
     /// The votes that no job has been given yet, and those that one has found to be good.
-    unchecked: BTreeMap<VoteKind, Vec<Signed>>,
+    unchecked: BTreeMap<VoteKind, Vec<(MemberId, Signature)>>,
     sound: BTreeSet<(VoteKind, MemberId)>,
 }
 
@@ -63,6 +71,7 @@ impl Collector {
         let ballot = self.ballots.entry(round).or_insert_with(|| Ballot {
             committee: committee(),
             votes: BTreeMap::new(),
+            signatures: BTreeMap::new(),
             seats: BTreeMap::new(),
             closed: BTreeSet::new(),
             unchecked: BTreeMap::new(),
@@ -82,7 +91,9 @@ impl Collector {
         if earlier.iter().all(|other| other.statement != vote.statement) {
             earlier.push(vote);
             *ballot.seats.entry(vote_kind).or_default() |= ballot.committee.seats_of(voter);
-            ballot.unchecked.entry(vote_kind).or_default().push((voter, vote.signature));
+            let signature = Arc::new((vote.signature, OnceLock::new()));
+            ballot.signatures.entry(vote_kind).or_default().insert(voter, signature.clone());
+            ballot.unchecked.entry(vote_kind).or_default().push((voter, signature));
             ballot.count(vote.statement, out);
         }
         None
@@ -94,13 +105,11 @@ impl Collector {
         let vote_kind = counted.statement.vote_kind;
         if counted.certificate.is_none() {
             ballot.sound.extend(counted.checked.iter().map(|(voter, _)| (vote_kind, *voter)));
-            ballot.votes.retain(|voter, _| !self.shunned.contains(voter));
-            ballot.seats.clear();
-            for (voter, votes) in &ballot.votes {
-                for vote in votes {
-                    *ballot.seats.entry(vote.statement.vote_kind).or_default() |=
-                        ballot.committee.seats_of(*voter);
-                }
+            for (voter, _) in ballot.votes.extract_if(.., |voter, _| self.shunned.contains(voter)) {
+                let others =
+                    Seats::from_iter((0..SEATS).filter(|seat| ballot.committee.holders()[*seat] != voter));
+                ballot.seats.values_mut().for_each(|seats| *seats = *seats & others);
+                ballot.signatures.values_mut().for_each(|signatures| _ = signatures.remove(&voter));
             }
             ballot.closed.retain(|closed| *closed != vote_kind || !counted.was_whole);
             ballot.count(counted.statement, out);
@@ -153,6 +162,7 @@ impl Ballot {
         let checked = self.unchecked.remove(&statement.vote_kind).unwrap_or_default();
         let committee = self.committee.clone();
         out.work(Urgency::Now, move || {
+            let checked = decode(&checked);
             let spoilers = match adds_up(&committee, statement, &checked) {
                 true => Vec::new(),
                 false => spoilers(&committee, statement, &checked),
@@ -172,14 +182,11 @@ impl Ballot {
         let (vote_kind, committee) = (statement.vote_kind, self.committee.clone());
         self.unchecked.remove(&vote_kind);
         self.closed.insert(vote_kind);
-        let votes = self.votes.iter().flat_map(|(voter, votes)| votes.iter().map(|vote| (*voter, vote)));
-        let signed: Vec<_> = votes
-            .filter(|(_, vote)| vote.statement == statement)
-            .map(|(voter, vote)| (voter, vote.signature))
-            .collect();
+        let signed = Vec::from_iter(self.signatures.get(&vote_kind).cloned().unwrap_or_default());
         let checked: Vec<_> =
-            signed.iter().copied().filter(|(voter, _)| !self.sound.contains(&(vote_kind, *voter))).collect();
+            signed.iter().filter(|(voter, _)| !self.sound.contains(&(vote_kind, *voter))).cloned().collect();
         out.work(Urgency::Now, move || {
+            let (signed, checked) = (decode(&signed), decode(&checked));
             let aggregate = Aggregate::of(statement, &committee, &signed);
             let certificate = aggregate.and_then(|aggregate| aggregate.verify(committee.pool()).ok());
             let spoilers = match certificate {
@@ -198,7 +205,7 @@ impl Ballot {
 fn adds_up(committee: &Committee, statement: Statement, signed: &[Signed]) -> bool {
     let pool = committee.pool();
     let keys = signed.iter().map(|(voter, _)| &pool.member(*voter).voting);
-    let sum = BlsSignature::aggregate(signed.iter().map(|(_, signature)| signature));
+    let sum = BlsSignature::aggregate(signed.iter().map(|(_, signature)| *signature));
     sum.is_some_and(|sum| sum.is_by(keys, &statement.digest(pool.federation().id)))
 }
 
