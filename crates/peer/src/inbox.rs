@@ -4,7 +4,7 @@
 //! then a broker's keys, then a key's links. A broker may hold only as much of the room as is still free, so a flood
 //! mostly delays whoever sends it. A link that has been costly can be made to let the others go first.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -36,6 +36,9 @@ const PASSES_MAX: usize = 64;
 const OVERTAKINGS_MAX: usize = 1024;
 /// Clients pass a stranger that need not give way only this often, since every newcomer is a stranger at first.
 const STRANGERS_PASSES_MAX: usize = 4;
+/// So many messages, of so many bytes each, may wait outside the fair queue. Together they fill no rank's room.
+const FEW_MAX: usize = 8;
+const FEW_BYTES_MAX: usize = 64 << 10;
 /// Stands for this peer's own threads.
 const NO_SENDER: PeerKey = PeerKey([0; 32]);
 
@@ -80,6 +83,9 @@ fn sender(caller: Option<Caller>, link: PeerKey) -> Sender {
 }
 
 struct Line<T> {
+    /// All that waits, while that is little and came in the order in which the fair queue would serve it. Each new sender
+    /// costs the fair queue seven allocations, and most messages find their line empty.
+    few: VecDeque<(Sender, T, usize)>,
     in_turn: Queue<T>,
     /// Until when each link must give way, and the messages of those whose turn has come while they had to.
     giving_way: HashMap<PeerKey, Instant>,
@@ -95,10 +101,33 @@ fn transfer<T>(sender: &Sender, from: &mut Queue<T>, to: &mut Queue<T>) {
 }
 
 impl<T> Line<T> {
-    fn push(&mut self, sender: Sender, item: T, bytes: usize) {
-        let is_set_aside = self.set_aside.oldest_of(&sender).is_some();
-        _ = if is_set_aside { &mut self.set_aside } else { &mut self.in_turn }.push(sender, item, bytes);
+    /// Hands `item` back if its sender has no room, of the line's `bytes_max`.
+    fn push(&mut self, sender: Sender, item: T, bytes: usize, bytes_max: usize) -> Result<(), T> {
+        if bytes <= FEW_BYTES_MAX && self.may_join_few(&sender) {
+            self.few.push_back((sender, item, bytes));
+        } else {
+            self.queue_few();
+            if !self.has_room(&sender, bytes, bytes_max) {
+                return Err(item);
+            }
+            let is_set_aside = self.set_aside.oldest_of(&sender).is_some();
+            _ = if is_set_aside { &mut self.set_aside } else { &mut self.in_turn }.push(sender, item, bytes);
+        }
         self.len += 1;
+        Ok(())
+    }
+
+    /// Order of arrival is fair if all messages have one sender, or no two have a party in common.
+    fn may_join_few(&self, sender: &Sender) -> bool {
+        let mut senders = self.few.iter().map(|(other, ..)| other);
+        let has_repeats = self.few.len() > 1 && self.few[0].0 == self.few[1].0;
+        let is_fair = senders.clone().all(|other| other == sender)
+            || !has_repeats && senders.all(|other| other.0 != sender.0);
+        is_fair && self.len == self.few.len() && self.len < FEW_MAX && !self.must_give_way(sender)
+    }
+
+    fn queue_few(&mut self) {
+        self.few.drain(..).for_each(|(sender, item, bytes)| _ = self.in_turn.push(sender, item, bytes));
     }
 
     fn has_room(&self, sender: &Sender, bytes: usize, bytes_max: usize) -> bool {
@@ -126,23 +155,25 @@ impl<T> Line<T> {
             }
             transfer(&sender, &mut self.in_turn, &mut self.set_aside);
         }
-        false
+        !self.few.is_empty()
     }
 
     fn pop(&mut self) -> Option<T> {
-        let entry = if self.overtakings < OVERTAKINGS_MAX && self.find_one_in_turn() {
+        let item = if let Some((_, item, _)) = self.few.pop_front() {
+            item
+        } else if self.overtakings < OVERTAKINGS_MAX && self.find_one_in_turn() {
             self.overtakings += usize::from(!self.set_aside.is_empty());
-            self.in_turn.pop()?
+            self.in_turn.pop()?.item
         } else {
             self.overtakings = 0;
             let entry = self.set_aside.pop()?;
             if !self.must_give_way(&entry.sender) {
                 transfer(&entry.sender, &mut self.set_aside, &mut self.in_turn);
             }
-            entry
+            entry.item
         };
         (self.len, self.passes) = (self.len - 1, 0);
-        Some(entry.item)
+        Some(item)
     }
 }
 
@@ -160,7 +191,15 @@ impl<T> Default for Line<T> {
     fn default() -> Self {
         // A message that has been queued is never evicted: `has_room` bounds these.
         let [in_turn, set_aside] = [(); 2].map(|()| Queue::new(usize::MAX).by_item());
-        Self { in_turn, giving_way: HashMap::new(), set_aside, overtakings: 0, len: 0, passes: 0 }
+        Self {
+            few: VecDeque::new(),
+            in_turn,
+            giving_way: HashMap::new(),
+            set_aside,
+            overtakings: 0,
+            len: 0,
+            passes: 0,
+        }
     }
 }
 
@@ -187,13 +226,11 @@ impl<T> Inbox<T> {
         bytes: usize,
     ) -> Result<(), T> {
         let mut state = self.state.lock();
-        let State { ranks, is_closed } = &mut *state;
-        let line = &mut ranks[rank as usize];
-        let (sender, bytes) = (sender(caller, from), bytes + OVERHEAD_BYTES);
-        if *is_closed || !line.has_room(&sender, bytes, BYTES_MAX[rank as usize]) {
+        if state.is_closed {
             return Err(item);
         }
-        line.push(sender, item, bytes);
+        let (sender, bytes) = (sender(caller, from), bytes + OVERHEAD_BYTES);
+        state.ranks[rank as usize].push(sender, item, bytes, BYTES_MAX[rank as usize])?;
         self.wake(state, rank);
         Ok(())
     }
@@ -201,7 +238,9 @@ impl<T> Inbox<T> {
     /// Has a client give way to the others for this long.
     pub fn hold_back(&self, client: PeerKey, time: Duration) {
         let now = Instant::now();
-        for Line { giving_way, .. } in &mut self.state.lock().ranks[Rank::Clients as usize..] {
+        for line in &mut self.state.lock().ranks[Rank::Clients as usize..] {
+            line.queue_few();
+            let giving_way = &mut line.giving_way;
             if giving_way.len() == giving_way.capacity() {
                 giving_way.retain(|_, until| now < *until);
             }
@@ -228,7 +267,8 @@ impl<T> Inbox<T> {
         self.drained
             .wait_while(&mut state, |state| !state.is_closed && state.ranks[rank as usize].len >= len_max);
         if !state.is_closed {
-            state.ranks[rank as usize].push(sender(None, NO_SENDER), item, 0);
+            let pushed = state.ranks[rank as usize].push(sender(None, NO_SENDER), item, 0, usize::MAX);
+            assert!(pushed.is_ok(), "unbounded room is never full");
         }
         self.wake(state, rank);
     }
@@ -296,6 +336,28 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(inbox.waiting(Rank::Bulk)), [Rank::Votes, Rank::Bulk]);
         assert_eq!(Vec::from_iter(inbox.waiting(Rank::Clients)), [Rank::Clients]);
+    }
+
+    #[test]
+    fn the_few_are_served_and_refused_as_the_fair_queue_alone_would() {
+        use rand::{RngExt, SeedableRng};
+        let mut random = rand::rngs::StdRng::seed_from_u64(0);
+        let (mut line, mut fair) = (Line::default(), Line::default());
+        for number in 0..100_000 {
+            if random.random_ratio(9, 20) {
+                let (broker, link) =
+                    (BrokerId(random.random_range(0..9)), PeerKey([random.random_range(0..2); 32]));
+                let sender = (Party::Callers(Class::Enrolled, Some(broker)), Party::Key(link), link);
+                let bytes = [1, 1, FEW_BYTES_MAX, 6 << 20][random.random_range(0..4)];
+                assert_eq!(
+                    line.push(sender, number, bytes, 16 << 20),
+                    fair.push(sender, number, bytes, 16 << 20)
+                );
+                fair.queue_few();
+            } else {
+                assert_eq!(line.pop(), fair.pop());
+            }
+        }
     }
 
     #[test]
