@@ -242,7 +242,8 @@ impl Blocks {
     /// Moves the tip up by one block, if the chain has certified one that we hold.
     pub fn promote(&mut self, cx: &Context<impl Host>) -> Option<Arc<Block>> {
         let height = self.tip.id.height.next();
-        let is_held = self.open.keys().next().is_some_and(|id| id.height == height);
+        let is_held =
+            height <= cx.chain.tip().height && self.open.keys().next().is_some_and(|id| id.height == height);
         // A chain that has skipped ahead lacks that header, but its tip still descends from the block.
         let descended = || Some(self.path(self.tip.id.height, cx.chain.tip().id()).first()?.leaf.id());
         let id = is_held.then(|| cx.chain.header(height).map(|header| header.id()).or_else(descended))??;
