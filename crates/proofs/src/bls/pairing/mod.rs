@@ -3,13 +3,13 @@
 //! With AVX-512 IFMA, the code here takes about a third of the time of `blst`, which every other processor uses. It sees
 //! only public values, and only points that `blst` has decoded. See journal/decisions/vector-pairing.md.
 
-#[cfg(target_arch = "x86_64")]
+#[cfg(vector_pairing)]
 mod fp;
-#[cfg(target_arch = "x86_64")]
+#[cfg(vector_pairing)]
 mod fp12;
-#[cfg(target_arch = "x86_64")]
+#[cfg(vector_pairing)]
 mod fp2;
-#[cfg(target_arch = "x86_64")]
+#[cfg(vector_pairing)]
 mod miller;
 #[cfg(test)]
 mod tests;
@@ -26,7 +26,7 @@ pub fn product_is_one(pairs: &[Pair]) -> bool {
     if pairs.is_empty() || pairs.iter().any(|(p, q)| *p == infinity.0 || *q == infinity.1) {
         return false;
     }
-    #[cfg(target_arch = "x86_64")]
+    #[cfg(vector_pairing)]
     if is_x86_feature_detected!("avx512ifma") {
         // SAFETY: the function is safe code, and asks only that the processor have this feature.
         #[allow(unsafe_code)]

@@ -44,7 +44,7 @@ fn a_point_at_infinity_or_no_pair_at_all_proves_nothing() {
     assert!(!product_is_one(&[]));
 }
 
-#[cfg(target_arch = "x86_64")]
+#[cfg(vector_pairing)]
 #[test]
 fn field_arithmetic_holds_for_extreme_elements_at_the_greatest_weight() {
     use super::fp::{Fp, Limbs, ONE, P, WEIGHT_MAX};
