@@ -1,6 +1,6 @@
 # What each role must do for one block
 
-This builds two of the options that [fixed-cost](../measurements/fixed-cost.md) and [quiet-peers](quiet-peers.md) turned down.
+This builds two of the options that [fixed-cost](../measurements/fixed-cost.md) and [quiet-peers](quiet-peers.md) turned down. [vector-pairing](vector-pairing.md) has the later profile and changes.
 
 ## The problem
 
