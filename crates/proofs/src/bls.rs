@@ -3,14 +3,13 @@
 //! Many signatures of one digest add up to one, and a key has only one signature of any digest.
 
 mod hashed;
-mod pairing;
 
 use std::borrow::Borrow;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use blst::{BLST_ERROR, MultiPoint, blst_p1_affine, blst_p2_affine, min_sig};
+use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Decode, EncodeFixed};
 use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, ScalarReadCfg};
@@ -162,6 +161,7 @@ impl BlsSignature {
 }
 
 /// Checks that the product of `e(weight * H(digest), keys)` over all claims is `e(sum of weight * signature, G2)`.
+/// All the pairs share one Miller loop's squarings, and one final exponentiation.
 ///
 /// The weights are a hash of all the claims, so no one can choose errors that cancel. The first claim's weight is 1,
 /// since an error there alone has nothing to cancel it.
@@ -182,11 +182,14 @@ fn all_hold(claims: &[(BlsSignature, Vec<&VotingKey>, Hash)]) -> Option<()> {
     let weighted = hashes[1..].iter().zip(weights.chunks(WEIGHT_BITS / 8)).map(|(hash, weight)| {
         blst_p1_affine::from([min_sig::Signature::from(*hash)].mult(weight, WEIGHT_BITS).to_signature())
     });
-    let mut pairs = vec![(sum.to_signature().into(), *MINUS_GENERATOR)];
-    for (hash, (_, keys, _)) in std::iter::once(hashes[0]).chain(weighted).zip(claims) {
-        pairs.push((hash, sum_of(keys)?.into()));
+    let in_g1 = Vec::from_iter([sum.to_signature().into(), hashes[0]].into_iter().chain(weighted));
+    let mut in_g2 = vec![*MINUS_GENERATOR];
+    for (_, keys, _) in claims {
+        // Keys that add up to the point at infinity would sign anything.
+        in_g2
+            .push(Some(blst_p2_affine::from(sum_of(keys)?)).filter(|key| *key != blst_p2_affine::default())?);
     }
-    pairing::product_is_one(&pairs).then_some(())
+    (blst_fp12::miller_loop_n(&in_g2, &in_g1).final_exp() == blst_fp12::default()).then_some(())
 }
 
 /// Added all at once, keys share their divisions.
