@@ -163,7 +163,7 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
 
     let payload = log.checked(&[bookings, folds]);
     let block = samples.time("decide", || {
-        let ran = parent.decide(&pool, &opening, &payload);
+        let ran = parent.decide_for(seat, &pool, &opening, &payload);
         drop((payload, ran.coded.share(seat)));
         ran.block
     });

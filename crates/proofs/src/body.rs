@@ -14,6 +14,7 @@ use crate::pieces::Coded;
 use crate::registry::CommittedAction;
 use crate::row::{BorrowedRow, Row};
 use crate::run::Run;
+use crate::seats::{SEATS, Seats};
 use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, BorrowedWrite, Transaction};
 use crate::{FederationId, Height, Position, Shard, Shards, Writer};
 
@@ -102,9 +103,14 @@ pub type Runs = BTreeMap<Shard, Run>;
 
 impl Body {
     pub fn code(&self) -> Coded {
+        self.code_for((0..SEATS).collect())
+    }
+
+    /// The same, keeping only the pieces of `seats`.
+    pub fn code_for(&self, seats: Seats) -> Coded {
         let mut bytes = Vec::with_capacity(Coded::padded_len(codec::encoded_len(self)));
         self.serialize(&mut bytes).expect("a body is within a block's limits");
-        Coded::new(bytes)
+        Coded::for_seats(bytes, seats)
     }
 
     fn borrowed_rows<'a>(

@@ -35,6 +35,11 @@ pub fn decode_in<T: BorshDeserialize>(room: usize, bytes: &[u8]) -> Result<(T, u
     Ok((decoded?, room - left.unwrap_or_default()))
 }
 
+/// Whether this thread is inside [`decode_in`].
+pub(crate) fn is_counting_room() -> bool {
+    ROOM.get().is_some()
+}
+
 /// A decoder calls this before it allocates for anything that may be much larger than its encoding.
 pub fn take_room(bytes: usize) -> io::Result<()> {
     let Some(room) = ROOM.get() else { return Ok(()) };

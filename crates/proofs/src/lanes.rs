@@ -3,6 +3,8 @@
 //! The library hashes many at once only if they are of one length, in whole blocks. That suits the trie's nodes, which
 //! are padded, but not ids, keys and folders. The digests here are the library's, and a test holds them to that.
 
+use blake3::platform::Platform;
+use blake3::{CHUNK_LEN, IncrementCounter};
 use multiversion::multiversion;
 
 use crate::Hash;
@@ -10,17 +12,28 @@ use crate::Hash;
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
 /// A longer message is a tree of chunks, which is left to the library.
-const BLOCKS_MAX: usize = blake3::CHUNK_LEN / BLOCK_BYTES;
+const BLOCKS_MAX: usize = CHUNK_LEN / BLOCK_BYTES;
 
 // The constants of the BLAKE3 specification, section 2.2.
 const IV: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
 const CHUNK_START: u32 = 1;
-const CHUNK_END_AND_ROOT: u32 = 2 | 8;
+const CHUNK_END: u32 = 2;
+const PARENT: u32 = 4;
+const ROOT: u32 = 8;
 
 /// The same word of every lane.
 type Words = [u32; LANES];
+
+/// Where a chunk lies in its message.
+#[derive(Clone, Copy)]
+struct Chunk {
+    number: u32,
+    is_root: bool,
+}
+
+const WHOLE: Chunk = Chunk { number: 0, is_root: true };
 
 /// Takes messages one by one, and gives all of their digests at the end.
 #[derive(Default)]
@@ -71,14 +84,14 @@ impl Digests {
         group.bytes.truncate(group.count * (earlier + 1) * BLOCK_BYTES);
         self.hashes.push(Hash::ZERO);
         if group.count == LANES {
-            group.empty_into(&mut self.words, &mut self.hashes);
+            group.empty_into(WHOLE, &mut self.words, &mut self.hashes);
         }
     }
 
     /// The digests, in the order that they were asked for.
     pub fn finish(mut self) -> Vec<Hash> {
         for group in self.groups.iter_mut().filter(|group| group.count > 0) {
-            group.empty_into(&mut self.words, &mut self.hashes);
+            group.empty_into(WHOLE, &mut self.words, &mut self.hashes);
         }
         self.hashes
     }
@@ -86,7 +99,7 @@ impl Digests {
 
 impl Group {
     /// Messages are spread over the lanes only now. To read a word that has just been copied would stall the processor.
-    fn empty_into(&mut self, words: &mut Vec<[Words; 16]>, hashes: &mut [Hash]) {
+    fn empty_into(&mut self, chunk: Chunk, words: &mut Vec<[Words; 16]>, hashes: &mut [Hash]) {
         let blocks = self.bytes.len() / BLOCK_BYTES / self.count;
         words.resize(blocks.max(words.len()), Default::default());
         for (lane, message) in (0..LANES).zip(self.bytes.as_chunks::<BLOCK_BYTES>().0.chunks(blocks)) {
@@ -97,7 +110,7 @@ impl Group {
             }
         }
         self.bytes.clear();
-        let digests = hash_widely(&words[..blocks], &self.last_lens);
+        let digests = hash_widely(&words[..blocks], &self.last_lens, chunk);
         for (lane, place) in self.places.iter().enumerate().take(std::mem::take(&mut self.count)) {
             for (bytes, words) in hashes[*place as usize].0.as_chunks_mut().0.iter_mut().zip(&digests) {
                 *bytes = words[lane].to_le_bytes();
@@ -106,24 +119,88 @@ impl Group {
     }
 }
 
+fn root_flag(is_root: bool) -> u32 {
+    if is_root { ROOT } else { 0 }
+}
+
+/// The chaining values of one chunk of several messages of the same length. The library puts one message's chunks in
+/// its lanes, which leaves most of them empty unless the message has 16 KiB.
+pub(crate) struct Column(Vec<[u8; 32]>);
+
+impl Column {
+    /// `chunks` has chunk `number` of each message, and each message has `count` chunks.
+    pub fn of(chunks: &[&[u8]], number: usize, count: usize) -> Self {
+        let chunk = Chunk { number: number as u32, is_root: count == 1 };
+        let whole = chunks.iter().map(|bytes| <&[u8; CHUNK_LEN]>::try_from(*bytes));
+        match whole.collect::<Result<Vec<_>, _>>() {
+            Ok(whole) => {
+                Self::compressed(&whole, number, [0, CHUNK_START, CHUNK_END | root_flag(chunk.is_root)])
+            }
+            Err(_) => Self::of_partial(chunks, chunk),
+        }
+    }
+
+    fn of_partial(chunks: &[&[u8]], chunk: Chunk) -> Self {
+        let (mut group, mut words) = (Group::default(), Vec::new());
+        let (len, mut hashes) = (chunks[0].len(), vec![Hash::ZERO; chunks.len()]);
+        let padded = len.max(1).next_multiple_of(BLOCK_BYTES);
+        group.last_lens = [(len + BLOCK_BYTES - padded) as u32; LANES];
+        group.places = std::array::from_fn(|lane| lane as u32);
+        for (chunks, hashes) in chunks.chunks(LANES).zip(hashes.chunks_mut(LANES)) {
+            for bytes in chunks {
+                group.count += 1;
+                group.bytes.extend_from_slice(bytes);
+                group.bytes.resize(group.count * padded, 0);
+            }
+            group.empty_into(chunk, &mut words, hashes);
+        }
+        Self(hashes.into_iter().map(|hash| hash.0).collect())
+    }
+
+    /// `flags` are those of every block, of the first and of the last.
+    fn compressed<const LEN: usize>(inputs: &[&[u8; LEN]], number: usize, flags: [u32; 3]) -> Self {
+        let ([all, start, end], mut values) = (flags.map(|flags| flags as u8), vec![[0; 32]; inputs.len()]);
+        let out = values.as_flattened_mut();
+        Platform::detect().hash_many(inputs, &IV, number as u64, IncrementCounter::No, all, start, end, out);
+        Self(values)
+    }
+
+    /// Each message's [`Hash::of_bulk`], from all of their columns in order.
+    pub fn digests(columns: &[Self]) -> Vec<Hash> {
+        Self::merged(columns, true).0.into_iter().map(Hash).collect()
+    }
+
+    fn merged(columns: &[Self], is_root: bool) -> Self {
+        if let [only] = columns {
+            return Self(only.0.clone());
+        }
+        let (left, right) = columns.split_at(columns.len().next_power_of_two() / 2);
+        let [left, right] = [left, right].map(|half| Self::merged(half, false).0);
+        let pairs = Vec::from_iter(left.into_iter().zip(right).flat_map(<[_; 2]>::from));
+        let parents = Vec::from_iter(pairs.as_flattened().as_chunks::<BLOCK_BYTES>().0);
+        Self::compressed(&parents, 0, [PARENT | root_flag(is_root), 0, 0])
+    }
+}
+
 /// [`hash`], compiled for the widest vectors that the processor turns out to have.
 #[multiversion(targets("x86_64+avx2+avx512f+avx512vl", "x86_64+avx2"))]
-fn hash_widely(blocks: &[[Words; 16]], last_lens: &Words) -> [Words; 8] {
-    hash(blocks, last_lens)
+fn hash_widely(blocks: &[[Words; 16]], last_lens: &Words, chunk: Chunk) -> [Words; 8] {
+    hash(blocks, last_lens, chunk)
 }
 
 /// The loop over lanes has no branch, so the compiler turns each of its operations into one on a vector.
 #[inline(always)]
-fn hash(blocks: &[[Words; 16]], last_lens: &Words) -> [Words; 8] {
+fn hash(blocks: &[[Words; 16]], last_lens: &Words, chunk: Chunk) -> [Words; 8] {
     let mut chains = IV.map(|word| [word; LANES]);
     for (index, block) in blocks.iter().enumerate() {
         let (lens, flags) = match index + 1 == blocks.len() {
-            true => (*last_lens, CHUNK_END_AND_ROOT),
+            true => (*last_lens, CHUNK_END | root_flag(chunk.is_root)),
             false => ([BLOCK_BYTES as u32; LANES], 0),
         };
         let flags = if index == 0 { flags | CHUNK_START } else { flags };
         for lane in 0..LANES {
-            let mut state = [0, 0, 0, 0, 0, 0, 0, 0, IV[0], IV[1], IV[2], IV[3], 0, 0, lens[lane], flags];
+            let mut state =
+                [0, 0, 0, 0, 0, 0, 0, 0, IV[0], IV[1], IV[2], IV[3], chunk.number, 0, lens[lane], flags];
             let mut message = [0; 16];
             for word in 0..8 {
                 state[word] = chains[word][lane];
@@ -198,7 +275,7 @@ mod tests {
         let block = |block: usize| std::array::from_fn(|word| words(block * 16 + word));
         let (blocks, lens) = (Vec::from_iter((0..BLOCKS_MAX).map(block)), words(0).map(|word| word % 65));
         for count in 1..=BLOCKS_MAX {
-            assert_eq!(hash(&blocks[..count], &lens), hash_widely(&blocks[..count], &lens));
+            assert_eq!(hash(&blocks[..count], &lens, WHOLE), hash_widely(&blocks[..count], &lens, WHOLE));
         }
     }
 }

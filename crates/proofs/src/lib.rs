@@ -15,6 +15,7 @@ pub mod claims;
 pub mod codec;
 pub mod committee;
 mod consent;
+pub mod cores;
 pub mod erasure;
 mod filter;
 pub mod fold;

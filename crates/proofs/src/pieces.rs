@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::codec::List;
-use crate::erasure::Code;
+use crate::erasure::{Code, Fragments};
 use crate::log::{Subtree, Tree, node_hash};
 use crate::seats::{SEATS, Seats};
 use crate::{BadProof, Hash, memo};
@@ -76,15 +76,20 @@ impl Coded {
     }
 
     pub fn new(bytes: Vec<u8>) -> Self {
-        let name = memo::key("to code", &bytes);
-        memo::of("coded", &name, || Self::code(bytes))
+        Self::for_seats(bytes, (0..SEATS).collect())
     }
 
-    fn code(bytes: Vec<u8>) -> Self {
-        let (len, pieces) = (bytes.len(), CODE.encode(bytes));
-        let mut leaves: Vec<_> = pieces.iter().map(|piece| Hash::of_bulk(piece)).collect();
-        leaves.resize(1 << LEVELS, Hash::ZERO);
-        Self { pieces, tree: Tree::new(leaves), len: len as u32 }
+    /// The same commitment, with only the pieces that the [share](Self::share) of `seats` needs.
+    pub fn for_seats(bytes: Vec<u8>, seats: Seats) -> Self {
+        // A simulation's seats all take their pieces from one result.
+        let name = memo::key("to code", &bytes);
+        memo::of("coded", &name, || {
+            let len = bytes.len() as u32;
+            let Fragments { bytes, mut hashes } =
+                CODE.encode(bytes, |seat| name.is_some() || seats.contains(seat));
+            hashes.resize(1 << LEVELS, Hash::ZERO);
+            Self { pieces: bytes, tree: Tree::new(hashes), len }
+        })
     }
 
     pub fn coding(&self) -> Coding {
@@ -94,8 +99,12 @@ impl Coded {
     /// The pieces of `seats`. A peer with more than 50 seats keeps 50, which is already the whole.
     pub fn share(&self, seats: Seats) -> Share {
         let seats: Seats = seats.iter().take(PIECES_NEEDED).collect();
-        Share::of(seats, |seat| self.pieces.get(seat), |subtree| self.tree.subtree(subtree))
-            .expect("it has every piece and the whole tree")
+        Share::of(
+            seats,
+            |seat| self.pieces.get(seat).filter(|piece| !piece.is_empty()),
+            |subtree| self.tree.subtree(subtree),
+        )
+        .expect("it was coded for those seats")
     }
 }
 

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use proofs::committee::Committee;
-use proofs::erasure::Code;
+use proofs::erasure::{Code, Fragments};
 use proofs::log::Tree;
 use proofs::pool::MemberId;
 use proofs::seats::SEATS;
@@ -55,7 +55,9 @@ pub fn relays(committee: &Committee, index: usize, count: usize) -> impl Iterato
 impl Sealed {
     /// Codes and signs the payload of `committee`'s round.
     pub fn new(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>) -> Self {
-        Self::coded(committee, secret, bytes, |_| {})
+        assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a leader keeps within a payload's limits");
+        let shreds = code(committee, bytes.len()).encode(bytes.clone(), |_| true);
+        Self::signed(committee, secret, bytes, shreds)
     }
 
     /// The same, with the shreds passed through `alter` before they are signed. Only a liar alters any.
@@ -65,10 +67,14 @@ impl Sealed {
         bytes: Vec<u8>,
         alter: impl FnOnce(&mut [Bytes]),
     ) -> Self {
-        assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a leader keeps within a payload's limits");
-        let mut shreds = code(committee, bytes.len()).encode(bytes.clone());
+        let Self { bytes, mut shreds, .. } = Self::new(committee, secret, bytes);
         alter(&mut shreds);
-        let tree = Tree::new(shreds.iter().map(|shred| Hash::of_bulk(shred)).collect());
+        let hashes = shreds.iter().map(|shred| Hash::of_bulk(shred)).collect();
+        Self::signed(committee, secret, bytes.into(), Fragments { bytes: shreds, hashes })
+    }
+
+    fn signed(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>, shreds: Fragments) -> Self {
+        let (shreds, tree) = (shreds.bytes, Tree::new(shreds.hashes));
         let id = PayloadId { hash: Hash::of_bulk(&bytes), root: tree.root(), len: bytes.len() as u32 };
         let (pool, round) = (committee.pool(), committee.round());
         let seal =

@@ -22,6 +22,7 @@ use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, CommittedAction, Refusal, Right, Sharing};
 use proofs::run::Run;
+use proofs::seats::{SEATS, Seats};
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, BorrowedPart, BorrowedWrite, Transaction};
 use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, sort};
@@ -117,6 +118,11 @@ impl State {
         self.decide_within(Limits::PROTOCOL, pool, opening, payload)
     }
 
+    /// The same, keeping only the pieces of `seats`.
+    pub fn decide_for(&self, seats: Seats, pool: &Arc<Pool>, opening: &Opening, payload: &Payload) -> Ran {
+        self.decide_or_trim((Limits::PROTOCOL, seats), pool, opening, payload)
+    }
+
     /// The same under other limits on floods of claims, which a model can reach.
     pub fn decide_within(
         &self,
@@ -125,8 +131,18 @@ impl State {
         opening: &Opening,
         payload: &Payload,
     ) -> Ran {
+        self.decide_or_trim((limits, (0..SEATS).collect()), pool, opening, payload)
+    }
+
+    fn decide_or_trim(
+        &self,
+        terms: (Limits, Seats),
+        pool: &Arc<Pool>,
+        opening: &Opening,
+        payload: &Payload,
+    ) -> Ran {
         let (decide, federation) =
-            (|it: &Payload| self.decide_whole(limits, pool, opening, it), pool.federation().id);
+            (|it: &Payload| self.decide_whole(terms, pool, opening, it), pool.federation().id);
         // A block is always decided from the very batch that it stores, so an auditor's replay gives the same block.
         decide(payload)
             .or_else(|kept| decide(&payload.trimmed(federation, &kept)))
@@ -189,7 +205,7 @@ impl State {
     /// Makes a block of all of `payload`. If too much of its weight is unpaid, gives the places of the transactions to keep.
     fn decide_whole(
         &self,
-        limits: Limits,
+        (limits, seats): (Limits, Seats),
         pool: &Arc<Pool>,
         opening: &Opening,
         payload: &Payload,
@@ -266,7 +282,7 @@ impl State {
             deeds,
             charges,
         };
-        let coded = body.code();
+        let coded = body.code_for(seats);
         let weighed = weights.iter().sum();
         let block = Block {
             runs: Some(Arc::new(runs)),

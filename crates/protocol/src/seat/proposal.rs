@@ -149,7 +149,7 @@ impl Proposed {
             let (digest, seats) = (self.committee.vrf_digest(), self.seats);
             cx.out.work(Urgency::Now, move || {
                 let is_leaders_vrf_output = opening.lot.is_by([&pool.member(leader).voting], &digest);
-                let ran = is_leaders_vrf_output.then(|| parent.decide(&pool, &opening, &payload));
+                let ran = is_leaders_vrf_output.then(|| parent.decide_for(seats, &pool, &opening, &payload));
                 let block = ran.map(|ran| (ran.block, ran.coded.share(seats)));
                 Done::Decided(Box::new(Decided { epoch: pool.epoch(), round: opening.round, block }))
             });

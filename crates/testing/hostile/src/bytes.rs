@@ -59,7 +59,7 @@ pub fn shreds(mut bytes: &[u8]) {
     };
     let needed = 1 + usize::from(needed) % 141;
     let code = Code { needed, count: needed + usize::from(spare) % 60 };
-    let mut held = BTreeMap::from_iter(code.encode(bytes.to_vec()).into_iter().enumerate());
+    let mut held = BTreeMap::from_iter(code.encode(bytes.to_vec(), |_| true).bytes.into_iter().enumerate());
     held.retain(|index, _| lost[index / 8] >> (index % 8) & 1 == 0);
     if held.len() >= needed {
         assert_eq!(code.decode(bytes.len(), &held).as_deref(), Some(bytes));
