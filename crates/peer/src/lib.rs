@@ -12,6 +12,7 @@
 
 mod asked;
 mod config;
+mod cores;
 mod data;
 mod enrolment;
 mod inbox;

@@ -10,6 +10,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use proofs::cores::{self, Cores};
 use proofs::{Genesis, Time};
 use protocol::Stored;
 use protocol::keeper::{self, Keeper};
@@ -19,6 +20,7 @@ use protocol::runtime::{Disk, Now, Tick, Urgency};
 use protocol::wire::Message;
 use store::Store;
 
+use crate::cores::Helpers;
 use crate::data::{Data, open_retired};
 use crate::inbox::{Inbox, Rank, Taken};
 use crate::metrics::Metrics;
@@ -56,6 +58,8 @@ pub struct Roles {
     background_jobs: Inbox<Job>,
     archive_jobs: Inbox<Job>,
     keeper_jobs: Inbox<(usize, keeper::Job)>,
+    /// For the present round's jobs, and for the next round's, so that neither queues behind the other.
+    helpers: [Arc<dyn Cores>; 2],
     started: Instant,
     liar: Option<Mutex<Liar>>,
 }
@@ -129,6 +133,7 @@ impl Roles {
             background_jobs: Inbox::default(),
             archive_jobs: Inbox::default(),
             keeper_jobs: Inbox::default(),
+            helpers: [config.threads; 2].map(Helpers::shared),
             started,
             liar,
         };
@@ -319,7 +324,11 @@ impl Roles {
 
     fn work_for_node(&self, next: impl Fn() -> Taken<Job>) {
         while let Taken::Item(job) = next() {
-            let done = self.post.metrics.node_job_time.time(|| job.run());
+            let done = self.post.metrics.node_job_time.time(|| match job.urgency() {
+                Urgency::Now => cores::lend(&self.helpers[0], || job.run()),
+                Urgency::Soon => cores::lend(&self.helpers[1], || job.run()),
+                Urgency::Later | Urgency::Archive => job.run(),
+            });
             self.post.node.put(Rank::Own, node::Input::Done(done));
         }
     }

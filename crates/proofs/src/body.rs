@@ -15,8 +15,12 @@ use crate::registry::CommittedAction;
 use crate::row::{BorrowedRow, Row};
 use crate::run::Run;
 use crate::seats::{SEATS, Seats};
-use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, BorrowedWrite, Transaction};
-use crate::{FederationId, Height, Position, Shard, Shards, Writer};
+use crate::transaction::{BLOCK_TRANSACTIONS_MAX, Batch, BorrowedWrite, CORE_TRANSACTIONS_MIN, Transaction};
+use crate::{FederationId, Height, Position, Shard, Shards, Writer, cores};
+
+/// Room for an appointment's rows, and for its claim and that claim's copy, so that no buffer is moved as it fills.
+const USUAL_ROWS: usize = 4;
+const USUAL_CLAIM_BYTES: usize = 288;
 
 /// A transaction in a block, with what the seats made of it.
 #[derive(Clone, Debug)]
@@ -149,14 +153,19 @@ impl Body {
         // Transactions lie in memory in the batch's order, so that order has the fewest cache misses.
         let mut indexed = Vec::from_iter((0..).zip(&self.transactions));
         indexed.sort_by_cached_key(|(_, decided)| decided.place);
-        let mut claimed = Vec::new();
-        for (index, decided) in &indexed {
-            decided.pack_claims(Position { height, index: *index }, self.stamp, &mut claimed);
-        }
-        Run::all(shards, height, Self::borrowed_rows(indexed.into_iter(), height).chain(unpacked(&claimed)))
-            .into_iter()
-            .map(|run| (run.shard(), run))
-            .collect()
+        let claimed = cores::split(indexed.len(), CORE_TRANSACTIONS_MIN, |some| {
+            let claiming =
+                indexed[some].iter().filter(|(_, each)| matches!(each.verdict, Verdict::Claimed(_)));
+            let mut packed = Vec::with_capacity(claiming.clone().count() * USUAL_CLAIM_BYTES);
+            for (index, decided) in claiming {
+                decided.pack_claims(Position { height, index: *index }, self.stamp, &mut packed);
+            }
+            packed
+        });
+        let claimed = claimed.iter().flat_map(|packed| unpacked(packed));
+        let mut rows = Vec::with_capacity(USUAL_ROWS * indexed.len());
+        Self::borrowed_rows(indexed.into_iter(), height).chain(claimed).for_each(|row| rows.push(row));
+        Run::all(shards, height, &rows).into_iter().map(|run| (run.shard(), run)).collect()
     }
 
     pub fn outcomes(&self, federation: FederationId) -> Outcomes {

@@ -13,7 +13,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use crate::codec::Text;
-use crate::{Hash, memo};
+use crate::{Hash, cores, memo};
+
+/// In a smaller batch each signature costs noticeably more.
+const CORE_SIGNATURES_MIN: usize = 512;
 
 /// A simulation sees each signature made, and checks only those that it did not.
 const SIGNED: &str = "signed";
@@ -83,7 +86,16 @@ pub fn all_signed(claims: &[(PeerKey, Hash, Signature)]) -> bool {
     {
         return true;
     }
-    if has_wide_multiplier() { all_signed_wide(claims) } else { all_signed_narrow(claims) }
+    let check = if has_wide_multiplier() { all_signed_wide } else { all_signed_narrow };
+    if claims.len() < 2 * CORE_SIGNATURES_MIN {
+        return check(claims);
+    }
+    // A batch pays for each of its signers once, so a signer's signatures go to one core.
+    let mut claims = claims.to_vec();
+    claims.sort_unstable_by_key(|(key, ..)| Hash(key.0).number());
+    cores::split(claims.len(), CORE_SIGNATURES_MIN, |some| check(&claims[some]))
+        .into_iter()
+        .all(|is_good| is_good)
 }
 
 /// With AVX-512 IFMA our first library checks a batch in a third of the second's time. Without, it is far slower.

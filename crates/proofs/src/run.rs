@@ -9,12 +9,14 @@ use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
 use crate::row::{BorrowedRow, Row, take_short};
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
-use crate::{Hash, Height, Key, Shard, Shards, sort};
+use crate::{Hash, Height, Key, Shard, Shards, cores, sort};
 
 pub const UNFOLDED_RUNS_MAX: usize = 255;
 
 /// Hashing many runs starts afresh after this many hashes, so that its memory stays in the cache.
 const HASHES_KEPT_MAX: u32 = 2048;
+/// A core hashes at least this many of a block's rows.
+const CORE_ROWS_MIN: usize = 1536;
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
@@ -95,6 +97,26 @@ impl Inner {
 /// The start of a row's path, and the row's index.
 type Ranked = (u64, usize);
 
+fn folder_hashes<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
+    let mut folders = Digests::default();
+    keys.for_each(|key| folders.push_folder(Key::split_bytes(key).0));
+    folders.finish()
+}
+
+/// The rows in the order of their paths. Of several with one key only one stays: the last of those with the highest
+/// position.
+fn order(rows: &[BorrowedRow], folders: &[Hash]) -> Vec<Ranked> {
+    let ranked = Vec::from_iter(folders.iter().map(|folder| start_of(&folder.0)).zip(0..));
+    let names = Vec::from_iter(rows.iter().map(|row| Key::split_bytes(row.key).1));
+    // A path ends with a zero, which no name has. So paths sort as these pairs do.
+    let path = |index: usize| (&folders[index], names[index]);
+    let age = |index: usize| (rows[index].position, index);
+    let tie_break = |a: &Ranked, b: &Ranked| path(a.1).cmp(&path(b.1)).then_with(|| age(b.1).cmp(&age(a.1)));
+    let mut order = sort::by_hash(&ranked, |(start, _)| *start, tie_break);
+    order.dedup_by(|a, b| a.0 == b.0 && path(a.1) == path(b.1));
+    order
+}
+
 /// Some rows' encodings, or their paths, in one buffer, and where each starts.
 #[derive(Debug)]
 struct Encoded {
@@ -107,13 +129,15 @@ impl Encoded {
         Self { bytes: Vec::with_capacity(bytes), offsets: Vec::with_capacity(rows) }
     }
 
-    fn of<'a>(rows: impl Iterator<Item = BorrowedRow<'a>>) -> Self {
-        let mut encoded = Self::with_capacity(rows.size_hint().0, 0);
-        rows.for_each(|row| {
-            encoded.offsets.push(encoded.bytes.len());
-            row.pack(&mut encoded.bytes);
-        });
-        encoded
+    /// A copy of the rows at some places.
+    fn pick(rows: &[BorrowedRow], order: &[Ranked]) -> Self {
+        let rows = order.iter().map(|(_, index)| &rows[*index]);
+        let mut picked = Self::with_capacity(order.len(), rows.clone().map(|row| row.bytes()).sum());
+        for row in rows {
+            picked.offsets.push(picked.bytes.len());
+            row.pack(&mut picked.bytes);
+        }
+        picked
     }
 
     fn len(&self) -> usize {
@@ -134,47 +158,23 @@ impl Encoded {
         &self.bytes[self.offsets[index]..self.offsets.get(index + 1).copied().unwrap_or(self.bytes.len())]
     }
 
-    /// A copy of the rows at some places.
-    fn pick(&self, order: &[Ranked]) -> Self {
-        let encodings = order.iter().map(|(_, index)| self.encoding(*index));
-        let mut picked = Self::with_capacity(order.len(), encodings.clone().map(<[u8]>::len).sum());
-        for encoding in encodings {
-            picked.offsets.push(picked.bytes.len());
-            picked.bytes.extend_from_slice(encoding);
-        }
-        picked
-    }
-
     /// The rows' [paths](crate::row::Path), in the same order.
     fn paths(&self) -> Self {
-        let keys = (0..self.len()).map(|index| Key::split_bytes(self.key(index)));
-        let (mut folders, mut names) = (Digests::default(), Vec::with_capacity(self.len()));
-        for (folder, name) in keys {
-            folders.push_folder(folder);
-            names.push(name);
-        }
+        self.paths_in(folder_hashes((0..self.len()).map(|index| self.key(index))))
+    }
+
+    /// The same, given the hash of each row's folder.
+    fn paths_in(&self, folders: impl IntoIterator<Item = Hash>) -> Self {
+        let names = Vec::from_iter((0..self.len()).map(|index| Key::split_bytes(self.key(index)).1));
         let bytes = names.iter().map(|name| size_of::<Hash>() + name.len() + 1).sum();
         let mut paths = Self::with_capacity(self.len(), bytes);
-        for (folder, name) in folders.finish().iter().zip(names) {
+        for (folder, name) in folders.into_iter().zip(names) {
             paths.offsets.push(paths.bytes.len());
             paths.bytes.extend_from_slice(&folder.0);
             paths.bytes.extend_from_slice(name);
             paths.bytes.push(0);
         }
         paths
-    }
-
-    /// The rows in the order of their `paths`. Of several with one key only one stays: the last of those with the
-    /// highest position.
-    fn order(&self, paths: &Self) -> Vec<Ranked> {
-        let ranked = Vec::from_iter((0..self.len()).map(|index| (start_of(paths.encoding(index)), index)));
-        let age = |index| (self.get(index).position, index);
-        let tie_break = |a: &Ranked, b: &Ranked| {
-            paths.encoding(a.1).cmp(paths.encoding(b.1)).then_with(|| age(b.1).cmp(&age(a.1)))
-        };
-        let mut order = sort::by_hash(&ranked, |(start, _)| *start, tie_break);
-        order.dedup_by(|a, b| a.0 == b.0 && paths.encoding(a.1) == paths.encoding(b.1));
-        order
     }
 
     fn weight(&self) -> u32 {
@@ -193,11 +193,12 @@ impl Encoded {
 impl Run {
     /// The rows may come in any order. Of several with one key, the last position wins.
     pub fn new(shard: Shard, height: Height, rows: Vec<Row>) -> Self {
-        let rows = Encoded::of(rows.iter().map(Row::lend));
-        let paths = rows.paths();
-        let order = rows.order(&paths);
-        let rows = Arc::new(rows.pick(&order));
-        let (filter, trie) = rows.index(order.iter().map(|(_, index)| paths.encoding(*index)));
+        let rows = Vec::from_iter(rows.iter().map(Row::lend));
+        let folders = folder_hashes(rows.iter().map(|row| row.key));
+        let order = order(&rows, &folders);
+        let rows = Arc::new(Encoded::pick(&rows, &order));
+        let paths = rows.paths_in(order.iter().map(|(_, index)| folders[*index]));
+        let (filter, trie) = rows.index((0..paths.len()).map(|index| paths.encoding(index)));
         let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight: rows.weight() };
         Self { height, inner: Inner::new(summary, rows, Some((filter, trie))) }
     }
@@ -206,22 +207,42 @@ impl Run {
     /// than their roots.
     ///
     /// In a large store most runs have only a few rows, so they share one sort and one hasher.
-    pub fn all<'a>(shards: Shards, height: Height, rows: impl Iterator<Item = BorrowedRow<'a>>) -> Vec<Self> {
-        let rows = Encoded::of(rows);
-        let paths = rows.paths();
-        let order = rows.order(&paths);
+    pub fn all(shards: Shards, height: Height, rows: &[BorrowedRow]) -> Vec<Self> {
+        let folders = cores::split(rows.len(), CORE_ROWS_MIN, |some| {
+            folder_hashes(rows[some].iter().map(|row| row.key))
+        });
+        let folders = &cores::flatten(folders)[..];
+        let order = order(rows, folders);
+        // Each core takes the runs that begin among its rows.
+        let run_start = |at: usize| {
+            let shard = at.checked_sub(1).map(|last| shards.of_start(order[last].0));
+            at + order[at..].partition_point(|(start, _)| Some(shards.of_start(*start)) == shard)
+        };
+        cores::flatten(cores::split(order.len(), CORE_ROWS_MIN, |some| {
+            Self::hashed(shards, height, (rows, folders), &order[run_start(some.start)..run_start(some.end)])
+        }))
+    }
+
+    /// The runs of the rows that `order` picks. `folders` has the hash of each row's folder.
+    fn hashed(
+        shards: Shards,
+        height: Height,
+        (rows, folders): (&[BorrowedRow], &[Hash]),
+        order: &[Ranked],
+    ) -> Vec<Self> {
         let mut hasher = Hasher::default();
         let unhashed = |hasher: &mut Hasher, run: &[Ranked]| {
-            let (mut trie, rows, paths) = (Builder::default(), rows.pick(run), paths.pick(run));
-            for index in 0..rows.len() {
-                let (digest, path) = (rows.get(index).digest(hasher), Prefix::whole(paths.encoding(index)));
+            let (mut trie, packed) = (Builder::default(), Encoded::pick(rows, run));
+            let paths = packed.paths_in(run.iter().map(|(_, index)| folders[*index]));
+            for (nth, (_, index)) in run.iter().enumerate() {
+                let (digest, path) = (rows[*index].digest(hasher), Prefix::whole(paths.encoding(nth)));
                 let leaf = hasher.later(Hashed::Leaf, &[digest], &path);
                 trie.add(hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
-            let filter = Filter::of((0..rows.len()).map(|index| paths.encoding(index)));
+            let filter = Filter::of((0..run.len()).map(|index| paths.encoding(index)));
             let root = hasher.later(Hashed::Run, top.as_slice(), &filter);
-            (shards.of_start(run[0].0), root, rows.weight(), rows)
+            (shards.of_start(run[0].0), root, packed.weight(), packed)
         };
         let runs = order.chunk_by(|a, b| shards.of_start(a.0) == shards.of_start(b.0));
         let (mut runs, mut waiting, mut done) = (runs.peekable(), Vec::new(), Vec::new());

@@ -130,15 +130,18 @@ pub(super) struct Spelling(SmallVec<[u8; 128]>);
 pub(super) struct Reading<'a>(pub &'a str);
 
 impl Spelling {
+    #[inline(always)]
     pub fn text(mut self, text: &str) -> Self {
         self.0.extend_from_slice(text.as_bytes());
         self
     }
 
+    #[inline(always)]
     pub fn number(self, number: impl Into<u64>) -> Self {
         self.ordered(number.into(), false)
     }
 
+    #[inline(always)]
     fn ordered(mut self, number: u64, is_reversed: bool) -> Self {
         let digits = (u64::BITS - number.leading_zeros()).div_ceil(4) as u8;
         let (length, number) = if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };

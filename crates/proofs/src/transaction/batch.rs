@@ -4,7 +4,9 @@
 //! is either an offer or the hash of something that is not in this batch. The offers themselves are compressed with
 //! LZ4, which removes the prefixes that keys share. Decoding gives back every transaction exactly as it was signed.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,11 +16,11 @@ use smallvec::SmallVec;
 use super::encoded::{push_id, tag};
 use super::path::{LEVELS_MAX, join};
 use super::signed::climb;
-use super::{Admissible, BLOCK_TRANSACTIONS_MAX, Transaction, TransactionId};
+use super::{Admissible, BLOCK_TRANSACTIONS_MAX, CORE_TRANSACTIONS_MIN, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
 use crate::lanes::Digests;
-use crate::{FederationId, Hash, PeerKey};
+use crate::{FederationId, Hash, PeerKey, cores};
 
 /// A bound on a batch's offers once they are decompressed.
 pub const BATCH_OFFER_BYTES_MAX: usize = 8 << 20;
@@ -34,13 +36,15 @@ const OFFER_LEN_BYTES: usize = 3;
 /// A claim that a key signed a digest.
 pub type Signed = (PeerKey, Hash, Signature);
 
+type Identified = (TransactionId, Transaction);
+
 /// A batch whose bytes have been decoded. Its signatures may be forged.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     bytes: Bytes,
     /// An empty batch has no bytes, and so names no federation.
     federation: Option<FederationId>,
-    transactions: Vec<(TransactionId, Transaction)>,
+    transactions: Vec<Identified>,
     signatures: Vec<Signed>,
 }
 
@@ -107,33 +111,94 @@ struct Found<'a> {
     path: SmallVec<[Hash; LEVELS_MAX]>,
 }
 
-/// Every offer with its id, in the order of the encoding. Ids cost a third as much when hashed together.
-fn offers_with_ids<'a>(
-    front: &Front,
-    mut shape: &[u8],
+/// One signature, and where its tree lies. The tree has at least one offer.
+struct Tree<'a> {
+    signer: &'a PeerKey,
+    signature: Signature,
+    shape: &'a [u8],
+    /// Its places among the batch's offers.
+    offers: Range<usize>,
+}
+
+/// Finds every signature's tree and every offer, in the order of the encoding.
+fn outline<'a>(
+    front: &'a Front,
+    mut shape: &'a [u8],
     mut offers: &'a [u8],
-) -> Option<impl Iterator<Item = (&'a [u8], Hash)> + use<'a>> {
-    let (mut found, mut ids) = (Vec::new(), Digests::default());
+) -> Option<(Vec<Tree<'a>>, Vec<&'a [u8]>)> {
+    let (mut trees, mut found) = (Vec::with_capacity(front.signers.len()), Vec::new());
     while !shape.is_empty() {
-        let (number, _) = <(u16, Signature)>::deserialize(&mut shape).ok()?;
+        let (number, signature) = <(u16, Signature)>::deserialize(&mut shape).ok()?;
         let (signer, mut unread) = (front.signers.get(usize::from(number))?, 1usize);
+        let (start, first) = (shape, found.len());
         while unread > 0 {
             unread -= 1;
             match *shape.split_off_first()? {
                 OFFER if found.len() < BLOCK_TRANSACTIONS_MAX => {
                     let mut len = [0; 4];
                     len[..OFFER_LEN_BYTES].copy_from_slice(offers.split_off(..OFFER_LEN_BYTES)?);
-                    let offer = offers.split_off(..u32::from_le_bytes(len) as usize)?;
-                    push_id(&mut ids, front.federation, signer, offer);
-                    found.push(offer);
+                    found.push(offers.split_off(..u32::from_le_bytes(len) as usize)?);
                 }
                 ABSENT => _ = shape.split_off(..size_of::<Hash>())?,
                 PAIR => unread += 2,
                 _ => return None,
             }
         }
+        // A signature with no transaction would have to be checked, and would weigh nothing.
+        let offers = Some(first..found.len()).filter(|own| !own.is_empty())?;
+        trees.push(Tree { signer, signature, shape: &start[..start.len() - shape.len()], offers });
     }
-    offers.is_empty().then(|| found.into_iter().zip(ids.finish()))
+    (offers.is_empty() && front.signers.len() <= trees.len()).then_some((trees, found))
+}
+
+/// Decodes the transactions under some `trees`, and works out what each tree's signature must be of.
+///
+/// An action can take 40 times its bytes once it is decoded, so `checks` stops that at what a block's weight allows.
+fn expand(
+    federation: FederationId,
+    trees: &[Tree],
+    offers: &[&[u8]],
+    checks: &AtomicUsize,
+) -> Option<(Vec<Identified>, Vec<Signed>)> {
+    let own =
+        trees.iter().flat_map(|tree| offers[tree.offers.clone()].iter().map(|offer| (tree.signer, *offer)));
+    // Ids cost a third as much when hashed together.
+    let mut ids = Digests::default();
+    own.clone().for_each(|(signer, offer)| push_id(&mut ids, federation, signer, offer));
+    let ids = ids.finish();
+    let (mut transactions, mut signatures) = (Vec::with_capacity(ids.len()), Vec::with_capacity(trees.len()));
+    let mut reader = Reader { shape: &[], offers: own.map(|(_, offer)| offer).zip(ids), found: Vec::new() };
+    let (mut buffer, mut buffered) = (Vec::new(), Vec::new());
+    for &Tree { signer, signature, shape, .. } in trees {
+        reader.shape = shape;
+        signatures.push((*signer, reader.node(LEVELS_MAX)?, signature));
+        for Found { id, offer, path } in reader.found.drain(..) {
+            let start = buffer.len();
+            buffer.extend_from_slice(&tag(federation));
+            buffer.extend_from_slice(&signer.0);
+            buffer.extend_from_slice(offer);
+            buffer.push(path.len() as u8);
+            path.iter().for_each(|hash| buffer.extend_from_slice(&hash.0));
+            buffer.extend_from_slice(&signature.0);
+            buffered.push((id, offer.len(), start..buffer.len()));
+        }
+        if buffer.len() >= BUFFER_BYTES || signatures.len() == trees.len() {
+            let shared = Arc::<[u8]>::from(&buffer[..]);
+            buffer.clear();
+            for (id, offer_len, range) in buffered.drain(..) {
+                // The id was taken of the offer, so the transaction's own offer must end just there.
+                let transaction = Transaction::within(shared.clone(), range)
+                    .filter(|each| each.offer_bytes().len() == offer_len)?;
+                if let Some(own) = transaction.action().map(|action| action.checks())
+                    && checks.fetch_add(own, Ordering::Relaxed) + own > BLOCK_TRANSACTIONS_MAX
+                {
+                    return None;
+                }
+                transactions.push((id, transaction));
+            }
+        }
+    }
+    Some((transactions, signatures))
 }
 
 struct Reader<'a, Offers> {
@@ -244,7 +309,7 @@ impl Batch {
         }
         let mut shape = &bytes[..];
         let front = Front::deserialize(&mut shape).ok()?;
-        let Front { federation, ref signers, offers_len, compressed_len } = front;
+        let Front { federation, offers_len, compressed_len, .. } = front;
         let compressed = shape.split_off(..compressed_len as usize)?;
         // LZ4 shrinks nothing more than 255 times, so a short claim cannot have much memory set aside.
         let offers_len = Some(offers_len as usize)
@@ -252,48 +317,16 @@ impl Batch {
         let mut offers = vec![0; offers_len];
         lz4_flex::block::decompress_into(compressed, &mut offers).ok().filter(|len| *len == offers_len)?;
 
-        let offers = offers_with_ids(&front, shape, &offers)?;
-        let mut transactions = Vec::with_capacity(offers.size_hint().0);
-        let mut reader = Reader { shape, offers, found: Vec::new() };
-        let (mut signatures, mut buffer, mut buffered) = (Vec::new(), Vec::new(), Vec::new());
-        // An action can take 40 times its bytes once it is decoded, so no more are than a block's weight allows.
-        let mut checks_left = BLOCK_TRANSACTIONS_MAX;
-        while !reader.shape.is_empty() {
-            let (number, signature) = <(u16, Signature)>::deserialize(&mut reader.shape).ok()?;
-            let signer = signers.get(usize::from(number))?;
-            signatures.push((*signer, reader.node(LEVELS_MAX)?, signature));
-            // A signature with no transaction would have to be checked, and would weigh nothing.
-            if reader.found.is_empty() {
-                return None;
-            }
-            for Found { id, offer, path } in reader.found.drain(..) {
-                let start = buffer.len();
-                buffer.extend_from_slice(&tag(federation));
-                buffer.extend_from_slice(&signer.0);
-                buffer.extend_from_slice(offer);
-                buffer.push(path.len() as u8);
-                path.iter().for_each(|hash| buffer.extend_from_slice(&hash.0));
-                buffer.extend_from_slice(&signature.0);
-                buffered.push((id, offer.len(), start..buffer.len()));
-            }
-            if buffer.len() >= BUFFER_BYTES || reader.shape.is_empty() {
-                let shared = Arc::<[u8]>::from(&buffer[..]);
-                buffer.clear();
-                for (id, offer_len, range) in buffered.drain(..) {
-                    // The id was taken of the offer, so the transaction's own offer must end just there.
-                    let transaction = Transaction::within(shared.clone(), range)
-                        .filter(|each| each.offer_bytes().len() == offer_len)?;
-                    checks_left =
-                        checks_left.checked_sub(transaction.action().map_or(0, |it| it.checks()))?;
-                    transactions.push((id, transaction));
-                }
-            }
-        }
-        (signers.len() <= signatures.len()).then(|| Self {
+        let ((trees, offers), checks) = (outline(&front, shape, &offers)?, AtomicUsize::new(0));
+        let expanded = cores::split(trees.len(), CORE_TRANSACTIONS_MIN, |some| {
+            expand(federation, &trees[some], &offers, &checks)
+        });
+        let (transactions, signatures) = expanded.into_iter().collect::<Option<_>>()?;
+        Some(Self {
             bytes: bytes.clone(),
             federation: Some(federation),
-            transactions,
-            signatures,
+            transactions: cores::flatten(transactions),
+            signatures: cores::flatten(signatures),
         })
     }
 

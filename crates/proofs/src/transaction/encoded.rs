@@ -47,7 +47,7 @@ pub struct Transaction {
 struct Rare {
     holders: Vec<BorrowedHolders>,
     action: Option<Arc<Action>>,
-    claims: Option<Arc<Claims>>,
+    claims: Option<Claims>,
 }
 
 /// What is kept decoded of one of an offer's holder proofs. The proof can take 70 times its bytes, so it stays as those.
@@ -356,7 +356,7 @@ impl Transaction {
 
     #[inline]
     pub fn claims(&self) -> Option<&Claims> {
-        self.rare.as_ref()?.claims.as_deref()
+        self.rare.as_ref()?.claims.as_ref()
     }
 
     pub fn deed(&self) -> Option<CommittedAction> {

@@ -27,6 +27,8 @@ use crate::registry::{Action, Sharing};
 use crate::{Folder, Hash, Height, Key, Value};
 
 pub const BLOCK_TRANSACTIONS_MAX: usize = 32_768;
+/// Work on a block is split among cores only as far as each gets this many transactions, or about a millisecond.
+pub const CORE_TRANSACTIONS_MIN: usize = 512;
 
 /// A transaction commits only if it read at most this many blocks behind its block's parent.
 pub const WINDOW_BLOCKS: u64 = 64;
@@ -99,14 +101,14 @@ pub struct Offer {
 }
 
 /// The end of an offer: one byte with a bit for each of these, and then those that it has. Version 1 knew the first.
-type Ending = (Option<Arc<Action>>, Option<Arc<Claims>>);
+type Ending = (Option<Arc<Action>>, Option<Claims>);
 
 fn take_ending(reader: &mut impl io::Read) -> io::Result<Ending> {
     let flags = Some(u8::deserialize_reader(reader)?).filter(|flags| *flags < 4);
     let flags = flags.ok_or_else(|| invalid("the offer is of a later protocol version"))?;
     let action = (flags & 1 != 0).then(|| Action::deserialize_reader(reader)).transpose()?;
     let claims = (flags & 2 != 0).then(|| Claims::deserialize_reader(reader)).transpose()?;
-    Ok((action.map(Arc::new), claims.map(Arc::new)))
+    Ok((action.map(Arc::new), claims))
 }
 
 impl BorshSerialize for Offer {
@@ -123,7 +125,7 @@ impl BorshDeserialize for Offer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (nonce, read_height, common, choices, holders) = BorshDeserialize::deserialize_reader(reader)?;
         let (action, claims) = take_ending(reader)?;
-        Ok(Self { nonce, read_height, common, choices, holders, action, claims })
+        Ok(Self { nonce, read_height, common, choices, holders, action, claims: claims.map(Arc::new) })
     }
 }
 

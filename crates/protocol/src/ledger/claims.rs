@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::claims::{
     Against, Amendment, Area, Cause, Change, Claims, Commit, Edit, Entry, Fact, Grant, Grants, Guard, Lane,
     Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
@@ -23,6 +23,8 @@ use super::window::Window;
 /// may look up as many as a wish needs, and this many more. Beyond that it draws on the block's spare, or conflicts.
 const TAKE_SPARE_LOOK_UPS: usize = 4;
 const BLOCK_SPARE_LOOK_UPS: usize = 1 << 15;
+/// Only a holder signs the rows of this section.
+const OWN_ROWS: Section = Section::Signed(Party::Holder);
 
 /// What the claims of the block being decided have done so far.
 pub struct Draft<'a> {
@@ -33,6 +35,7 @@ pub struct Draft<'a> {
     fingerprints: HashSet<Fingerprint>,
     /// What the transaction in hand has put into `pages` or taken out, to be reversed if it does not commit.
     pending: Vec<Footprint>,
+    first_page: Option<FirstPage<'a>>,
     spare_look_ups: usize,
 }
 
@@ -43,10 +46,31 @@ struct Since<'a> {
     block: Option<&'a BTreeSet<Event>>,
 }
 
-fn page_fingerprint(resource: &Resource, page: Page) -> Fingerprint {
-    let Resource { name: Name { kind, label }, owner } = resource;
-    let numbers = [*kind as u32, owner.0, page.day()].map(u32::to_le_bytes);
-    Fingerprint::of_id(&Hash::of_bytes("page", &[numbers.as_flattened(), label.as_str().as_bytes()]).0)
+/// What the window has of a transaction's [first page](first_page), which is nearly always its only one. It is looked up
+/// before the transaction's turn, on any core.
+#[derive(Clone, Copy)]
+pub struct FirstPage<'a> {
+    resource: &'a Resource,
+    page: Page,
+    mark: Fingerprint,
+    window: pages::Page<'a>,
+    /// How many rows the signer has added about its own claims.
+    own_rows: usize,
+}
+
+/// The page where the best wish of the first take begins.
+pub fn first_page(claims: &Claims) -> Option<(&Resource, Page)> {
+    let take = claims.takes.first()?;
+    Some((&take.resource, Page::of(take.wishes.first()?.span().start())))
+}
+
+impl<'a> FirstPage<'a> {
+    /// `mark` must be that page's.
+    pub fn of(window: &'a Window, asked: Commit<'a>, mark: Fingerprint) -> Option<Self> {
+        let ((resource, page), events) = (first_page(asked.claims)?, window.page(mark));
+        let all = Since::window_began(window, asked.position.height, events);
+        Some(Self { resource, page, mark, window: events, own_rows: all.count_rows(asked.signer, OWN_ROWS) })
+    }
 }
 
 fn target_fingerprint(resource: &Resource, page: Page, holder: BrokerId, target: Target) -> Fingerprint {
@@ -126,7 +150,12 @@ pub fn refusal(
         .or_else(|| deadlines.any(|deadline| deadline <= stamp.time).then_some(Refusal::Lapsed))
 }
 
-impl Since<'_> {
+impl<'a> Since<'a> {
+    /// All of a page's `events` in the window, for the block at `height`.
+    fn window_began(window: &Window, height: Height, events: pages::Page<'a>) -> Self {
+        Self { height: height.previous().minus(window.blocks()), window: events, block: None }
+    }
+
     fn events(&self, first: Event, within: impl Fn(&Event) -> bool + Copy) -> impl Iterator<Item = Event> {
         let in_block = self.block.into_iter().flat_map(move |events| events.range(first..));
         in_block.copied().take_while(within).chain(self.window.events(self.height, first, within))
@@ -162,20 +191,31 @@ impl Since<'_> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(window: &'a Window, limits: Limits) -> Self {
-        let (pages, fingerprints, pending) = Default::default();
-        Self { window, limits, pages, fingerprints, pending, spare_look_ups: BLOCK_SPARE_LOOK_UPS }
+    /// For a block that touches about so many `pages`.
+    pub fn new(window: &'a Window, limits: Limits, pages: usize) -> Self {
+        let (pages, (fingerprints, pending, first_page)) =
+            (HashMap::with_capacity(pages), Default::default());
+        Self {
+            window,
+            limits,
+            pages,
+            fingerprints,
+            pending,
+            first_page,
+            spare_look_ups: BLOCK_SPARE_LOOK_UPS,
+        }
     }
 
     /// Decides the claims of a transaction that nothing else stands in the way of, and that has no [`refusal`]. The grants
     /// of `asked` are not looked at. `write` makes the transaction's writes, unless there is no room for them.
     pub fn decide(
         &mut self,
-        asked: Commit,
+        (asked, first_page): (Commit, Option<FirstPage<'a>>),
         read_height: Height,
         write: impl FnOnce(Commit) -> bool,
     ) -> Verdict {
         self.pending.clear();
+        self.first_page = first_page;
         let verdict = match self.grant(asked, read_height).map(|grants| Commit { grants, ..asked }) {
             Ok(commit)
                 if commit.entries().all(|(resource, entry)| self.add(resource, &entry)) && write(commit) =>
@@ -208,9 +248,19 @@ impl<'a> Draft<'a> {
         (self.fingerprints.into_iter(), pages.into_iter().flat_map(footprints).collect())
     }
 
+    fn mark(&self, resource: &Resource, page: Page) -> Fingerprint {
+        let known = self.first_page.filter(|first| first.page == page && first.resource == resource);
+        known.map_or_else(|| Fingerprint::of_page(resource, page), |first| first.mark)
+    }
+
+    fn in_window(&self, page: Fingerprint) -> pages::Page<'a> {
+        let known = self.first_page.filter(|first| first.mark == page);
+        known.map_or_else(|| self.window.page(page), |first| first.window)
+    }
+
     fn since(&self, height: Height, page: Fingerprint) -> Since<'_> {
         let window =
-            if self.window.has_blocks_after(height) { self.window.page(page) } else { Default::default() };
+            if self.window.has_blocks_after(height) { self.in_window(page) } else { Default::default() };
         Since { height, window, block: self.pages.get(&page) }
     }
 
@@ -239,7 +289,7 @@ impl<'a> Draft<'a> {
         let grants = won.collect::<Result<Grants, _>>()?;
 
         let is_tripped = |Guard { resource, page, against }: &Guard| {
-            let since = self.since(read_height, page_fingerprint(resource, *page));
+            let since = self.since(read_height, self.mark(resource, *page));
             let has_freed = |until| {
                 since.has_freed(until, asked.stamp.time)
                     || self.is_marked(expulsion_fingerprint(), read_height)
@@ -265,20 +315,21 @@ impl<'a> Draft<'a> {
         Amendment { resource, page, holder, change, .. }: &Amendment,
         since: Height,
     ) -> bool {
-        self.since(since, page_fingerprint(resource, *page)).count_rows(*holder, Section::Evictions) > 0
+        self.since(since, self.mark(resource, *page)).count_rows(*holder, Section::Evictions) > 0
             || matches!(change, Change::Of(target, _) if self.is_marked(target_fingerprint(resource, *page, *holder, *target), since))
     }
 
     fn take(&mut self, take: &Take, read_height: Height) -> Option<Grant> {
         let mut last = None;
-        let mut mark = |page| {
+        let mut mark = |draft: &Self, page| {
             last = last.filter(|(same, _)| *same == page);
-            last.get_or_insert_with(|| (page, page_fingerprint(&take.resource, page))).1
+            last.get_or_insert_with(|| (page, draft.mark(&take.resource, page))).1
         };
         let needed = take.wishes.iter().map(|wish| wish.count() * wish.span().pages().count()).max()?;
         let mut look_ups = Some(needed + TAKE_SPARE_LOOK_UPS + self.spare_look_ups);
         let best = take.wishes.iter().enumerate().find_map(|(nth, wish)| {
-            let pages = wish.span().pages().map(|(page, span)| (self.since(read_height, mark(page)), span));
+            let pages =
+                wish.span().pages().map(|(page, span)| (self.since(read_height, mark(self, page)), span));
             let pages = SmallVec::<[_; 2]>::from_iter(pages);
             let cost = pages.iter().filter(|(since, _)| since.window.is_crowded()).count();
             // Once they have run out, no later wish is looked at either, so none wins in place of a better one.
@@ -297,7 +348,8 @@ impl<'a> Draft<'a> {
         let (grant, is_unbroken) = best?;
         // A verdict can state only lanes that follow each other in the wish. To pass over the wish would be unfair to it.
         let Area { span, lanes } = grant.of(take).filter(|_| is_unbroken)?.area;
-        for (page, (start, end)) in span.pages().map(|(page, span)| (mark(page), span.offsets())) {
+        for (page, (start, end)) in span.pages().map(|(page, span)| (page, span.offsets())) {
+            let page = mark(self, page);
             self.note(page, lanes.iter().map(|lane| Event::Taken { lane: lane.number(), end, start }));
         }
         Some(grant)
@@ -305,7 +357,7 @@ impl<'a> Draft<'a> {
 
     /// Notes a row, and returns whether its signer is still within the window's cap.
     fn add(&mut self, resource: &Resource, entry: &Entry) -> bool {
-        let (page, holder, section) = (page_fingerprint(resource, entry.page), entry.holder, entry.section());
+        let (page, holder, section) = (self.mark(resource, entry.page), entry.holder, entry.section());
         let (noted, mut count) = (self.pages.entry(page).or_default(), 1);
         if let Some(&event @ Event::Rows { count: before, .. }) =
             noted.range(rows(holder, section, 0)..=rows(holder, section, u16::MAX)).next()
@@ -320,8 +372,11 @@ impl<'a> Draft<'a> {
             Fact::Amendment { .. } => None,
         };
         self.note(page, freeing.into_iter().chain([rows(holder, section, count)]));
-        let before_window = entry.position.height.previous().minus(self.window.blocks());
-        section == Section::Evictions
-            || self.since(before_window, page).count_rows(holder, section) <= self.limits.window_rows
+        let in_window = || match self.first_page {
+            Some(first) if first.mark == page && section == OWN_ROWS => first.own_rows,
+            _ => Since::window_began(self.window, entry.position.height, self.in_window(page))
+                .count_rows(holder, section),
+        };
+        section == Section::Evictions || usize::from(count) + in_window() <= self.limits.window_rows
     }
 }

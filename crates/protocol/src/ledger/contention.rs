@@ -1,4 +1,4 @@
-//! Finding the transactions of a block whose verdicts may depend on its order.
+//! Finding the transactions of a block whose reads and writes may bear on each other.
 //!
 //! An earlier transaction bears on a later one only by writing a key that the later one names, or into a folder that
 //! the later one read. Few of a block's transactions meet in that way. To take too many for contended costs only time,
@@ -10,38 +10,44 @@ use foldhash::quality::RandomState;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use proofs::Key;
 use proofs::claims::{Commit, is_reserved, may_hold_entries};
-use proofs::transaction::{BorrowedPart, Transaction};
+use proofs::transaction::{Admissible, BorrowedPart, Transaction};
 
-/// Takes in a payload's transactions, each with its place there.
-pub struct Contention<'a> {
-    key: RandomState,
-    /// The place of the first transaction that names each key.
-    firsts: HashMap<u32, u16>,
-    /// The folders that were read.
-    listed: HashSet<&'a [u8]>,
-    pub reserved: Reserved<'a>,
-    /// By place.
+/// What a payload alone shows of its contention. Only the state tells whose resource a plan is saved in, so the rows
+/// that seats write are left to [`Reserved`].
+#[derive(Debug, Default)]
+pub struct Contention {
+    /// By place in the payload.
     contended: Vec<bool>,
 }
 
-/// The keys and folders that were named, of those that seats write for claims.
+/// The keys and folders that contended transactions name, of those that seats write for claims.
 #[derive(Default)]
 pub struct Reserved<'a> {
     names: HashSet<&'a [u8]>,
-    /// Whether a take or an amendment could write one. Nearly all are plans.
+    /// Whether a take or an amendment could write one.
     has_pages: bool,
 }
 
+/// Whether `commit` saves a plan or a deed.
+pub fn publishes(commit: &Commit) -> bool {
+    !commit.claims.plans.is_empty() || !commit.claims.deeds.is_empty()
+}
+
+/// The keys and folders that `transaction` names, of those that only seats write.
+pub fn reserved_names(transaction: &Transaction) -> impl Iterator<Item = &[u8]> {
+    transaction.parts().flat_map(BorrowedPart::names).filter(|name| is_reserved(name))
+}
+
 impl<'a> Reserved<'a> {
-    fn insert(&mut self, name: &'a [u8]) {
-        self.names.insert(name);
-        self.has_pages |= may_hold_entries(name);
+    pub fn named_by(contended: impl Iterator<Item = &'a Transaction>) -> Self {
+        let names = HashSet::from_iter(contended.flat_map(reserved_names));
+        Self { has_pages: names.iter().any(|name| may_hold_entries(name)), names }
     }
 
     /// Those that `commit` writes, or writes in.
     pub fn written_by(&self, commit: Commit) -> Vec<&'a [u8]> {
         let mut written = Vec::new();
-        if self.has_pages || !commit.claims.plans.is_empty() || !commit.claims.deeds.is_empty() {
+        if self.has_pages || publishes(&commit) {
             commit.rows(|key, _| {
                 written.extend(
                     [key, Key::split_bytes(key).0].into_iter().filter_map(|it| self.names.get(it).copied()),
@@ -52,46 +58,44 @@ impl<'a> Reserved<'a> {
     }
 }
 
-impl<'a> Contention<'a> {
-    /// For a payload of `count` transactions.
-    pub fn new(count: usize) -> Self {
-        Self {
-            key: RandomState::default(),
-            firsts: HashMap::with_capacity(3 * count),
-            listed: HashSet::default(),
-            reserved: Reserved::default(),
-            contended: vec![false; count],
-        }
-    }
-
+impl Contention {
     /// Every choice counts, since a transaction that loses a race goes on to its next.
-    pub fn add(&mut self, place: u16, transaction: &'a Transaction) {
-        for part in transaction.parts() {
-            part.names().for_each(|name| self.add_name(place, name));
+    pub fn among(transactions: &[Admissible]) -> Self {
+        let (key, count) = (RandomState::default(), transactions.len());
+        let short = |name: &[u8]| key.hash_one(name) as u32;
+        let (mut contended, mut listed) = (vec![false; count], HashSet::default());
+        // The first transaction that writes each key, and every other naming of a key.
+        let (mut writers, mut named) = (HashMap::with_capacity(2 * count), Vec::with_capacity(4 * count));
+        for (transaction, place) in transactions.iter().zip(0u32..) {
+            for part in transaction.parts() {
+                for name in part.reads() {
+                    let is_folder = name.ends_with(b"/");
+                    contended[place as usize] |= is_folder || is_reserved(name) && may_hold_entries(name);
+                    match is_folder {
+                        true => _ = listed.insert(name),
+                        false => named.push((short(name), place)),
+                    }
+                }
+                for name in part.writes().map(|write| short(write.key)) {
+                    named.extend((*writers.entry(name).or_insert(place) != place).then_some((name, place)));
+                }
+            }
         }
+        for (name, place) in named {
+            if let Some(writer) = writers.get(&name).filter(|writer| **writer != place) {
+                (contended[*writer as usize], contended[place as usize]) = (true, true);
+            }
+        }
+        for (transaction, contends) in transactions.iter().zip(&mut contended).filter(|_| !listed.is_empty())
+        {
+            let mut writes = transaction.parts().flat_map(BorrowedPart::writes);
+            *contends |= writes.any(|write| listed.contains(Key::split_bytes(write.key).0));
+        }
+        Self { contended }
     }
 
-    fn add_name(&mut self, place: u16, name: &'a [u8]) {
-        if is_reserved(name) {
-            self.reserved.insert(name);
-            return self.contended[usize::from(place)] = true;
-        }
-        if name.ends_with(b"/") {
-            self.listed.insert(name);
-            return self.contended[usize::from(place)] = true;
-        }
-        let first = *self.firsts.entry(self.key.hash_one(name) as u32).or_insert(place);
-        if first != place {
-            self.contended[usize::from(first)] = true;
-            self.contended[usize::from(place)] = true;
-        }
-    }
-
-    /// Whether the transaction at `place` may bear on another, or another on it. All must have been added.
-    pub fn has(&self, place: u16, transaction: &Transaction) -> bool {
-        let is_listed = |key| self.listed.contains(Key::split_bytes(key).0);
-        self.contended[usize::from(place)]
-            || !self.listed.is_empty()
-                && transaction.parts().flat_map(BorrowedPart::writes).any(|write| is_listed(write.key))
+    /// Whether the transaction at `place` may bear on another, or another on it, other than by a plan or a deed.
+    pub fn has(&self, place: usize) -> bool {
+        self.contended[place]
     }
 }

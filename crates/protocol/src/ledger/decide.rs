@@ -5,7 +5,7 @@
 //!
 //! Each transaction is first judged as if it were alone in its block. That is done in the payload's order, in which
 //! transactions lie in memory. Only those that [contend](super::contention) are judged again, in the block's order.
-//! So are all that have [claims](super::claims).
+//! [Claims](super::claims) are granted in that order too. Every other step of a large block is split among cores.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
 use proofs::body::{Body, Decided, Runs};
-use proofs::claims::{Commit, Limits, Stamp};
+use proofs::claims::{Commit, Limits, Stamp, Take, Wish};
 use proofs::codec::List;
 use proofs::outcome::{Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
@@ -24,14 +24,17 @@ use proofs::registry::{Action, CommittedAction, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::seats::{SEATS, Seats};
 use proofs::table::Table;
-use proofs::transaction::{Admissible, Basis, BorrowedPart, BorrowedWrite, Transaction};
-use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, sort};
+use proofs::transaction::{
+    Admissible, Basis, BorrowedPart, BorrowedWrite, CORE_TRANSACTIONS_MIN, Transaction,
+};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, cores, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use super::billing::{self, Bill, Billed, Item};
 use super::budgets::Charges;
-use super::contention::{Contention, Reserved};
+use super::claims::FirstPage;
+use super::contention::{Reserved, publishes, reserved_names};
 use super::fingerprints::{Fingerprint, Fingerprints, Marker};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
@@ -39,6 +42,8 @@ use super::{Payload, claims, weight};
 
 /// So many transactions stay in a core's cache from one step of judging them alone to the next.
 const JUDGED_TOGETHER: usize = 128;
+/// So many are fetched from memory at once, as their turns in the block's order come.
+const PREFETCHED: usize = 32;
 
 /// What the leader adds to a block, besides its payload.
 #[derive(Clone, Copy, Debug)]
@@ -71,14 +76,10 @@ struct Draft<'a> {
 struct Docket<'a> {
     /// In the block's order.
     transactions: Vec<&'a Candidate<'a>>,
-    /// The window's answers.
-    answers: Vec<Option<Height>>,
     /// The verdicts of the actions.
     enacted: Vec<Verdict>,
     reserved: Reserved<'a>,
     stamp: Stamp,
-    /// Claims that read before this height are too old, since the window has no footprints of version 1's bookings.
-    floor: Height,
 }
 
 /// Judges transactions as the block after `parent` would.
@@ -105,10 +106,13 @@ struct Candidate<'a> {
     /// Its place in the payload.
     place: u16,
     writer: Option<Writer>,
-    /// Where the window's answers for its [`likely_parts`] are, among those of all the candidates.
-    answers: Range<usize>,
-    /// Its verdict if no other transaction in the block bears on it.
+    /// The window's answers for its first names. Only a contended transaction is likely to need them again.
+    answers: Box<[Option<Height>]>,
+    /// Its verdict if no other transaction in the block bears on it, before its claims are looked at.
     alone: Verdict,
+    /// The verdict on its claims, if they cannot commit whatever else is in the block.
+    refusal: Option<Verdict>,
+    first_page: Option<FirstPage<'a>>,
     is_contended: bool,
 }
 
@@ -211,25 +215,18 @@ impl State {
         payload: &Payload,
     ) -> Result<Ran, Vec<u16>> {
         let height = self.id.height.next();
-        let (mut candidates, answers, reserved) = self.candidates(payload);
-        let weights = Vec::from_iter(payload.transactions.iter().map(|each| weight(each) as u32));
+        let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
+        let (mut candidates, reserved) = self.candidates(payload, stamp, pool.protocol_since());
+        let weights = &payload.prepared.weights;
         let order = lottery(&opening.lot, &candidates);
         let charges = if pool.protocol() >= Protocol::V2 {
-            self.bill(opening.time, (&weights, payload.batch.len()), &mut candidates, &order)?
+            self.bill(opening.time, (weights, payload.batch.len()), &mut candidates, &order)?
         } else {
             Charges::default()
         };
         let included = Vec::from_iter(order.into_iter().map(|nth| &candidates[nth]));
         let enacted = self.enact(pool.federation(), opening, &included);
-        let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
-        let docket = Docket {
-            transactions: included,
-            answers,
-            enacted,
-            reserved,
-            stamp,
-            floor: pool.protocol_since(),
-        };
+        let docket = Docket { transactions: included, enacted, reserved, stamp };
         let included = &docket.transactions;
         let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
         // Of a shard's folds, the one that reaches furthest is kept, wherever the leader has put it.
@@ -237,118 +234,118 @@ impl State {
         let folds: BTreeMap<_, _> = folds.into_iter().map(|fold| (fold.shard, *fold)).collect();
         let folds = List::first_of(folds.into_values());
 
+        let is_large = included.len() >= 2 * CORE_TRANSACTIONS_MIN;
+        let pages = candidates.iter().filter(|each| each.first_page.is_some()).count();
         let judge_all = |room| {
-            let mut claimed = claims::Draft::new(&self.window, limits);
-            let verdicts = self.judge_all(&docket, &mut claimed, room);
-            let decided = included.iter().zip(verdicts).map(|(each, verdict)| Decided {
-                transaction: each.transaction.transaction().clone(),
-                writer: each.writer.unwrap_or_default(),
-                verdict,
-                place: each.place,
-            });
-            let body = Body {
-                batch: payload.batch.clone(),
-                transactions: decided.collect(),
-                folds: folds.clone(),
-                stamp,
-            };
-            (body.runs(height, self.table.shards()), body, claimed.finish())
+            let mut claimed = claims::Draft::new(&self.window, limits, pages);
+            let transactions = self.judge_all(&docket, &mut claimed, room);
+            let body = Body { batch: payload.batch.clone(), transactions, folds: folds.clone(), stamp };
+            let (runs, marks) =
+                cores::join(is_large, || body.runs(height, self.table.shards()), || claimed.finish());
+            (runs, body, marks)
         };
         // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.
         let (runs, body, (amended, footprints)) = Some(judge_all(None))
             .filter(|(runs, ..)| Room::is_ample(&self.table, runs))
             .unwrap_or_else(|| judge_all(Some(self.share_room(&docket))));
 
-        let outcome = |((index, each), decided): ((u32, &&Candidate), &Decided)| Outcome {
-            id: each.transaction.id(),
-            index,
-            verdict: decided.verdict,
+        let changes = || {
+            let outcome = |((index, each), decided): ((u32, &&Candidate), &Decided)| Outcome {
+                id: each.transaction.id(),
+                index,
+                verdict: decided.verdict,
+            };
+            let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
+            let deeds = List::first_of(body.deeds());
+            let mut marks = written_fingerprints(&runs, included.len());
+            marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
+            marks.extend(amended.chain(claims::expulsion(pool.protocol(), &deeds)));
+            Changes {
+                fingerprints: Fingerprints::new(marks).with(footprints),
+                outcomes: Outcomes::new(outcomes),
+                runs: List::first_of(runs.values().map(|run| run.summary())),
+                folds: body.folds.clone(),
+                deeds,
+                charges,
+            }
         };
-        let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
-        let ids = outcomes.iter().map(|outcome| &outcome.id.0);
-        let deeds = List::first_of(body.deeds());
-        let amended = amended.chain(claims::expulsion(pool.protocol(), &deeds));
-        let changes = Changes {
-            fingerprints: Fingerprints::new(
-                ids.map(|id| Fingerprint::of_id(&id.0))
-                    .chain(written_fingerprints(&runs))
-                    .chain(amended)
-                    .collect(),
-            )
-            .with(footprints),
-            outcomes: Outcomes::new(outcomes),
-            runs: List::first_of(runs.values().map(|run| run.summary())),
-            folds: body.folds.clone(),
-            deeds,
-            charges,
-        };
-        let coded = body.code_for(seats);
-        let weighed = weights.iter().sum();
-        let block = Block {
-            runs: Some(Arc::new(runs)),
-            ..self.then(
-                pool,
-                opening,
-                Contents { body: coded.coding(), weight: weighed, outcomes: None },
-                changes,
-            )
-        };
-        Ok(Ran { block, coded })
+        let (changes, coded) = cores::join(is_large, changes, || body.code_for(seats));
+        let contents = Contents { body: coded.coding(), weight: weights.iter().sum(), outcomes: None };
+        let (block, ()) =
+            cores::join(is_large, || self.then(pool, opening, contents, changes), || drop(body));
+        Ok(Ran { block: Block { runs: Some(Arc::new(runs)), ..block }, coded })
     }
 
     /// Judges the transactions in order.
     fn judge_all<'a>(
         &self,
         docket: &Docket<'a>,
-        claimed: &mut claims::Draft,
+        claimed: &mut claims::Draft<'a>,
         room: Option<Room>,
-    ) -> Vec<Verdict> {
+    ) -> Vec<Decided> {
         let mut enacted = docket.enacted.iter();
         let mut draft =
             Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
-        let judge = |(index, each): (u32, &&Candidate<'a>)| match (each.alone, each.writer) {
-            (Verdict::Overdrawn { .. }, _) => each.alone,
+        let mut judge = |index: u32, each: &Candidate<'a>| match (each.alone, each.writer, each.refusal) {
+            (Verdict::Overdrawn { .. }, ..) => each.alone,
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
-            // Where room is short, all contend for that.
-            (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }))
-                if each.is_contended || draft.room.is_some() =>
-            {
-                let (transaction, looked_up) = (each.transaction, &docket.answers[each.answers.clone()]);
-                let judge = Judge { parent: self, draft: Some(&draft), transaction, broker, looked_up };
-                let asked = self.asked(docket, index, each);
+            (.., Some(refusal)) => refusal,
+            (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }), _) => {
+                // Where room is short, all contend for that.
+                let (transaction, contends) = (each.transaction, each.is_contended || draft.room.is_some());
+                let judge = Judge {
+                    parent: self,
+                    draft: Some(&draft),
+                    transaction,
+                    broker,
+                    looked_up: &each.answers,
+                };
                 match (
-                    asked
-                        .and_then(|asked| judge.refuse(asked, docket.floor))
-                        .unwrap_or_else(|| judge.choose()),
-                    asked,
+                    if contends { judge.choose() } else { each.alone },
+                    self.asked(docket.stamp, index, each),
                 ) {
                     (Verdict::Committed { choice }, Some(asked)) => {
-                        claimed.decide(asked, transaction.read_height(), |commit| {
-                            draft.write_with(
-                                &self.table,
-                                transaction.writes(choice),
-                                commit,
-                                &docket.reserved,
-                            )
+                        claimed.decide((asked, each.first_page), transaction.read_height(), |commit| {
+                            let fits = !contends
+                                || draft.write_with(&self.table, transaction.writes(choice), commit);
+                            // Of the claims' rows, the draft remembers only what others have read.
+                            if fits {
+                                draft.written.extend(docket.reserved.written_by(commit));
+                            }
+                            fits
                         })
                     }
                     (Verdict::Committed { choice }, None)
-                        if !draft.write(&self.table, broker, transaction.writes(choice), &[]) =>
+                        if contends && !draft.write(&self.table, broker, transaction.writes(choice), &[]) =>
                     {
                         Verdict::Full
                     }
                     (verdict, _) => verdict,
                 }
             }
-            (verdict, _) => verdict,
+            (verdict, ..) => verdict,
         };
-        (0..).zip(&docket.transactions).map(judge).collect()
+        let mut decided = Vec::with_capacity(docket.transactions.len());
+        for some in docket.transactions.chunks(PREFETCHED) {
+            prefetch(some);
+            for each in some {
+                let (transaction, place) = (each.transaction.transaction().clone(), each.place);
+                let verdict = judge(decided.len() as u32, each);
+                decided.push(Decided {
+                    transaction,
+                    writer: each.writer.unwrap_or_default(),
+                    verdict,
+                    place,
+                });
+            }
+        }
+        decided
     }
 
     /// The claims of the transaction at `index`, with the grants that would write the most.
-    fn asked<'a>(&self, docket: &Docket, index: u32, each: &Candidate<'a>) -> Option<Commit<'a>> {
+    fn asked<'a>(&self, stamp: Stamp, index: u32, each: &Candidate<'a>) -> Option<Commit<'a>> {
         let position = Position { height: self.id.height.next(), index };
-        Some(claims::largest(each.transaction.claims()?, each.writer?.broker, position, docket.stamp))
+        Some(claims::largest(each.transaction.claims()?, each.writer?.broker, position, stamp))
     }
 
     /// Which choices will commit depends on who gets room, so each broker is taken to ask for all of its choices.
@@ -358,7 +355,7 @@ impl State {
             let Some(Writer { broker, .. }) = each.writer else { continue };
             let mut ask = |key: &[u8]| asked.push((broker, Cost::of(&self.table, key)));
             each.transaction.parts().flat_map(BorrowedPart::writes).for_each(|write| ask(write.key));
-            if let Some(claims) = self.asked(docket, index, each) {
+            if let Some(claims) = self.asked(docket.stamp, index, each) {
                 claims.rows(|key, _| ask(key));
             }
         }
@@ -394,53 +391,85 @@ impl State {
         self.id.height.since(read_height) <= self.window.blocks()
     }
 
-    /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
+    /// Judges each transaction alone. Also returns the reserved names that the block may write.
     ///
-    /// Also returns the window's answers, and the reserved names.
+    /// Claims that read before `floor` are too old, since the window has no footprints of version 1's bookings.
     fn candidates<'a>(
-        &self,
+        &'a self,
         payload: &'a Payload,
-    ) -> (Vec<Candidate<'a>>, Vec<Option<Height>>, Reserved<'a>) {
-        let count = payload.transactions.len();
-        let (mut candidates, mut answers) = (Vec::with_capacity(count), Vec::with_capacity(3 * count));
-        let (mut places, mut contention) = (0.., Contention::new(count));
-        for some in payload.transactions.chunks(JUDGED_TOGETHER) {
-            let ids = some.iter().map(|each| (Fingerprint::of_id(&each.id().0.0), each.read_height()));
-            let placed = some.iter().zip(self.window.touched_all(ids)).zip(places.by_ref());
-            let new =
-                placed.filter(|((each, repeat), _)| repeat.is_none() && each.read_height() <= self.id.height);
-            let (mut marker, mut read_heights) = (Marker::default(), Vec::with_capacity(4 * some.len()));
-            let ask = |((transaction, _), place): ((&'a Admissible, _), u16)| {
-                let first = answers.len() + read_heights.len();
-                if self.window.has_blocks_after(transaction.read_height()) {
-                    likely_parts(transaction).flat_map(BorrowedPart::names).for_each(|name| {
-                        marker.push(name);
-                        read_heights.push(transaction.read_height());
-                    });
+        stamp: Stamp,
+        floor: Height,
+    ) -> (Vec<Candidate<'a>>, Reserved<'a>) {
+        let judged = cores::split(payload.transactions.len(), CORE_TRANSACTIONS_MIN, |places| {
+            let (mut candidates, mut published) = (Vec::with_capacity(places.len()), Vec::new());
+            for first in places.clone().step_by(JUDGED_TOGETHER) {
+                let some = first..places.end.min(first + JUDGED_TOGETHER);
+                for each in self.judge_some(payload, some, stamp, floor) {
+                    if let Some(asked) = self.asked(stamp, 0, &each).filter(publishes) {
+                        asked.rows(|key, _| published.push(key.to_vec()));
+                    }
+                    candidates.push(each);
                 }
-                (transaction, place, first..answers.len() + read_heights.len())
-            };
-            let asked = Vec::from_iter(new.map(ask));
-            answers.extend(self.window.touched_all(marker.finish().zip(read_heights)));
-            for (transaction, place, own) in asked {
-                contention.add(place, transaction);
-                let writer = self.registry.writer(&transaction.signer());
-                let alone = self.judge_alone(transaction, writer, &answers[own.clone()]);
-                candidates.push(Candidate {
-                    transaction,
-                    place,
-                    writer,
-                    answers: own,
-                    alone,
-                    is_contended: false,
-                });
             }
+            (candidates, published)
+        });
+        let (candidates, published): (_, Vec<_>) = judged.into_iter().unzip();
+        let (mut candidates, published) =
+            (cores::flatten(candidates), HashSet::from_iter(cores::flatten(published)));
+        // Whoever names a key that depends on the block's order is contended already.
+        for each in candidates.iter_mut().filter(|_| !published.is_empty()) {
+            each.is_contended |= reserved_names(each.transaction).any(|name| published.contains(name));
         }
-        for each in &mut candidates {
-            each.is_contended =
-                each.transaction.claims().is_some() || contention.has(each.place, each.transaction);
+        let contended = candidates.iter().filter(|each| each.is_contended);
+        let reserved = Reserved::named_by(contended.map(|each| each.transaction.transaction()));
+        (candidates, reserved)
+    }
+
+    /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
+    fn judge_some<'a>(
+        &'a self,
+        Payload { transactions, prepared, .. }: &'a Payload,
+        places: Range<usize>,
+        stamp: Stamp,
+        floor: Height,
+    ) -> impl Iterator<Item = Candidate<'a>> {
+        let ids = transactions[places.clone()]
+            .iter()
+            .map(|each| (Fingerprint::of_id(&each.id().0.0), each.read_height()));
+        let new = places.zip(self.window.touched_all(ids)).filter_map(|(place, repeat)| {
+            let each = &transactions[place];
+            (repeat.is_none() && each.read_height() <= self.id.height)
+                .then(|| (place, each, prepared.marks(place, each)))
+        });
+        let (new, mut names) = (Vec::from_iter(new), Vec::new());
+        for (_, each, marks) in &new {
+            names.extend(marks.names.iter().map(|mark| (*mark, each.read_height())));
         }
-        (candidates, answers, contention.reserved)
+        let (answers, mut answered) = (self.window.touched_all(names.into_iter()), 0);
+        new.into_iter().map(move |(place, transaction, marks)| {
+            let looked_up = &answers[answered..][..marks.names.len()];
+            answered += looked_up.len();
+            let (writer, is_contended) =
+                (self.registry.writer(&transaction.signer()), prepared.contention.has(place));
+            let mut candidate = Candidate {
+                transaction,
+                place: place as u16,
+                writer,
+                answers: if is_contended { looked_up.into() } else { Box::default() },
+                alone: self.judge_alone(transaction, writer, looked_up),
+                refusal: None,
+                first_page: None,
+                is_contended,
+            };
+            if let Verdict::Committed { .. } | Verdict::Conflict { .. } = candidate.alone
+                && let Some(asked) = self.asked(stamp, 0, &candidate)
+            {
+                let judge = Judge { parent: self, draft: None, transaction, broker: asked.signer, looked_up };
+                candidate.refusal = judge.refuse(asked, floor);
+                candidate.first_page = marks.page.and_then(|mark| FirstPage::of(&self.window, asked, mark));
+            }
+            candidate
+        })
     }
 
     /// Whether a block in the window gave `transaction` an outcome.
@@ -477,24 +506,35 @@ impl State {
     }
 }
 
-/// The common part and the first choice. Only a transaction that loses a race needs its other choices looked at.
-fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = BorrowedPart<'_>> {
-    transaction.parts().take(2)
+/// Loads what judging `some` will need. Each loop is short, so that its cache misses overlap.
+fn prefetch(some: &[&Candidate]) {
+    let takes = || some.iter().filter_map(|each| each.transaction.claims()?.takes.first());
+    let heights = some.iter().fold(0, |sum, each| sum ^ each.transaction.read_height().0);
+    let counts = takes().map(|take| take.wishes.len()).sum::<usize>();
+    let wish = |take: &Take| {
+        take.wishes.first().map_or(0, Wish::count)
+            + usize::from(take.resource.name.label.as_str().starts_with('a'))
+    };
+    std::hint::black_box((heights, counts, takes().map(wish).sum::<usize>()));
 }
 
-/// The mark of each key that `runs` write, and of each such key's folder.
-fn written_fingerprints(runs: &Runs) -> impl Iterator<Item = Fingerprint> {
-    let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
-    for (key, is_deleted) in runs.values().flat_map(Run::keys) {
-        let folder = Key::split_bytes(key).0;
-        marker.push(key);
-        deletions.push(is_deleted);
-        if last_folder.replace(folder) != Some(folder) {
-            marker.push(folder);
-            deletions.push(false);
+/// The mark of each key that a block of so many `transactions` writes in `runs`, and of each such key's folder.
+fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
+    let runs = Vec::from_iter(runs.values());
+    let least = 1 + runs.len() * CORE_TRANSACTIONS_MIN / transactions.max(1);
+    cores::flatten(cores::split(runs.len(), least, |some| {
+        let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
+        for (key, is_deleted) in runs[some].iter().copied().flat_map(Run::keys) {
+            let folder = Key::split_bytes(key).0;
+            marker.push(key);
+            deletions.push(is_deleted);
+            if last_folder.replace(folder) != Some(folder) {
+                marker.push(folder);
+                deletions.push(false);
+            }
         }
-    }
-    marker.finish().zip(deletions).map(|(mark, is_deleted)| mark.with_deletion(is_deleted))
+        marker.finish().zip(deletions).map(|(mark, is_deleted)| mark.with_deletion(is_deleted)).collect()
+    }))
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
@@ -541,23 +581,18 @@ impl<'a> Draft<'a> {
         fits
     }
 
-    /// The same, with the rows of a transaction's claims. Of those it remembers only what others have read.
+    /// The same, with room for the rows of a transaction's claims.
     fn write_with(
         &mut self,
         table: &Table,
         writes: impl Iterator<Item = BorrowedWrite<'a>> + Clone,
         commit: Commit,
-        read: &Reserved<'a>,
     ) -> bool {
         let mut costs = Vec::new();
         if self.room.is_some() {
             commit.rows(|key, _| costs.push(Cost::of(table, key)));
         }
-        let fits = self.write(table, commit.signer, writes, &costs);
-        if fits {
-            self.written.extend(read.written_by(commit));
-        }
-        fits
+        self.write(table, commit.signer, writes, &costs)
     }
 
     /// Whether it has written `key` by a write that did not ask to overwrite, such as a booking.

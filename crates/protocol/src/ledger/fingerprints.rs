@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::claims::{Name, Page, Resource};
 use proofs::codec::{List, invalid};
 use proofs::lanes::Digests;
 use proofs::{Hash, sort};
@@ -16,17 +17,31 @@ use super::pages::Footprint;
 
 pub const BLOCK_FINGERPRINTS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
+const PAGE_PURPOSE: &str = "page";
 /// How far a mark usually lies from the second guess at its place.
 const NEAR: usize = 20;
+/// The marks of about a thousand bookings.
+const LARGE: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(C, packed(4))]
 pub struct Fingerprint(u64, u32);
 
+fn spell_page<T>(resource: &Resource, page: Page, hash: impl FnOnce(&[&[u8]]) -> T) -> T {
+    let Resource { name: Name { kind, label }, owner } = resource;
+    let numbers = [*kind as u32, owner.0, page.day()].map(u32::to_le_bytes);
+    hash(&[numbers.as_flattened(), label.as_str().as_bytes()])
+}
+
 impl Fingerprint {
     /// Of a key or a folder.
     pub fn of(name: &[u8]) -> Self {
         Self::of_id(&Hash::of_bytes(PURPOSE, &[name]).0)
+    }
+
+    /// Of one page of a resource.
+    pub fn of_page(resource: &Resource, page: Page) -> Self {
+        spell_page(resource, page, |pieces| Self::of_id(&Hash::of_bytes(PAGE_PURPOSE, pieces).0))
     }
 
     /// An id is a hash already.
@@ -61,6 +76,11 @@ pub struct Marker(Digests);
 impl Marker {
     pub fn push(&mut self, name: &[u8]) {
         self.0.push(PURPOSE, &[name]);
+    }
+
+    /// Asks for [`Fingerprint::of_page`].
+    pub fn push_page(&mut self, resource: &Resource, page: Page) {
+        spell_page(resource, page, |pieces| self.0.push(PAGE_PURPOSE, pieces));
     }
 
     /// In the order of the names.
@@ -112,6 +132,11 @@ impl Fingerprints {
 
     pub fn digest(&self) -> Hash {
         self.digest
+    }
+
+    /// Whether adding the block to a state is worth several cores.
+    pub fn is_large(&self) -> bool {
+        self.sorted.len() >= LARGE
     }
 
     pub fn bytes(&self) -> usize {

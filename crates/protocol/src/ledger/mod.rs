@@ -14,6 +14,7 @@ mod fold_certificate;
 mod index;
 mod pages;
 mod payload;
+mod prepared;
 mod replay;
 mod room;
 mod snapshot;

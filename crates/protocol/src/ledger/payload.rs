@@ -21,6 +21,7 @@ use proofs::identity::all_signed;
 use proofs::seats::{ONE_HONEST, QUORUM, Seats};
 use proofs::transaction::{Admissible, Batch};
 
+use super::prepared::Prepared;
 use super::{BLOCK_WEIGHT_MAX, FoldCertificate, weight};
 
 /// Room for a block's weight of transactions and for [`PAYLOAD_FOLDS_MAX`] certificates.
@@ -38,6 +39,7 @@ pub struct Payload {
     pub(super) batch: Bytes,
     pub(super) transactions: Vec<Admissible>,
     pub(super) folds: Vec<FoldResult>,
+    pub(super) prepared: Prepared,
 }
 
 /// Whether the holder of `seats` must check the batch's `nth` signature.
@@ -118,7 +120,8 @@ impl Payload {
 
     /// Takes the signatures and the folds on trust, as for a block that is certified already.
     pub fn unchecked(federation: FederationId, batch: Batch, folds: Vec<FoldResult>) -> Option<Self> {
-        Some(Self { batch: batch.bytes().clone(), transactions: batch.admit(federation)?, folds })
+        let (batch, transactions) = (batch.bytes().clone(), batch.admit(federation)?);
+        Some(Self { batch, prepared: Prepared::of(&transactions), transactions, folds })
     }
 }
 

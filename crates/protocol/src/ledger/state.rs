@@ -15,7 +15,7 @@ use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
-use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time};
+use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time, cores};
 
 use super::Opening;
 use super::budgets::{Budgets, Charges, Debts, digest_with};
@@ -184,13 +184,14 @@ impl State {
         if (registry.brokers_root(), registry.budget()) != (parent.brokers, self.registry.budget()) {
             budgets = Budgets::new(&registry, budgets.debts);
         }
-        let table = self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
-        let window = self.window.with(Marked {
-            height,
-            table_before: parent.table,
-            fingerprints: changes.fingerprints.clone(),
-        });
-        let outcomes = Arc::new(changes.outcomes.tree());
+        let marked =
+            Marked { height, table_before: parent.table, fingerprints: changes.fingerprints.clone() };
+        let table = || self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
+        let (window, (table, outcomes)) = cores::join(
+            changes.fingerprints.is_large(),
+            || self.window.with(marked),
+            || (table(), Arc::new(changes.outcomes.tree())),
+        );
         let (outcomes_root, transactions) =
             claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
 

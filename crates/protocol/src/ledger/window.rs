@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Hash, Height};
+use proofs::{Hash, Height, cores};
 
 use super::fingerprints::{BLOCK_FINGERPRINTS_MAX, Fingerprint, Fingerprints};
 use super::index::Index;
@@ -78,23 +78,25 @@ impl Window {
         let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
         let mut pages = self.pages.clone();
         let leaving = self.blocks.front().filter(|_| dropped > 0).map(|old| old.fingerprints.footprints());
-        pages.advance(block.height, leaving.unwrap_or_default(), block.fingerprints.footprints());
-        match &self.index {
+        let advance =
+            || pages.advance(block.height, leaving.unwrap_or_default(), block.fingerprints.footprints());
+        let index = || match &self.index {
             Some(index)
                 if index.suits(block.height, count_fingerprints(&blocks), expected_fingerprints(&blocks)) =>
             {
                 index.insert(block.height, block.fingerprints.all());
-                Self { blocks, index: Some(index.clone()), pages }
+                Some(index.clone())
             }
-            _ => Self::indexed(blocks, pages),
-        }
+            _ => Self::new_index(&blocks),
+        };
+        let ((), index) = cores::join(block.fingerprints.is_large(), advance, index);
+        Self { blocks, index, pages }
     }
 
-    fn indexed(blocks: VecDeque<Marked>, pages: Pages) -> Self {
-        let Some(oldest) = blocks.front() else { return Self::default() };
-        let index = Index::new(expected_fingerprints(&blocks), oldest.height.previous());
+    fn new_index(blocks: &VecDeque<Marked>) -> Option<Arc<Index>> {
+        let index = Index::new(expected_fingerprints(blocks), blocks.front()?.height.previous());
         blocks.iter().for_each(|block| index.insert(block.height, block.fingerprints.all()));
-        Self { blocks, index: Some(Arc::new(index)), pages }
+        Some(Arc::new(index))
     }
 
     /// What its blocks did in one page of a resource.
@@ -205,7 +207,7 @@ impl FromIterator<Marked> for Window {
         let blocks = VecDeque::from_iter(blocks);
         let mut pages = Pages::default();
         blocks.iter().for_each(|block| pages.advance(block.height, &[], block.fingerprints.footprints()));
-        Self::indexed(blocks, pages)
+        Self { index: Self::new_index(&blocks), blocks, pages }
     }
 }
 

@@ -1,0 +1,68 @@
+//! The part of deciding a block that needs no parent. A seat does it as it checks the payload, while the round before
+//! is still voting.
+
+use proofs::cores;
+use proofs::transaction::{Admissible, BorrowedPart, CORE_TRANSACTIONS_MIN};
+
+use super::contention::Contention;
+use super::fingerprints::{Fingerprint, Marker};
+use super::{claims, weight};
+
+/// What follows from a payload's transactions alone, by their places there.
+#[derive(Debug, Default)]
+pub struct Prepared {
+    pub weights: Vec<u32>,
+    pub contention: Contention,
+    marks: Vec<Fingerprint>,
+    /// Where each transaction's marks end.
+    ends: Vec<u32>,
+}
+
+/// One transaction's marks.
+pub struct Marks<'a> {
+    /// Of the names in its common part and its first choice. Only the loser of a race needs its other choices looked up.
+    pub names: &'a [Fingerprint],
+    /// Of its [first page](claims::first_page).
+    pub page: Option<Fingerprint>,
+}
+
+impl Prepared {
+    pub fn of(transactions: &[Admissible]) -> Self {
+        let mark = |some: &[Admissible]| {
+            let mut marker = Marker::default();
+            let weigh_and_count = |transaction: &Admissible| {
+                let names = transaction.parts().take(2).flat_map(BorrowedPart::names);
+                let mut count = 0;
+                names.for_each(|name| {
+                    marker.push(name);
+                    count += 1;
+                });
+                if let Some((resource, page)) = transaction.claims().and_then(claims::first_page) {
+                    marker.push_page(resource, page);
+                    count += 1;
+                }
+                (weight(transaction) as u32, count)
+            };
+            let sizes: Vec<(u32, u32)> = some.iter().map(weigh_and_count).collect();
+            (sizes, Vec::from_iter(marker.finish()))
+        };
+        let (contention, marked) = cores::join(
+            transactions.len() >= 2 * CORE_TRANSACTIONS_MIN,
+            || Contention::among(transactions),
+            || cores::split(transactions.len(), CORE_TRANSACTIONS_MIN, |some| mark(&transactions[some])),
+        );
+        let (sizes, marks) = marked.into_iter().unzip();
+        let (weights, mut ends): (_, Vec<u32>) = cores::flatten(sizes).into_iter().unzip();
+        (1..ends.len()).for_each(|place| ends[place] += ends[place - 1]);
+        Self { weights, contention, marks: cores::flatten(marks), ends }
+    }
+
+    /// The marks of `transaction`, which is at `place`.
+    pub fn marks(&self, place: usize, transaction: &Admissible) -> Marks<'_> {
+        let start = place.checked_sub(1).map_or(0, |before| self.ends[before]);
+        let own = &self.marks[start as usize..self.ends[place] as usize];
+        // A transaction with claims has no choices, so all of its names are marked.
+        let (names, page) = own.split_at(own.len().min(transaction.name_count()));
+        Marks { names, page: page.first().copied() }
+    }
+}
