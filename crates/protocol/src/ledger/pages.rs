@@ -13,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::claims::{PAGE_MINUTES, Section};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Height, Time};
+use proofs::{Height, Time, cores};
 
 use super::fingerprints::Fingerprint;
 
@@ -57,15 +57,16 @@ struct Dated {
 #[derive(Clone, Copy, Default)]
 pub struct Page<'a>(&'a [Dated]);
 
-/// A radix tree of two levels, on the first bits of a page's mark. A state shares with its parent every bucket that its
-/// block left alone.
+/// Buckets by the first bits of a page's mark. A state shares with its parent every bucket that its block left alone.
+///
+/// Sharing a bucket costs a cache miss for its reference count, so their number follows the load.
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
-    root: Option<Arc<Level<Level<Bucket>>>>,
-    bucket_bytes: usize,
+    /// None, or a power of two.
+    buckets: Arc<Vec<Arc<Bucket>>>,
+    events: usize,
+    bytes: usize,
 }
-
-type Level<T> = [Option<Arc<T>>; FAN_OUT];
 
 /// Some pages, in order. They lie in two flat arrays, so a copy follows no pointer and counts no reference.
 #[derive(Debug, Default)]
@@ -75,12 +76,12 @@ struct Bucket {
     events: Vec<Dated>,
 }
 
-/// At 40,000 appointments a second, a bucket then has about 30 pages.
-const FAN_OUT: usize = 128;
-const LEVELS_BYTES_MAX: usize = (1 + FAN_OUT) * size_of::<Level<Bucket>>();
+/// A bucket has from a quarter of this many events to twice as many, on average. An appointment leaves two.
+const BUCKET_EVENTS: usize = 48;
 /// The reference counts, and the overhead of three allocations.
 const BUCKET_OVERHEAD_BYTES: usize = 64;
 
+const CORE_FOOTPRINTS_MIN: usize = 2048;
 const UNCROWDED_EVENTS_MAX: usize = 2048;
 
 impl Event {
@@ -173,17 +174,13 @@ fn link_to_later(events: &mut [Dated]) {
     }
 }
 
-fn bucket_of(page: Fingerprint) -> usize {
-    page.place_among(FAN_OUT * FAN_OUT)
-}
-
 /// The footprints of the block that leaves the window, and of the block that enters it.
 type Turnover<'a> = [&'a [Footprint]; 2];
 
 /// Splits both lists by `key`, which must keep the pages' order.
 fn group_by<K: Copy + Ord>(
     mut lists: Turnover<'_>,
-    key: fn(Fingerprint) -> K,
+    key: impl Fn(Fingerprint) -> K,
 ) -> impl Iterator<Item = (K, Turnover<'_>)> {
     std::iter::from_fn(move || {
         let least = lists.iter().filter_map(|list| Some(key(list.first()?.page))).min()?;
@@ -241,36 +238,71 @@ impl Bucket {
     fn bytes(&self) -> usize {
         let arrays = self.ends.capacity() * size_of::<(Fingerprint, u32)>()
             + self.events.capacity() * size_of::<Dated>();
-        size_of::<Self>() + BUCKET_OVERHEAD_BYTES + arrays
+        size_of::<(Arc<Self>, Self)>() + BUCKET_OVERHEAD_BYTES + arrays
     }
 }
 
 impl Pages {
     pub fn get(&self, page: Fingerprint) -> Page<'_> {
-        let number = bucket_of(page);
-        let bucket =
-            self.root.as_ref().and_then(|root| root[number / FAN_OUT].as_ref()?[number % FAN_OUT].as_ref());
+        let bucket = self.buckets.get(page.place_among(self.buckets.len()));
         Page(bucket.map_or(&[], |bucket| bucket.events_of(bucket.find(page))))
     }
 
     /// Takes in the block at `height`, and lets go of the one that it pushes out of a full window.
     pub fn advance(&mut self, height: Height, leaving: &[Footprint], entering: &[Footprint]) {
-        fn child<T>(level: &mut Option<Arc<Level<T>>>, nth: usize) -> &mut Option<Arc<T>> {
-            &mut Arc::make_mut(level.get_or_insert_with(|| Arc::new([const { None }; FAN_OUT])))[nth]
+        if leaving.is_empty() && entering.is_empty() {
+            return;
         }
-        for (number, turnover) in group_by([leaving, entering], bucket_of) {
-            let slot = child(child(&mut self.root, number / FAN_OUT), number % FAN_OUT);
-            let next = slot.as_deref().unwrap_or(&Bucket::default()).advanced(height.0 as u32, turnover);
-            self.bucket_bytes -= slot.as_deref().map_or(0, Bucket::bytes);
-            *slot = (!next.ends.is_empty()).then(|| Arc::new(next));
-            self.bucket_bytes += slot.as_deref().map_or(0, Bucket::bytes);
+        let fitting = (self.events + entering.len()).div_ceil(BUCKET_EVENTS);
+        if !(fitting.div_ceil(2)..=4 * fitting).contains(&self.buckets.len()) || self.buckets.is_empty() {
+            self.resize(fitting.next_power_of_two());
         }
-        self.root.take_if(|_| self.bucket_bytes == 0);
+        let (old, count) = (&self.buckets[..], self.buckets.len());
+        let least = 1 + count * CORE_FOOTPRINTS_MIN / (leaving.len() + entering.len());
+        let parts = cores::split(count, least, |numbers| {
+            let before =
+                |list: &[Footprint], end| list.partition_point(|it| it.page.place_among(count) < end);
+            let own =
+                [leaving, entering].map(|list| &list[before(list, numbers.start)..before(list, numbers.end)]);
+            let (mut buckets, mut events, mut bytes) = (Vec::with_capacity(numbers.len()), 0, 0);
+            for (number, turnover) in group_by(own, |page| page.place_among(count)) {
+                buckets.extend_from_slice(&old[numbers.start + buckets.len()..number]);
+                let next = old[number].advanced(height.0 as u32, turnover);
+                events += next.events.len() as isize - old[number].events.len() as isize;
+                bytes += next.bytes() as isize - old[number].bytes() as isize;
+                buckets.push(Arc::new(next));
+            }
+            buckets.extend_from_slice(&old[numbers.start + buckets.len()..numbers.end]);
+            (buckets, (events, bytes))
+        });
+        let (buckets, gains): (_, Vec<_>) = parts.into_iter().unzip();
+        self.buckets = Arc::new(cores::flatten(buckets));
+        for (events, bytes) in gains {
+            (self.events, self.bytes) =
+                (self.events.strict_add_signed(events), self.bytes.strict_add_signed(bytes));
+        }
+        if self.events == 0 {
+            *self = Self::default();
+        }
+    }
+
+    /// Deals the pages into `count` buckets.
+    fn resize(&mut self, count: usize) {
+        let mut buckets = Vec::from_iter((0..count).map(|_| Bucket::default()));
+        for old in self.buckets.iter() {
+            let mut first = 0;
+            for pages in old.ends.chunk_by(|a, b| a.0.place_among(count) == b.0.place_among(count)) {
+                buckets[pages[0].0.place_among(count)].copy_from(old, first..first + pages.len());
+                first += pages.len();
+            }
+        }
+        self.bytes = buckets.iter().map(Bucket::bytes).sum();
+        self.buckets = Arc::new(buckets.into_iter().map(Arc::new).collect());
     }
 
     /// The most memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bucket_bytes + self.root.as_ref().map_or(0, |_| LEVELS_BYTES_MAX)
+        self.bytes
     }
 }
 
@@ -336,14 +368,15 @@ mod tests {
     #[test]
     fn pages_that_share_a_bucket_keep_their_own_events_and_a_parent_keeps_all_of_its_own() {
         let fingerprints = (0u32..).map(|nth| Fingerprint::of(&nth.to_le_bytes()));
-        let mut all =
-            Vec::from_iter(fingerprints.filter(|page| [0, 1, FAN_OUT].contains(&bucket_of(*page))).take(24));
+        let mut all = Vec::from_iter(fingerprints.take(240));
         all.sort();
         let (mut pages, mut blocks) = (Pages::default(), VecDeque::new());
         for height in (1..400).map(Height) {
             let event = Event::Taken { lane: height.0 as u16, end: 1, start: 0 };
+            // The load comes and goes, so that buckets are split and joined.
+            let odds = [50, 4, 500, 50][height.0 as usize / 100];
             let touched =
-                all.iter().filter(|page| Hash::of("draw", &(page, height)).number().is_multiple_of(50));
+                all.iter().filter(|page| Hash::of("draw", &(page, height)).number().is_multiple_of(odds));
             let parent = (pages.clone(), blocks.clone());
             advance(
                 &mut pages,
