@@ -10,7 +10,7 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
-use super::shred;
+use super::shred::{self, Routes, WAVES};
 use super::{Host, Rebuilt};
 use crate::consensus::Pacemaker;
 use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
@@ -39,7 +39,9 @@ pub struct Assembly {
     payload: Option<(PayloadId, Code)>,
     shreds: BTreeMap<usize, Bytes>,
     first_shred_at: Option<Tick>,
+    /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
     relayed: Seats,
+    relayed_to_groups: Seats,
     /// Members that have sent a false shred. Each can cost us one check a round.
     forgers: BTreeSet<MemberId>,
     proposed_at: Option<Tick>,
@@ -58,6 +60,7 @@ impl Assembly {
             shreds: BTreeMap::new(),
             first_shred_at: None,
             relayed: Seats::default(),
+            relayed_to_groups: Seats::default(),
             forgers: BTreeSet::new(),
             proposed_at: None,
             asked_at: None,
@@ -126,23 +129,22 @@ impl Assembly {
             return;
         };
         let is_needed = matches!(self.supply, Supply::Short) && !self.shreds.contains_key(&index);
-        let must_relay = relay
+        let is_asked = relay
             && round >= present
             && from == self.leader
             && id.len as usize <= PAYLOAD_BYTES_MAX
-            && code.count > 1
-            && !self.relayed.contains(index)
-            && shred::relays(&self.committee, index, code.count).any(|relay| relay == self.me);
-        if !is_needed && !must_relay {
+            && code.count > 1;
+        let duty = is_asked.then(|| self.duty(index, code.count)).flatten();
+        if !is_needed && duty.is_none() {
             return;
         }
         if !shred.is_proved(code) {
             self.forgers.insert(from);
             return;
         }
-        if must_relay {
-            self.relayed.insert(index);
-            self.relay(cx, shred.clone());
+        if let Some((members, is_everyone)) = duty {
+            if is_everyone { &mut self.relayed } else { &mut self.relayed_to_groups }.insert(index);
+            self.relay(cx, members, shred.clone());
         }
         if is_needed {
             self.first_shred_at.get_or_insert(cx.now.tick);
@@ -157,8 +159,17 @@ impl Assembly {
         }
     }
 
-    fn relay(&self, cx: &mut Context<impl Host>, shred: Shred) {
-        let mut seats = self.committee.members();
+    /// To whom we still owe shred `index`, and whether that is everyone. Our groups of the first wave come first.
+    fn duty(&self, index: usize, count: usize) -> Option<(Vec<MemberId>, bool)> {
+        let routes = (!self.relayed.contains(index)).then(|| Routes::new(&self.committee, count))?;
+        let mut waves = usize::from(self.relayed_to_groups.contains(index))..WAVES;
+        let wave = waves.find(|wave| routes.relays(index, *wave).contains(&self.me))?;
+        let members = routes.served_by(self.me, index, wave);
+        let is_everyone = routes.is_everyone(&members);
+        Some((members, is_everyone))
+    }
+
+    fn relay(&self, cx: &mut Context<impl Host>, mut seats: Vec<MemberId>, shred: Shred) {
         // Each relay starts after itself, so that no seat is the last to hear from all of them.
         let own = seats.partition_point(|member| *member < self.me);
         seats.rotate_left(own);

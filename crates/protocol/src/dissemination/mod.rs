@@ -1,7 +1,7 @@
 //! Dissemination: how a sealed payload reaches a round's seats, and how a fold gets its certificate.
 //!
-//! The leader erasure-codes its payload into [`shred`]s and sends each to one relay, who sends it to every seat. So the
-//! leader sends the payload about one and a half times, and each seat receives as much. No one acknowledges anything. A seat
+//! The leader erasure-codes its payload into [`shred`]s and sends each to a relay, who sends it to every seat, or to one
+//! group of them if the shreds are few. Each seat receives a large payload one and a half times, and acknowledges nothing. A seat
 //! keeps one [`assembly`] a round, which only that round's leader can fill, so no member can park data at a seat.
 //!
 //! Folds' witnesses are several times the size of the transactions that they fold, and stay out of payloads. A

@@ -17,7 +17,9 @@ use crate::wire::{PayloadId, Seal, Shred};
 const NEEDED_MAX: usize = 141;
 /// A message costs about as much as this many bytes do, so smaller shreds would be mostly overhead.
 const SHRED_BYTES: usize = 24 << 10;
-/// Each shred has this many relays, who are used in turn if the earlier ones fail.
+/// A relay sends this many messages in about a millisecond, so smaller groups would gain nothing.
+const GROUP_MEMBERS_MIN: usize = 20;
+/// Each shred can be sent through other relays this many times, if the earlier ones fail.
 pub const WAVES: usize = 4;
 
 /// A payload as its leader holds it, with all of its shreds.
@@ -31,11 +33,14 @@ pub struct Sealed {
 /// How a payload of `len` bytes is coded for `committee`. A payload that goes whole is its own only shred.
 pub fn code(committee: &Committee, len: usize) -> Code {
     let whole_bytes_max = usize::from(committee.pool().federation().settings.whole_payloads_kib) << 10;
-    if len * (committee.members().len() - 1) <= whole_bytes_max {
+    let members = committee.members().len();
+    if len * (members - 1) <= whole_bytes_max {
         return Code { needed: 1, count: 1 };
     }
     let needed = len.div_ceil(SHRED_BYTES).clamp(1, NEEDED_MAX);
-    Code { needed, count: needed + spare(needed) }
+    // The quorum can do without one group in four while the leader repairs it, so one spare fewer is then enough.
+    let count = needed + spare(needed);
+    Code { needed, count: count - usize::from(groups(members, count - 1) >= 4) }
 }
 
 /// With a tenth of the relays faulty, more than this many fail at most about once in 2,000 rounds. Each shred costs 200
@@ -46,10 +51,53 @@ const fn spare(needed: usize) -> usize {
 
 const _: () = assert!(NEEDED_MAX + spare(NEEDED_MAX) <= SEATS);
 
-/// The relay of shred `index` of `count`, in each wave.
-pub fn relays(committee: &Committee, index: usize, count: usize) -> impl Iterator<Item = MemberId> + use<> {
-    // The stride is odd, so that even 200 shreds get other relays in the next wave.
-    committee.relays().skip(index).step_by(count | 1).take(WAVES)
+/// Into how many groups the first wave divides the members. Each group has its own relay for each shred.
+///
+/// The leader sends `count` messages for each group, and then each relay sends one for each member of its group.
+/// This number makes the sum of the two least.
+pub fn groups(members: usize, count: usize) -> usize {
+    (members / count).isqrt().min(members / GROUP_MEMBERS_MIN).max(1)
+}
+
+/// Who relays each shred of one payload, and to whom.
+pub struct Routes {
+    members: Vec<MemberId>,
+    groups: usize,
+    /// A shred's relays lie `stride` apart here: one for each group, and then one for each later wave.
+    relays: Vec<MemberId>,
+    stride: usize,
+}
+
+impl Routes {
+    /// For a payload of `count` shreds.
+    pub fn new(committee: &Committee, count: usize) -> Self {
+        // The stride is odd, so that even 200 shreds get other relays in the next wave.
+        let (members, stride) = (committee.members(), count | 1);
+        let groups = groups(members.len(), count);
+        Self {
+            members,
+            groups,
+            relays: committee.relays().take(stride * (groups + WAVES - 1)).collect(),
+            stride,
+        }
+    }
+
+    /// The relays of shred `index` in one wave, by group. Later waves have a single group.
+    pub fn relays(&self, index: usize, wave: usize) -> Vec<MemberId> {
+        let turns = if wave == 0 { 0..self.groups } else { self.groups + wave - 1..self.groups + wave };
+        turns.map(|turn| self.relays[index + turn * self.stride]).collect()
+    }
+
+    /// The members that `relay` sends that shred to in that wave, in order.
+    pub fn served_by(&self, relay: MemberId, index: usize, wave: usize) -> Vec<MemberId> {
+        let relays = self.relays(index, wave).into_iter().cycle();
+        self.members.iter().zip(relays).filter(|(_, own)| *own == relay).map(|(member, _)| *member).collect()
+    }
+
+    /// Whether these are all of the committee's members.
+    pub fn is_everyone(&self, members: &[MemberId]) -> bool {
+        members.len() == self.members.len()
+    }
 }
 
 impl Sealed {
@@ -108,5 +156,35 @@ impl Sealed {
     pub fn shred(&self, index: usize) -> Shred {
         let path = self.tree.prove(index).expect("that shred exists");
         Shred { seal: self.seal, index: index as u8, bytes: self.shreds[index].clone(), path }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_wave_brings_each_shred_to_each_member_once_and_no_sender_of_a_small_payload_has_a_long_burst() {
+        let uneven = Vec::from_iter((1..=90).map(|stake| (stake * stake, 1)));
+        for brokers in [&[(1, 1); 4][..], &uneven, &[(1, 1); 200]] {
+            let committee = fixtures::found(brokers, fixtures::settings()).pool().committee(Round(3));
+            for count in [3, 4, 11, 25, 60, 200] {
+                let routes = Routes::new(&committee, count);
+                for (index, wave) in [0, count / 2, count - 1]
+                    .into_iter()
+                    .flat_map(|it| (0..WAVES).map(move |wave| (it, wave)))
+                {
+                    let bursts = Vec::from_iter(
+                        routes.members.iter().map(|relay| routes.served_by(*relay, index, wave)),
+                    );
+                    let mut served = bursts.concat();
+                    served.sort_unstable();
+                    assert_eq!(served, committee.members());
+                    if brokers.len() == 200 && count <= 11 && wave == 0 {
+                        assert!(routes.groups * count <= 50 && bursts.iter().all(|burst| burst.len() <= 50));
+                    }
+                }
+            }
+        }
     }
 }

@@ -4,14 +4,15 @@
 //! shreds, so the leader sends those shreds through other relays, in a new *wave*. Liars alone hold too few seats to
 //! call for a wave in a round that is on time, and can have the leader send only its budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::committee::Committee;
+use proofs::erasure::Code;
 use proofs::pool::MemberId;
 use proofs::seats::{ONE_HONEST, Seats};
 
 use super::Host;
-use super::shred::{self, Sealed, WAVES};
+use super::shred::{self, Routes, Sealed, WAVES};
 use crate::runtime::Context;
 use crate::wire::{PayloadId, SeatMessage};
 
@@ -28,15 +29,28 @@ pub struct Spread {
     waves: usize,
     /// How many shreds have been sent in direct answers since the last resend.
     direct: usize,
+    direct_max: usize,
     /// The members that have asked since then, each with the shreds that it holds, unless it has been answered.
     askers: BTreeMap<MemberId, Option<Seats>>,
 }
 
 impl Spread {
     pub fn start(cx: &mut Context<impl Host>, committee: Committee, sealed: Sealed) -> Self {
-        let needed = shred::code(&committee, sealed.id().len as usize).needed;
-        let mut spread =
-            Self { committee, sealed, needed, proposals: 0, waves: 0, direct: 0, askers: BTreeMap::new() };
+        let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
+        // One group may have too few seats to call for a wave, so there is a shred more for each of its members.
+        let members = committee.members().len();
+        let groups = Some(shred::groups(members, count)).filter(|groups| count > 1 && *groups > 1);
+        let direct_max = DIRECT_PAYLOADS * needed + groups.map_or(0, |groups| members.div_ceil(groups));
+        let mut spread = Self {
+            committee,
+            sealed,
+            needed,
+            proposals: 0,
+            waves: 0,
+            direct: 0,
+            direct_max,
+            askers: BTreeMap::new(),
+        };
         if spread.id().len > 0 {
             let all = spread.committee.members().into_iter().map(|member| (member, Seats::default()));
             spread.wave(cx, all.collect());
@@ -66,12 +80,13 @@ impl Spread {
         if count == 1 {
             return self.send(cx, short.iter().map(|(member, _)| *member), 0, false);
         }
+        let (routes, me) = (Routes::new(&self.committee, count), self.committee.pool().find(&cx.me.key));
+        let wave = self.waves % WAVES;
         for index in (0..count).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
-            match shred::relays(&self.committee, index, count).nth(self.waves % WAVES) {
-                Some(relay) if self.committee.pool().key(relay) == cx.me.key => {
-                    self.send(cx, self.committee.members().into_iter(), index, false)
-                }
-                relay => self.send(cx, relay.into_iter(), index, true),
+            let relays = BTreeSet::from_iter(routes.relays(index, wave));
+            self.send(cx, relays.iter().copied(), index, true);
+            if let Some(me) = me.filter(|me| relays.contains(me)) {
+                self.send(cx, routes.served_by(me, index, wave).into_iter(), index, false);
             }
         }
         self.waves += 1;
@@ -92,7 +107,7 @@ impl Spread {
     fn answer(&mut self, cx: &mut Context<impl Host>, asker: MemberId, held: Seats) {
         let lacking = (0..self.sealed.count()).filter(|index| !held.contains(*index));
         let lacking = Vec::from_iter(lacking.take(self.needed.saturating_sub(held.count())));
-        let is_affordable = self.direct + lacking.len() <= DIRECT_PAYLOADS * self.needed;
+        let is_affordable = self.direct + lacking.len() <= self.direct_max;
         self.askers.insert(asker, (!is_affordable).then_some(held));
         if is_affordable {
             self.direct += lacking.len();
