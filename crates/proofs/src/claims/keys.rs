@@ -36,6 +36,13 @@ pub fn may_hold_entries(name: &[u8]) -> bool {
     !last.starts_with(PLAN.as_bytes()) && last != DEED.as_bytes()
 }
 
+/// Whether `key` has the form of a claim's, an amendment's or a copy's. Such a row's name has its block's height.
+pub fn is_entry(key: &[u8]) -> bool {
+    is_reserved(key)
+        && !key.starts_with(LISTED.as_bytes())
+        && key.iter().rfind(|byte| b"./".contains(byte)) == Some(&b'.')
+}
+
 /// Whether version 1 kept freight under this key. No one writes those under version 2.
 pub fn is_frozen(key: &[u8]) -> bool {
     let slash = key.iter().position(|byte| *byte == b'/').unwrap_or(key.len());

@@ -26,7 +26,8 @@ pub use self::entry::{Entry, Fact, Stamp};
 pub use self::keys::Party;
 pub use self::keys::Position;
 pub use self::keys::{
-    Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved, may_hold_entries,
+    Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_entry, is_frozen, is_reserved,
+    may_hold_entries,
 };
 pub use self::lanes::{Lane, Lanes};
 pub use self::naming::{Deed, LaneNames, Listing};

@@ -15,7 +15,7 @@ use std::time::Duration;
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
 use proofs::body::{Body, Decided, Runs};
-use proofs::claims::{Commit, Limits, Stamp, Take, Wish};
+use proofs::claims::{Commit, Limits, Stamp, Take, Wish, is_entry};
 use proofs::codec::List;
 use proofs::outcome::{Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
@@ -35,7 +35,7 @@ use super::billing::{self, Bill, Billed, Item};
 use super::budgets::Charges;
 use super::claims::FirstPage;
 use super::contention::{Reserved, publishes, reserved_names};
-use super::fingerprints::{Fingerprint, Fingerprints, Marker};
+use super::fingerprints::{Fingerprint, Fingerprints, Marker, marked_name};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
 use super::{Payload, claims, weight};
@@ -519,6 +519,7 @@ fn prefetch(some: &[&Candidate]) {
 }
 
 /// The mark of each key that a block of so many `transactions` writes in `runs`, and of each such key's folder.
+/// The rows of claims mark [only their folders](marked_name).
 fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
     let runs = Vec::from_iter(runs.values());
     let least = 1 + runs.len() * CORE_TRANSACTIONS_MIN / transactions.max(1);
@@ -526,8 +527,10 @@ fn written_fingerprints(runs: &Runs, transactions: usize) -> Vec<Fingerprint> {
         let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
         for (key, is_deleted) in runs[some].iter().copied().flat_map(Run::keys) {
             let folder = Key::split_bytes(key).0;
-            marker.push(key);
-            deletions.push(is_deleted);
+            if !is_entry(key) {
+                marker.push(key);
+                deletions.push(is_deleted);
+            }
             if last_folder.replace(folder) != Some(folder) {
                 marker.push(folder);
                 deletions.push(false);
@@ -734,8 +737,11 @@ impl Judge<'_> {
             return Some(self.parent.id.height.next());
         }
         let (window, since) = (&self.parent.window, self.transaction.read_height());
-        let look_up =
-            || window.has_blocks_after(since).then(|| window.touched(Fingerprint::of(name), since))?;
+        let look_up = || {
+            window
+                .has_blocks_after(since)
+                .then(|| window.touched(Fingerprint::of(marked_name(name, since)), since))?
+        };
         self.looked_up.get(usize::from(place)).copied().unwrap_or_else(look_up)
     }
 }

@@ -8,12 +8,12 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::claims::{Name, Page, Resource};
+use proofs::claims::{Name, Page, Resource, RowName, is_entry};
 use proofs::codec::{List, invalid};
 use proofs::lanes::Digests;
-use proofs::{Hash, sort};
+use proofs::{Hash, Height, Key, sort};
 
-use super::pages::Footprint;
+use super::pages::{Event, Footprint};
 
 pub const BLOCK_FINGERPRINTS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
@@ -26,6 +26,19 @@ const LARGE: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(C, packed(4))]
 pub struct Fingerprint(u64, u32);
+
+/// The name whose mark shows whether `name` has been written since `read_height`.
+///
+/// The rows of claims mark only their folders. Each is written once, by the block that its key names, so a row of a block
+/// up to the read height is unchanged. Whoever names a later block's row is taken to have read its folder.
+pub fn marked_name(name: &[u8], read_height: Height) -> &[u8] {
+    if !is_entry(name) {
+        return name;
+    }
+    let (folder, row) = Key::split_bytes(name);
+    let row = str::from_utf8(row).ok().and_then(RowName::parse);
+    if row.is_some_and(|row| row.position.height <= read_height) { name } else { folder }
+}
 
 fn spell_page<T>(resource: &Resource, page: Page, hash: impl FnOnce(&[&[u8]]) -> T) -> T {
     let Resource { name: Name { kind, label }, owner } = resource;
@@ -118,7 +131,8 @@ impl Fingerprints {
         }
         let footprints =
             Footprints::new(footprints.into_boxed_slice().into()).expect("a block's weight bounds these");
-        let digest = Hash::of_bytes("footprints", &[&self.digest.0, &proofs::codec::encode(&footprints)]);
+        let digest =
+            Hash::of_bytes("footprints", &[&self.digest.0, &proofs::codec::encode(&pack(&footprints))]);
         Self { digest, footprints: Arc::new(footprints), ..self }
     }
 
@@ -164,6 +178,25 @@ impl Fingerprints {
 type Encoded = List<[u8; 12], BLOCK_FINGERPRINTS_MAX>;
 type Footprints = List<Footprint, BLOCK_FINGERPRINTS_MAX>;
 
+/// Footprints, of which only the first in each page names that page.
+type Packed = List<(Option<Fingerprint>, Event), BLOCK_FINGERPRINTS_MAX>;
+
+fn pack(footprints: &Footprints) -> Packed {
+    let mut last = None;
+    Packed::first_of(
+        footprints.iter().map(|it| ((last.replace(it.page) != Some(it.page)).then_some(it.page), it.event)),
+    )
+}
+
+fn unpack(packed: Packed) -> Option<Vec<Footprint>> {
+    let (mut footprints, mut last) = (Vec::with_capacity(packed.len()), None);
+    for (page, event) in packed {
+        last = page.or(last).filter(|_| page != last);
+        footprints.push(Footprint { page: last?, event });
+    }
+    Some(footprints)
+}
+
 /// Stands where the marks' count would, and says that footprints come before that.
 const HAS_FOOTPRINTS: [u8; 3] = [u8::MAX; 3];
 
@@ -182,7 +215,7 @@ impl BorshDeserialize for Fingerprint {
 impl BorshSerialize for Fingerprints {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if !self.footprints.is_empty() {
-            (HAS_FOOTPRINTS, &self.footprints).serialize(writer)?;
+            (HAS_FOOTPRINTS, pack(&self.footprints)).serialize(writer)?;
         }
         let fingerprints = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
         fingerprints.expect("a block's weight bounds its marks").serialize(writer)
@@ -192,12 +225,16 @@ impl BorshSerialize for Fingerprints {
 impl BorshDeserialize for Fingerprints {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (footprints, fingerprints) = match <[u8; 3]>::deserialize_reader(reader)? {
-            HAS_FOOTPRINTS => Some(<(Footprints, Encoded)>::deserialize_reader(reader)?)
-                .filter(|(footprints, _)| !footprints.is_empty() && Footprint::are_well_formed(footprints))
-                .ok_or_else(|| invalid("not a block's footprints"))?,
-            count => (Footprints::default(), Encoded::deserialize_reader(&mut count.chain(reader))?),
+            HAS_FOOTPRINTS => {
+                let footprints = unpack(Packed::deserialize_reader(reader)?)
+                    .filter(|footprints| !footprints.is_empty() && Footprint::are_well_formed(footprints));
+                (
+                    footprints.ok_or_else(|| invalid("not a block's footprints"))?,
+                    Encoded::deserialize_reader(reader)?,
+                )
+            }
+            count => (Vec::new(), Encoded::deserialize_reader(&mut count.chain(reader))?),
         };
-        Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect())
-            .with(footprints.into_vec()))
+        Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect()).with(footprints))
     }
 }

@@ -5,7 +5,7 @@ use proofs::cores;
 use proofs::transaction::{Admissible, BorrowedPart, CORE_TRANSACTIONS_MIN};
 
 use super::contention::Contention;
-use super::fingerprints::{Fingerprint, Marker};
+use super::fingerprints::{Fingerprint, Marker, marked_name};
 use super::{claims, weight};
 
 /// What follows from a payload's transactions alone, by their places there.
@@ -34,7 +34,7 @@ impl Prepared {
                 let names = transaction.parts().take(2).flat_map(BorrowedPart::names);
                 let mut count = 0;
                 names.for_each(|name| {
-                    marker.push(name);
+                    marker.push(marked_name(name, transaction.read_height()));
                     count += 1;
                 });
                 if let Some((resource, page)) = transaction.claims().and_then(claims::first_page) {

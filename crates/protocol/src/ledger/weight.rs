@@ -42,10 +42,10 @@ fn granted(claims: &Claims, cost: impl Fn(&Take, usize) -> usize) -> usize {
     claims.takes.iter().filter_map(most).sum()
 }
 
-/// A row or a guard counts as an ordinary write does, and a wish or a lane's name as a read.
-/// A page's row has a copy. The first guard counts only as a read if a take looks its page up anyway.
+/// A guard or a plan's row counts as an ordinary write does. A wish, a lane's name, a page's row and that row's copy
+/// have one mark each. The first guard counts only as a read if a take looks its page up anyway.
 fn deciding_weight(claims: &Claims) -> usize {
-    let rows = 2 * (granted(claims, |_, _| 1) + claims.amendments.len()) + other_rows(claims);
+    let rows = granted(claims, |_, _| 1) + claims.amendments.len() + other_rows(claims);
     let wishes = claims.takes.iter().flat_map(|take| &take.wishes);
     let lanes: usize = wishes.clone().map(|wish| wish.lanes().len()).sum();
     let namings: usize = claims.plans.iter().map(|plan| plan.lanes.len()).sum();
@@ -65,9 +65,9 @@ fn other_rows(claims: &Claims) -> usize {
 }
 
 /// What the claims may leave in the window, at 32 bytes for each mark's weight. A footprint and its place in the index
-/// count as two. A row counts as five, for its marks, its copy's, and a page of its own in the index.
+/// count as two. A row counts as four, for its folder's mark, its copy's, and a page of its own in the index.
 fn window_fingerprints(claims: &Claims) -> usize {
-    let row = |footprints| 5 + 2 * footprints;
+    let row = |footprints| 4 + 2 * footprints;
     let takes = granted(claims, |take, lanes| row(1 + lanes + usize::from(take.hold.is_some())));
     takes + claims.amendments.len() * (1 + row(2)) + 2 * other_rows(claims)
 }

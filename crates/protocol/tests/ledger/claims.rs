@@ -200,6 +200,30 @@ fn a_booking_and_an_edit_of_its_plan_never_both_commit() {
 }
 
 #[test]
+fn a_read_of_a_claims_row_conflicts_with_the_claim_that_writes_it_and_with_no_later_one() {
+    let mut foreseen = Log::default();
+    commit(&mut foreseen, 1, door(0));
+    for folder in [dock().folder(), Copies(BrokerId(1)).folder()] {
+        let (mut log, key) = (Log::default(), foreseen.list(&folder).remove(0).key);
+        let reading = |log: &Log, choices: &[&str]| {
+            let mut draft = log.draft(2, "@b2/seen=1").choosing(choices.iter().copied());
+            let reads = List::first_of([proofs::transaction::Read::Key(key.clone())]);
+            let last = proofs::transaction::Part { reads, ..Default::default() };
+            draft.offer.choices = List::first_of(draft.offer.choices.into_iter().chain([last]));
+            draft.sign()
+        };
+        // A first choice is looked up ahead, and a later one only when its turn comes.
+        let stale = [reading(&log, &[]), reading(&log, &["dock/a"])];
+        commit(&mut log, 1, door(0));
+        let fresh = reading(&log, &[]);
+        assert_eq!(log.submit(log.sign(0, "dock/a=1")), COMMITTED);
+        assert_eq!(log.add(&stale), [conflict(1, 1), conflict(1, 2)]);
+        commit(&mut log, 1, door(1));
+        assert_eq!(log.submit(fresh), COMMITTED);
+    }
+}
+
+#[test]
 fn a_plan_is_written_only_in_its_signers_resource_and_cannot_rename_a_lane() {
     let mut log = Log::default();
     let stale = log.claim(0, publishing("stale", &[])).sign();
