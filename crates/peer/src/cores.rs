@@ -28,7 +28,7 @@ impl Cores for Helpers {
         };
         match self.pool.get_or_init(|| (self.count > 1).then(start)?.ok()) {
             Some(pool) => _ = pool.join(one, other),
-            None => [one, other].into_iter().for_each(|task| task()),
+            None => _ = (one(), other()),
         }
     }
 }
