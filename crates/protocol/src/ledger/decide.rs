@@ -445,6 +445,7 @@ impl State {
         for (_, each, marks) in &new {
             names.extend(marks.names.iter().map(|mark| (*mark, each.read_height())));
         }
+        self.window.prefetch_pages(new.iter().filter_map(|(.., marks)| marks.page));
         let (answers, mut answered) = (self.window.touched_all(names.into_iter()), 0);
         new.into_iter().map(move |(place, transaction, marks)| {
             let looked_up = &answers[answered..][..marks.names.len()];

@@ -81,6 +81,8 @@ const BUCKET_EVENTS: usize = 48;
 /// The reference counts, and the overhead of three allocations.
 const BUCKET_OVERHEAD_BYTES: usize = 64;
 
+/// How many buckets are fetched from memory at once.
+const PREFETCHED: usize = 32;
 const CORE_FOOTPRINTS_MIN: usize = 2048;
 const UNCROWDED_EVENTS_MAX: usize = 2048;
 
@@ -174,6 +176,11 @@ fn link_to_later(events: &mut [Dated]) {
     }
 }
 
+/// Touches the first few cache lines of `items`. Nothing waits for the result, so the misses overlap.
+fn load<T: Copy>(items: &[T]) {
+    items.iter().step_by(64 / size_of::<T>()).take(16).for_each(|item| _ = std::hint::black_box(*item));
+}
+
 /// The footprints of the block that leaves the window, and of the block that enters it.
 type Turnover<'a> = [&'a [Footprint]; 2];
 
@@ -248,6 +255,18 @@ impl Pages {
         Page(bucket.map_or(&[], |bucket| bucket.events_of(bucket.find(page))))
     }
 
+    /// Brings `pages` into the cache, several times faster than looking them up one by one would.
+    pub fn prefetch(&self, pages: impl Iterator<Item = Fingerprint>) {
+        let count = self.buckets.len();
+        let placed = Vec::from_iter(
+            pages.filter_map(|page| Some((page, &**self.buckets.get(page.place_among(count))?))),
+        );
+        let ends = Vec::from_iter(placed.iter().map(|(_, bucket)| &bucket.ends[..]));
+        ends.into_iter().for_each(load);
+        let events = Vec::from_iter(placed.iter().map(|(page, bucket)| bucket.events_of(bucket.find(*page))));
+        events.into_iter().for_each(load);
+    }
+
     /// Takes in the block at `height`, and lets go of the one that it pushes out of a full window.
     pub fn advance(&mut self, height: Height, leaving: &[Footprint], entering: &[Footprint]) {
         if leaving.is_empty() && entering.is_empty() {
@@ -265,7 +284,17 @@ impl Pages {
             let own =
                 [leaving, entering].map(|list| &list[before(list, numbers.start)..before(list, numbers.end)]);
             let (mut buckets, mut events, mut bytes) = (Vec::with_capacity(numbers.len()), 0, 0);
-            for (number, turnover) in group_by(own, |page| page.place_among(count)) {
+            let touched = Vec::from_iter(group_by(own, |page| page.place_among(count)));
+            for (nth, &(number, turnover)) in touched.iter().enumerate() {
+                if nth.is_multiple_of(PREFETCHED) {
+                    let next = touched[nth..].iter().take(PREFETCHED).map(|(number, _)| &old[*number]);
+                    for (ends, events) in
+                        Vec::from_iter(next.map(|bucket| (&bucket.ends[..], &bucket.events[..])))
+                    {
+                        load(ends);
+                        load(events);
+                    }
+                }
                 buckets.extend_from_slice(&old[numbers.start + buckets.len()..number]);
                 let next = old[number].advanced(height.0 as u32, turnover);
                 events += next.events.len() as isize - old[number].events.len() as isize;

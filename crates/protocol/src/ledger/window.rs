@@ -104,6 +104,11 @@ impl Window {
         self.pages.get(page)
     }
 
+    /// See [`Pages::prefetch`].
+    pub(super) fn prefetch_pages(&self, pages: impl Iterator<Item = Fingerprint>) {
+        self.pages.prefetch(pages);
+    }
+
     /// If not, nothing that was read at `height` need be looked up. Where rounds are quick, that is most reads.
     pub(super) fn has_blocks_after(&self, height: Height) -> bool {
         self.blocks.back().is_some_and(|newest| newest.height > height)
