@@ -1,12 +1,14 @@
 //! What a booking and a block cost on one core, each beside its budget.
 //!
-//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE [DOORS]]]]
+//!     cargo run --release -p harborline-load --example budgets -- [BOOKINGS_A_BLOCK [SHARDS [AGE [DOORS [CORES]]]]]
 //!
 //! The bookings are those of `harborline workload bookings` with 3,000 brokers, five blocks to a second. AGE is how many
 //! blocks before the tip each booking read. Links and disks are not counted, and each time is a median over blocks.
-//! With DOORS, each booking is instead an appointment at any of that many doors: a take, and a record with a load.
+//! With DOORS, each booking is instead an appointment at any of that many doors: a take, a guard, and a record with a
+//! load, signed alone. With CORES, a seat's work is split among that many threads, and times are wall times.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Instant;
 
 use fixtures::claims::{take, taking, wish};
@@ -14,8 +16,9 @@ use fixtures::{Contents, Dice, Log, found, part, secret, voting};
 use harborline_load::trace::{Ask, Op};
 use harborline_load::workload::{self, Args, Name};
 use proofs::certificate::{Statement, VoteKind};
-use proofs::claims::{self, Kind, Resource, Tag, Take};
+use proofs::claims::{self, Against, Claims, Guard, Kind, Page, Resource, Tag, Take};
 use proofs::codec::{List, decode, encode, encoded_len};
+use proofs::cores::{self, Cores, Task};
 use proofs::fold::{Fold, FoldResult};
 use proofs::row::{Kept, Past, Row};
 use proofs::run::{Link, Run};
@@ -95,13 +98,20 @@ fn appointment(op: &Op, plain: Offer, doors: u16) -> Offer {
     let (start, own) = (30 * dice.below(30 * 48) as u32, op.broker);
     let tag = Tag(std::array::from_fn(|_| dice.below(256) as u8));
     let id = String::from_iter(tag.0.map(|byte| format!("{byte:02x}")));
-    let reads =
-        format!("{} @b{own}/.keys/seal-to @b{}/.keys/seal-to", resource.plan_key(None), resource.owner);
+    let reads = format!(
+        "{} @b{own}/.keys/seal-to @b{}/.keys/seal-to @b{1}/.keys/seal-fresh",
+        resource.plan_key(None),
+        resource.owner
+    );
     // A sealed load does not compress.
     let value = Value::new(Vec::from_iter((0..RECORD_BYTES).map(|_| dice.below(256) as u8))).ok();
     let record =
         Write { key: format!("@b{own}/.freight/records/{id}").parse().unwrap(), value, basis: Basis::Read };
-    let claims = taking([Take { resource, tag, ..take([wish(start..start + 60, 0..doors, 1)]) }]);
+    let (wish, against) =
+        (wish(start..start + 60, 0..doors, 1), Against::FreeingIfPassedOver { until: None });
+    let guards =
+        List::first_of([Guard { resource: resource.clone(), page: Page::of(wish.span().start()), against }]);
+    let claims = Claims { guards, ..taking([Take { resource, tag, ..take([wish]) }]) };
     Offer::to_claim(
         plain.nonce,
         plain.read_height,
@@ -121,8 +131,9 @@ fn sign(
     for (op, offer) in ops.iter().filter_map(|op| Some((op, offer(op, read_height)?))) {
         let offer = if doors > 0 { appointment(op, offer, doors) } else { offer };
         let signature_batches = together.entry((op.at_ms / SIGNING_MS, op.broker as usize)).or_default();
-        let mut signature_batch =
-            signature_batches.pop_if(|last| last.len() < SIGNATURE_BATCH_MAX).unwrap_or_default();
+        let mut signature_batch = signature_batches
+            .pop_if(|last| doors == 0 && last.len() < SIGNATURE_BATCH_MAX)
+            .unwrap_or_default();
         signature_batch.push(offer.unsigned(log.genesis.id(), signers[op.broker as usize].peer_key()));
         signature_batches.push(signature_batch);
     }
@@ -205,8 +216,33 @@ fn fold_costs(shards: Shards, runs: &[Run]) -> (f64, f64) {
     (samples.median("check") / written, encoded_len(&fold) as f64 / written)
 }
 
+struct Threads(rayon::ThreadPool);
+
+impl Cores for Threads {
+    fn count(&self) -> usize {
+        self.0.current_num_threads()
+    }
+
+    fn run(&self, one: Task, other: Task) {
+        self.0.join(one, other);
+    }
+}
+
+fn argument(place: usize, usual: u64) -> u64 {
+    std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap())
+}
+
 fn main() {
-    let argument = |place, usual| std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap());
+    match argument(5, 1) as usize {
+        1 => measure(),
+        count => {
+            let threads = Threads(rayon::ThreadPoolBuilder::new().num_threads(count).build().unwrap());
+            cores::lend(&(Arc::new(threads) as Arc<dyn Cores>), measure)
+        }
+    }
+}
+
+fn measure() {
     let (size, shards, age) = (argument(1, 8000), argument(2, 1024), argument(3, 3));
     let shards = Shards::new(shards as usize).expect("the shards are a power of two");
     let settings = Settings { shards, ..Settings::default() };

@@ -4,6 +4,7 @@ mod budgets;
 mod checkpoints;
 mod claims;
 mod conflicts;
+mod cores;
 mod following;
 mod oddities;
 mod offers;

@@ -1,0 +1,111 @@
+//! A block is the same however many cores check and decide it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use fixtures::claims::{dock, publishing, take, taking, wish};
+use fixtures::{Dice, Log};
+use harborline_protocol::ledger::Payload;
+use proofs::claims::{Kind, Name, Resource, Take};
+use proofs::cores::{self, Cores, Task};
+use proofs::outcome::Verdict;
+use proofs::seats::{SEATS, Seats};
+use proofs::transaction::{Admissible, SignedTransaction, Transaction};
+
+struct Threads {
+    count: usize,
+    started: AtomicUsize,
+}
+
+impl Cores for Threads {
+    fn count(&self) -> usize {
+        self.count
+    }
+
+    fn run(&self, one: Task, other: Task) {
+        self.started.fetch_add(1, Ordering::Relaxed);
+        std::thread::scope(|scope| {
+            scope.spawn(one);
+            other();
+        });
+    }
+}
+
+fn on_cores<T>(count: usize, job: impl FnOnce() -> T) -> T {
+    let threads = Arc::new(Threads { count, started: 0.into() });
+    let done = cores::lend(&(threads.clone() as Arc<dyn Cores>), job);
+    assert!(threads.started.load(Ordering::Relaxed) > 0, "the job was not split");
+    done
+}
+
+/// Appointments, edits of the plan that some of them read, plain bookings that race, and listings.
+fn traffic(log: &Log, dice: &mut Dice) -> SignedTransaction {
+    let (broker, start) = (dice.below(4) as u32, 30 * dice.below(400) as u32);
+    let elsewhere =
+        Resource { name: Name::new(Kind::Facility, &dice.below(900).to_string()).unwrap(), ..dock() };
+    let resource = if dice.below(10) == 0 { dock() } else { elsewhere };
+    let draft = match dice.below(1000) {
+        0 => log.draft(0, "").claiming(publishing("new", &[])),
+        1..3 => log.draft(broker, &format!("dock/{}/ dock/seen=1", dice.below(99))),
+        3..300 => log
+            .draft(broker, "")
+            .choosing([(); 3].map(|()| format!("dock/{}/{}:=1", dice.below(99), dice.below(30)))),
+        _ => log
+            .draft(broker, &format!("{} @b{broker}/records/{}:=1", resource.plan_key(None), dice.below(9000)))
+            .claiming(taking([Take { resource, ..take([wish(start..start + 600, 0..2, 1)]) }])),
+    };
+    draft.read_at(log.tip.id.height.minus(dice.below(3)).0).sign()
+}
+
+#[test]
+fn a_large_block_is_the_same_on_any_number_of_cores() {
+    let (mut log, mut dice, seats) = (Log::default(), Dice::new(1), Seats::from_iter([7, 150]));
+    let mut verdicts = Vec::new();
+    for count in [2, 3, 8, 5] {
+        let all = Vec::from_iter((0..4500).map(|_| traffic(&log, &mut dice)));
+        let (contents, (pool, opening)) = ([log.batch(&all)], log.opening());
+        let split = on_cores(count, || {
+            let payload =
+                Payload::check(log.payload(&contents).into(), &pool.committee(opening.round), seats);
+            log.tip.decide_for(seats, &pool, &opening, &payload.unwrap())
+        });
+        let whole = log.decide(&contents);
+        assert_eq!(
+            (split.block.state.id, split.coded.share(seats)),
+            (whole.block.state.id, whole.coded.share(seats))
+        );
+        // No header commits to the index of pages, so only the next block shows a fault in that.
+        let applied = on_cores(count, || log.tip.apply(&pool, &whole.block.step).unwrap());
+        verdicts.extend(whole.block.step.changes.outcomes.all().iter().map(|outcome| outcome.verdict));
+        log.push(whole.block);
+        let next = [log.batch(&Vec::from_iter((0..1000).map(|_| traffic(&log, &mut dice))))];
+        let ((pool, opening), payload) = (log.opening(), log.checked(&next));
+        assert_eq!(
+            applied.state.decide(&pool, &opening, &payload).block.state.id,
+            log.decide(&next).block.state.id
+        );
+    }
+    assert!(verdicts.iter().any(|it| matches!(it, Verdict::Contested(_))));
+    assert!(verdicts.iter().any(|it| matches!(it, Verdict::Claimed(_))));
+    assert!(verdicts.contains(&Verdict::Committed { choice: 2 }));
+}
+
+#[test]
+fn a_forgery_is_found_whichever_core_checks_it() {
+    let log = Log::default();
+    let (federation, (pool, opening)) = (log.genesis.id(), log.opening());
+    let good = Vec::from_iter((0..2100).map(|nth| Admissible::clone(&log.sign(nth % 4, "dock/a=1"))));
+    let passes = |all: &[Admissible]| {
+        let (bytes, committee) =
+            (Payload::encode(federation, all, Vec::new()), pool.committee(opening.round));
+        on_cores(4, || Payload::check(bytes.into(), &committee, (0..SEATS).collect())).is_some()
+    };
+    assert!(passes(&good));
+    for place in [0, 1, 1050, 2099] {
+        let (mut all, offer) = (good.clone(), log.draft(0, "dock/a=2").offer);
+        let forged =
+            Transaction::new(federation, all[place].signer(), &offer, all[place].signature()).unwrap();
+        all[place] = Admissible::check(federation, forged).unwrap();
+        assert!(!passes(&all));
+    }
+}
