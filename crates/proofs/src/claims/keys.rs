@@ -36,6 +36,13 @@ pub fn may_hold_entries(name: &[u8]) -> bool {
     !last.starts_with(PLAN.as_bytes()) && last != DEED.as_bytes()
 }
 
+/// Whether `key` has the form of a claim's, an amendment's or a copy's. Such a row's name has its block's height.
+pub fn is_entry(key: &[u8]) -> bool {
+    is_reserved(key)
+        && !key.starts_with(LISTED.as_bytes())
+        && key.iter().rfind(|byte| b"./".contains(byte)) == Some(&b'.')
+}
+
 /// Whether version 1 kept freight under this key. No one writes those under version 2.
 pub fn is_frozen(key: &[u8]) -> bool {
     let slash = key.iter().position(|byte| *byte == b'/').unwrap_or(key.len());
@@ -130,15 +137,18 @@ pub(super) struct Spelling(SmallVec<[u8; 128]>);
 pub(super) struct Reading<'a>(pub &'a str);
 
 impl Spelling {
+    #[inline(always)]
     pub fn text(mut self, text: &str) -> Self {
         self.0.extend_from_slice(text.as_bytes());
         self
     }
 
+    #[inline(always)]
     pub fn number(self, number: impl Into<u64>) -> Self {
         self.ordered(number.into(), false)
     }
 
+    #[inline(always)]
     fn ordered(mut self, number: u64, is_reversed: bool) -> Self {
         let digits = (u64::BITS - number.leading_zeros()).div_ceil(4) as u8;
         let (length, number) = if is_reversed { (b'Z' - digits, !number) } else { (b'A' + digits, number) };
