@@ -45,7 +45,16 @@ impl Genesis {
 
     /// Whether the store under `header` may have rows that protocol version 1 wrote, in this log or in one that it imported.
     pub fn may_have_old_rows(&self, header: &crate::Header) -> bool {
-        header.protocol == crate::Protocol::V1 || header.protocol_since > Height(0) || !self.began_empty()
+        header.protocol == Protocol::V1 || header.protocol_since > Height(0) || self.imported_real_rows()
+    }
+
+    /// Whether the log began with rows that some broker wrote.
+    pub(crate) fn imported_real_rows(&self) -> bool {
+        !self.is_made_up() && !self.began_empty()
+    }
+
+    fn is_made_up(&self) -> bool {
+        self.founding().settings.for_tests && *self.founding().name == *MADE_UP
     }
 
     /// Whether no log can have come before that of `federation`. An import may be a restore, even if it has no rows.
@@ -56,9 +65,8 @@ impl Genesis {
     /// Whether this log may use another's heights again. Any import may be a restore, but rows that were made up for a
     /// test are none.
     pub fn follows_another(&self) -> bool {
-        let Founding { name, settings, imported, predecessor, .. } = self.founding();
-        let is_made_up = settings.for_tests && **name == *MADE_UP;
-        predecessor.is_some() || !imported.is_empty() && !is_made_up
+        let Founding { imported, predecessor, .. } = self.founding();
+        predecessor.is_some() || !imported.is_empty() && !self.is_made_up()
     }
 
     /// Whether a height that names no federation may be of a lost block, or of a log that this one was restored from.

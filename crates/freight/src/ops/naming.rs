@@ -112,11 +112,14 @@ impl Freight {
         let under = |key: &SealingKey, keyring: &Keyring| {
             let record = keys::record(self.broker_name(), key.id_for(request_key));
             let mut places = vec![MarkerPlace { key: record, forms: vec![key.digest(&ask.parsed)] }];
+            if !self.client().may_have_old_rows() {
+                return Ok(places);
+            }
             // Some of version 1's markers are named by the first key, and digested under the one that was announced.
             let is_first = key.seed() == keyring.keys()[0].seed();
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
             let padded = ask.padded_key.get().and_then(Option::as_deref).map(Into::into);
-            for spelling in request_key.spellings(self.client().may_have_old_rows()).into_iter().chain(padded)
+            for spelling in request_key.spellings(true).into_iter().chain(padded)
             {
                 places.push(MarkerPlace {
                     key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
