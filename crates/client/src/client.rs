@@ -28,6 +28,7 @@ use crate::light::trust::Trust;
 use crate::read::coalesce::Coalesced;
 use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
+use crate::read::key_material::KeyMaterial;
 use crate::read::rebuild::Rebuilt;
 use crate::read::scan::ScanCache;
 use crate::rpc::allowances::Allowances;
@@ -92,6 +93,7 @@ pub struct Core {
     pub forwarding: Forwarding,
     pub scans: ScanCache,
     pub shared_rows: Coalesced<Vec<Key>, Vec<ProvenRow>>,
+    pub key_material: KeyMaterial,
     pub memberships: Memberships,
     pub archive: Archive,
     pub leaves: Mutex<protocol::archive::Leaves>,
@@ -182,6 +184,7 @@ impl Client {
             forwarding: Forwarding::default(),
             scans: ScanCache::default(),
             shared_rows: Coalesced::default(),
+            key_material: KeyMaterial::default(),
             memberships: Memberships::new(&config.genesis),
             archive: Archive::default(),
             leaves: Mutex::default(),

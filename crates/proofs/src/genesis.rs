@@ -288,6 +288,7 @@ impl Genesis {
             protocol: self.registry().protocol(),
             protocol_since: self.registry().protocol_since(),
             nonces: None,
+            keys_changed: Height(0),
         }
     }
 }

@@ -48,6 +48,9 @@ pub struct Header {
     pub protocol_since: Height,
     /// Version 1 has none.
     pub nonces: Option<Nonces>,
+    /// The last block, up to this one, that wrote any broker's [key material](crate::Key::is_key_material). Version 1 does
+    /// not count those, and a recovery counts afresh, so readers go by [`crate::Genesis::keys_unchanged_since`].
+    pub keys_changed: Height,
 }
 
 /// The nonces that a block's leader had gathered for [proofs of freshness](crate::fresh). Seats take it on its word.
@@ -62,7 +65,7 @@ extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, protocol_since, nonces }
+    } + { protocol, protocol_since, nonces, keys_changed }
 }
 
 /// A header with the log before it, which together give the log's root.

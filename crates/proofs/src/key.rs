@@ -77,8 +77,18 @@ impl Key {
 
     /// Whether `key` lies among some broker's [markers](Self::MARKERS).
     pub fn is_marker(key: &[u8]) -> bool {
-        let slash = key.iter().position(|byte| *byte == b'/');
-        key.starts_with(b"@") && slash.is_some_and(|slash| key[slash..].starts_with(Self::MARKERS.as_bytes()))
+        Self::is_in_own_namespace(key, Self::MARKERS)
+    }
+
+    /// Whether `key` lies where some broker's root key announces and grants its sealing keys.
+    pub fn is_key_material(key: &[u8]) -> bool {
+        Self::is_in_own_namespace(key, "/.keys/")
+    }
+
+    /// Whether `key` starts with some broker's own namespace, and then with `folder`.
+    fn is_in_own_namespace(key: &[u8], folder: &str) -> bool {
+        let slash = || key.iter().position(|byte| *byte == b'/');
+        key.starts_with(b"@") && slash().is_some_and(|slash| key[slash..].starts_with(folder.as_bytes()))
     }
 
     /// The folder, and the name within it.

@@ -48,6 +48,14 @@ impl Genesis {
         header.protocol == Protocol::V1 || header.protocol_since > Height(0) || self.imported_real_rows()
     }
 
+    /// No block after the height returned, and up to `header`, wrote any broker's [key material](crate::Key::is_key_material).
+    pub fn keys_unchanged_since(&self, header: &crate::Header) -> Height {
+        match header.protocol {
+            Protocol::V1 => header.height,
+            _ => header.keys_changed.max(header.protocol_since).max(self.federation().settings.origin),
+        }
+    }
+
     /// Whether the log began with rows that some broker wrote.
     pub(crate) fn imported_real_rows(&self) -> bool {
         !self.is_made_up() && !self.began_empty()

@@ -45,6 +45,7 @@ fn leaf(height: u64) -> Leaf {
         protocol: Default::default(),
         protocol_since: Height(0),
         nonces: None,
+        keys_changed: Height(0),
     };
     Leaf { header, before: Frontier::default() }
 }

@@ -6,6 +6,7 @@ pub mod filter;
 pub mod forward;
 pub mod history;
 pub mod keepers;
+pub mod key_material;
 pub mod rebuild;
 pub mod rewind;
 pub mod scan;
@@ -206,6 +207,7 @@ impl Core {
                 let mut runs = runs.clone();
                 let rows = proof.check_knowing(table, keys, &mut runs)?;
                 self.keepers.keep_runs(shard, runs);
+                self.key_material.note(&rows);
                 Ok((rows, proof))
             }
             _ => Err(Trouble::OFF_THE_POINT),

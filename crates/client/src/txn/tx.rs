@@ -246,13 +246,27 @@ impl Tx {
 
     /// Gets `keys` in one round trip, and tells nothing of them yet.
     pub(crate) async fn fetch(&self, keys: impl Iterator<Item = &Key>) -> Result<(), Error> {
-        let keys = Vec::from_iter(keys.filter(|key| !self.0.draft.lock().rows.contains_key(key)).cloned());
+        let keys = Vec::from_iter(keys.filter(|key| !self.has_or_recalls(key)).cloned());
         // Most calls find their keys fetched. A read's future is large, and would be copied with each caller's.
         if keys.is_empty() { Ok(()) } else { Box::pin(self.fetch_missing(keys)).await }
     }
 
+    /// Whether `key` needs no read: it has been fetched, or the transaction's header shows what it holds.
+    fn has_or_recalls(&self, key: &Key) -> bool {
+        let (core, Draft { rows, header, .. }) = (&self.0.core, &mut *self.0.draft.lock());
+        if rows.contains_key(key) {
+            return true;
+        }
+        let recalled =
+            header.as_ref().and_then(|header| core.key_material.at(key, header, &core.config.genesis));
+        recalled.map(|row| rows.insert(key.clone(), row)).is_some()
+    }
+
     /// Like [`Self::prefetch`], for a few keys that many transactions read. Transactions of one height share one proof.
     pub async fn prefetch_shared(&self, keys: &[Key]) -> Result<(), Error> {
+        if keys.iter().all(|key| self.has_or_recalls(key)) {
+            return Ok(());
+        }
         let Some(height) = self.header().map(|header| header.height) else {
             return self.fetch(keys.iter()).await;
         };

@@ -119,8 +119,7 @@ impl Freight {
             let is_first = key.seed() == keyring.keys()[0].seed();
             let digesting = if is_first { keyring.keys() } else { std::slice::from_ref(key) };
             let padded = ask.padded_key.get().and_then(Option::as_deref).map(Into::into);
-            for spelling in request_key.spellings(true).into_iter().chain(padded)
-            {
+            for spelling in request_key.spellings(true).into_iter().chain(padded) {
                 places.push(MarkerPlace {
                     key: client::marker_key(self.broker_name(), &key.marker_name(&spelling))?,
                     forms: digesting.iter().map(|key| key.digest(&ask.as_typed)).collect(),

@@ -10,7 +10,7 @@ use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::Damaged;
 use crate::trie::{Checked, PartialTree, Span};
-use crate::{BadProof, Hash, Height, Key, Value};
+use crate::{BadProof, CertifiedHeader, Genesis, Hash, Height, Key, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
@@ -57,6 +57,27 @@ impl ProvenRow {
         let is_unchanged =
             height <= self.height && self.row.as_ref().is_none_or(|row| row.position.height <= height);
         is_unchanged.then(|| Self { height, ..self.clone() })
+    }
+
+    /// What the [key material](Key::is_key_material) `key` held at `header`, if that header shows it with no proof from a
+    /// keeper. `known` is what was proved of the key at some other height of the same log.
+    pub fn by_header(
+        key: &Key,
+        known: Option<&Self>,
+        header: &CertifiedHeader,
+        genesis: &Genesis,
+    ) -> Option<Self> {
+        Key::is_key_material(key.as_str().as_bytes()).then_some(())?;
+        let (since, height) = (genesis.keys_unchanged_since(header), header.height);
+        match known.filter(|known| known.key == *key) {
+            Some(known) if known.height >= height => known.unchanged_since(height),
+            Some(known) => (known.height >= since).then(|| Self { height, ..known.clone() }),
+            None => (since == Height(0) && !genesis.imported_real_rows()).then(|| Self {
+                key: key.clone(),
+                row: None,
+                height,
+            }),
+        }
     }
 
     /// What `key` held at `height`, by its `history`. `rows_at` is asked for the rows of the last block up to there

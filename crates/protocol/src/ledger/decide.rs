@@ -268,12 +268,13 @@ impl State {
         };
         let coded = body.code();
         let weighed = weights.iter().sum();
+        let writes_key_material = runs.values().flat_map(Run::keys).any(|(key, _)| Key::is_key_material(key));
         let block = Block {
             runs: Some(Arc::new(runs)),
             ..self.then(
                 pool,
                 opening,
-                Contents { body: coded.coding(), weight: weighed, outcomes: None },
+                Contents { body: coded.coding(), weight: weighed, outcomes: None, writes_key_material },
                 changes,
             )
         };

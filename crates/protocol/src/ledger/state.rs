@@ -115,6 +115,7 @@ pub(super) struct Contents {
     pub weight: u32,
     /// The outcomes' root and their number, if the changes leave the outcomes out.
     pub outcomes: Option<(Hash, u32)>,
+    pub writes_key_material: bool,
 }
 
 /// A block that this peer decided or applied.
@@ -162,7 +163,7 @@ impl State {
         &self,
         pool: &Arc<Pool>,
         opening: &Opening,
-        Contents { body, weight, outcomes: claimed }: Contents,
+        Contents { body, weight, outcomes: claimed, writes_key_material }: Contents,
         changes: Changes,
     ) -> Block {
         let (parent, settings) = (self.header(), pool.federation().settings);
@@ -223,6 +224,10 @@ impl State {
             protocol: pool.protocol(),
             protocol_since: pool.protocol_since(),
             nonces,
+            keys_changed: match writes_key_material && pool.protocol() >= proofs::Protocol::V2 {
+                true => height,
+                false => parent.keys_changed,
+            },
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(StateDelta { leaf: leaf.clone(), changes });
@@ -237,8 +242,12 @@ impl State {
         let Header { round, time, lot, body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
-        let contents =
-            Contents { body, weight, outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)) };
+        let contents = Contents {
+            body,
+            weight,
+            outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)),
+            writes_key_material: step.leaf.header.keys_changed == step.leaf.header.height,
+        };
         let opening = Opening { round, time, lot, nonces: step.leaf.header.nonces };
         let block = self.then(pool, &opening, contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
