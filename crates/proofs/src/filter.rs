@@ -2,12 +2,16 @@
 //!
 //! It never denies a path that the run has. Anyone can choose keys that it wrongly admits, but that only makes a
 //! read open the run.
+//!
+//! Rows that seats write are read by the range, so a filter knows those by their folder alone. Protocol version 1 has none.
 
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Hash;
+use crate::claims::is_reserved;
 use crate::codec::invalid;
 
 /// A byte for each path. Beyond this, opening the run costs a read less, so the filter is empty and admits all.
@@ -25,6 +29,16 @@ impl Probe {
         Self(siphasher::sip::SipHasher13::new().hash(path))
     }
 
+    /// What filters know `key` by, given its `path`.
+    pub fn of_key(key: &[u8], path: &[u8]) -> Self {
+        Self::of(if is_reserved(key) { &path[..size_of::<Hash>()] } else { path })
+    }
+
+    /// What filters know every key in `folder` by, if that is the same for all. `hash` is the folder's.
+    pub fn of_folder(folder: &[u8], hash: &Hash) -> Option<Self> {
+        is_reserved(folder).then(|| Self::of(&hash.0))
+    }
+
     /// Four bytes of a filter of this length, and a bit in each.
     fn bits(self, bytes: usize) -> [(usize, u8); 4] {
         let bit = |shift: u64| (usize::from((self.0 >> shift) as u16) * bytes * 8) >> 16;
@@ -37,11 +51,11 @@ impl Filter {
         Self(repeat_n(0, len).collect())
     }
 
-    pub fn of<'a>(paths: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
+    pub fn of(paths: impl ExactSizeIterator<Item = Probe>) -> Self {
         let len = if paths.len() <= BYTES_MAX { paths.len() } else { 0 };
         let mut filter = Self::blank(len);
         let bytes = Arc::make_mut(&mut filter.0);
-        for (byte, bit) in paths.take(len).flat_map(|path| Probe::of(path).bits(len)) {
+        for (byte, bit) in paths.take(len).flat_map(|path| path.bits(len)) {
             bytes[byte] |= bit;
         }
         filter
@@ -78,7 +92,7 @@ mod tests {
     fn it_admits_all_of_its_paths_and_few_others_unless_it_is_too_large() {
         let paths: Vec<_> = (0..10_000u32).map(u32::to_be_bytes).collect();
         for (count, others) in [(20, 100..600), (BYTES_MAX, 100..400), (BYTES_MAX + 1, 9000..10_000)] {
-            let filter = Filter::of(paths[..count].iter().map(|path| &path[..]));
+            let filter = Filter::of(paths[..count].iter().map(|path| Probe::of(path)));
             let admitted =
                 |paths: &[[u8; 4]]| paths.iter().filter(|path| filter.admits(Probe::of(*path))).count();
             assert_eq!(admitted(&paths[..count]), count);

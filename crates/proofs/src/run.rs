@@ -186,7 +186,8 @@ impl Encoded {
         for index in 0..paths.len() {
             self.get(index).digest(&mut digests);
         }
-        (Filter::of(paths.clone()), Sorted::new(paths.zip(digests.finish())))
+        let probes = paths.clone().enumerate().map(|(index, path)| Probe::of_key(self.key(index), path));
+        (Filter::of(probes), Sorted::new(paths.zip(digests.finish())))
     }
 }
 
@@ -219,7 +220,8 @@ impl Run {
                 trie.add(hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
-            let filter = Filter::of((0..rows.len()).map(|index| paths.encoding(index)));
+            let probe = |index| Probe::of_key(rows.key(index), paths.encoding(index));
+            let filter = Filter::of((0..rows.len()).map(probe));
             let root = hasher.later(Hashed::Run, top.as_slice(), &filter);
             (shards.of_start(run[0].0), root, rows.weight(), rows)
         };

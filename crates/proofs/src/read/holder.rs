@@ -10,7 +10,7 @@ use crate::codec::List;
 use crate::row::{Leaf, Path, Row};
 use crate::table::EntryProof;
 use crate::trie::PartialTree;
-use crate::{BadProof, BrokerId, Hash, Height, Key};
+use crate::{BadProof, BrokerId, Hash, Height, Key, Protocol};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HolderProof {
@@ -32,10 +32,21 @@ impl HolderProof {
 
     /// The broker that held each of `keys` at [`Self::as_of`], or nothing for a key that was free.
     pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<Option<BrokerId>>, BadProof> {
+        self.check_under(Protocol::NEWEST, table, keys)
+    }
+
+    /// The same, by the rules of `protocol`.
+    pub fn check_under(
+        &self,
+        protocol: Protocol,
+        table: Hash,
+        keys: &[Key],
+    ) -> Result<Vec<Option<BrokerId>>, BadProof> {
         let holder = |row: Option<&Row>| row.filter(|row| row.value.is_some()).map(|row| row.writer.broker);
         let (entry, tree, rows) = match self {
             Self::Whole(proof) => {
-                return Ok(proof.check(table, keys)?.iter().map(|it| holder(it.row())).collect());
+                let rows = proof.check_under(protocol, table, keys, &mut Default::default())?;
+                return Ok(rows.iter().map(|it| holder(it.row())).collect());
             }
             Self::Folded { entry, tree, rows } => (entry, tree, rows),
         };

@@ -10,7 +10,7 @@ use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::Damaged;
 use crate::trie::{Checked, PartialTree, Span};
-use crate::{BadProof, CertifiedHeader, Genesis, Hash, Height, Key, Value};
+use crate::{BadProof, CertifiedHeader, Genesis, Hash, Height, Key, Protocol, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
@@ -162,7 +162,8 @@ impl ReadProof {
     /// Only a reader that has the runs in `known` can check it.
     pub fn prove_knowing(view: View, keys: &[Key], known: Stretch) -> Result<Self, Damaged> {
         let paths: Vec<_> = keys.iter().map(Path::of).collect();
-        let mut sought: Vec<_> = paths.iter().map(|path| (path.span(), Probe::of(path))).collect();
+        let probes = keys.iter().zip(&paths).map(|(key, path)| Probe::of_key(key.as_str().as_bytes(), path));
+        let mut sought: Vec<_> = paths.iter().map(Path::span).zip(probes).collect();
         sought.sort_unstable_by_key(|(span, _)| span.first);
         sought.dedup_by_key(|(span, _)| span.first);
         let (mut search, unfolded) = (Search { sought, found: Vec::new() }, view.unfolded());
@@ -207,6 +208,17 @@ impl ReadProof {
         keys: &[Key],
         known: &mut KnownRuns,
     ) -> Result<Vec<ProvenRow>, BadProof> {
+        self.check_under(Protocol::NEWEST, table, keys, known)
+    }
+
+    /// The versions differ only in where they look for reserved keys, of which version 1 has written none.
+    pub(super) fn check_under(
+        &self,
+        protocol: Protocol,
+        table: Hash,
+        keys: &[Key],
+        known: &mut KnownRuns,
+    ) -> Result<Vec<ProvenRow>, BadProof> {
         // Each key is looked for in each run, so the runs must be real and unfolded before that work is done.
         let entry = &self.chain.entry;
         let folded = entry.check(table)?.folded;
@@ -220,7 +232,10 @@ impl ReadProof {
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             BadProof::unless(row.as_ref().is_none_or(|row| row.key == *key), "a row is another key's")?;
             let path = Path::in_folder(&folder, key.name());
-            let probe = Probe::of(&path);
+            let probe = match protocol {
+                Protocol::V1 => Probe::of(&path),
+                _ => Probe::of_key(key.as_str().as_bytes(), &path),
+            };
             claims.0.push((path, probe, row.as_ref().map(Row::digest)));
         }
         newer.iter().try_for_each(|run| claims.pass(&run.proof.filter, &run.trie))?;

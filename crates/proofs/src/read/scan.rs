@@ -1,7 +1,8 @@
 //! Several ranges of one shard's folders, with no row left out but those that a range's sieve skips.
 //!
-//! A filter says nothing of a range, so a proof must open every unfolded run. A reader that has a range as of an earlier
-//! height names that height, and is then shown only the later runs, and nothing of the tree.
+//! A proof opens every unfolded run, unless the range is of rows that seats write and the run's filter denies its folder.
+//! A reader that has a range as of an earlier height names that height, and is then shown only the later runs, and nothing
+//! of the tree.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -11,8 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::bound::Bound;
 use super::{Chain, KeyRange, View};
 use crate::codec::{List, invalid};
+use crate::filter::Probe;
 use crate::row::{Kept, Leaf, Path, Row};
-use crate::run::{Link, Run};
+use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
 use crate::tree::Damaged;
 use crate::trie::{PartialTree, Span};
@@ -100,11 +102,13 @@ impl Scan {
         for (index, (range, known)) in self.0.iter().enumerate() {
             let after = known.filter(|known| (entry.entry.folded.height..=entry.height).contains(known));
             let (folder, mut left, mut rows) = (range.folder.hash(), range.clone(), Vec::new());
+            let probe = Probe::of_folder(range.folder.as_str().as_bytes(), &folder);
             let mut show = |from: &Bound, to: &Bound| {
                 shown.extend((from < to).then(|| Shown {
                     from: path(&folder, from),
                     to: path(&folder, to),
                     after,
+                    probe,
                 }));
             };
             let (mut start, mut follows, mut is_full) = (left.from.clone(), false, false);
@@ -141,6 +145,8 @@ struct Shown {
     from: Path,
     to: Path,
     after: Option<Height>,
+    /// What a run's filter admits if the run has any of those paths.
+    probe: Option<Probe>,
 }
 
 impl Shown {
@@ -222,8 +228,10 @@ impl ScanProof {
             cursor.get_or_insert_with(|| Cursor::new(view, range, after)).next(view)
         })?;
         let chain = Chain::prove(view.entry, view.unfolded(), |run| {
-            let spans = Vec::from_iter(shown.iter().filter(|it| it.needs(run.height())).map(Shown::span));
-            (!spans.is_empty()).then(|| run.prove(&spans))
+            let mut needed = shown.iter().filter(|it| it.needs(run.height())).peekable();
+            needed.peek()?;
+            let admitted = needed.filter(|it| it.probe.is_none_or(|probe| run.may_hold(probe)));
+            Some(run.prove(&Vec::from_iter(admitted.map(Shown::span))))
         });
         let whole = Vec::from_iter(shown.iter().filter(|shown| shown.after.is_none()).map(Shown::span));
         let tree = (!whole.is_empty()).then(|| view.tree.prove(&whole, view.rows, |_| ())).transpose()?;
@@ -260,7 +268,8 @@ impl ScanProof {
                 let leaves = tree.as_ref().ok_or(BadProof("the tree is left out"))?.range(shown.span())?;
                 newest.extend(leaves.into_iter().map(|(path, leaf)| (path, leaf.row)).filter(is_within));
             }
-            for run in runs.iter().rev().filter(|run| shown.needs(run.proof.height)) {
+            let admits = |run: &RunProof| shown.probe.is_none_or(|probe| run.filter.admits(probe));
+            for run in runs.iter().rev().filter(|run| shown.needs(run.proof.height) && admits(run.proof)) {
                 newest.extend(run.trie.range(shown.span())?.into_iter().filter(is_within));
             }
         }

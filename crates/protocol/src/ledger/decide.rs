@@ -600,9 +600,10 @@ impl Judge<'_> {
             height if height == self.parent.id.height => Some(self.parent.header().table),
             height => self.parent.window.table_at(height),
         };
-        let mut holders = HashMap::new();
+        let (mut holders, protocol) = (HashMap::new(), self.parent.header().protocol);
         for (keys, proof) in self.transaction.holder_proofs() {
-            let shown = table.and_then(|table| proof.check(table, &keys).ok()).unwrap_or_default();
+            let shown =
+                table.and_then(|table| proof.check_under(protocol, table, &keys).ok()).unwrap_or_default();
             // A proof from before the read height says nothing of a key that was written between the two.
             let still_holds = |(key, _): &(Key, _)| {
                 self.parent
