@@ -7,6 +7,8 @@ use std::{fmt, str};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::Protocol;
+use crate::claims::Placement;
 use crate::codec::invalid;
 use crate::{Hash, Shard};
 
@@ -133,7 +135,16 @@ impl Folder {
     }
 
     pub fn hash_of(folder: &[u8]) -> Hash {
-        Hash(blake3::hash(folder).into())
+        Self::hash_under(Protocol::NEWEST, folder)
+    }
+
+    /// Version 1 gives no folder a placement by its name, and has no row in any that now has one. That matters only to its verdicts.
+    pub fn hash_under(protocol: Protocol, folder: &[u8]) -> Hash {
+        let mut hash = Hash(blake3::hash(folder).into());
+        if let Some(placement) = Placement::of(folder).filter(|_| protocol > Protocol::V1) {
+            placement.apply(&mut hash);
+        }
+        hash
     }
 
     /// Whether `key` lies directly in this folder.

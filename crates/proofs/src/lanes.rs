@@ -6,6 +6,7 @@
 use multiversion::multiversion;
 
 use crate::Hash;
+use crate::claims::Placement;
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
@@ -30,6 +31,8 @@ pub struct Digests {
     groups: [Group; BLOCKS_MAX],
     /// Room for one group's blocks, word by word.
     words: Vec<[Words; 16]>,
+    /// The folders that have one, by their place in `hashes`.
+    placements: Vec<(usize, Placement)>,
 }
 
 #[derive(Default)]
@@ -52,6 +55,7 @@ impl Digests {
 
     /// Asks for what [`crate::Folder::hash_of`] would give.
     pub fn push_folder(&mut self, folder: &[u8]) {
+        self.placements.extend(Placement::of(folder).map(|placement| (self.hashes.len(), placement)));
         self.push_message(&[], &[folder]);
     }
 
@@ -80,6 +84,7 @@ impl Digests {
         for group in self.groups.iter_mut().filter(|group| group.count > 0) {
             group.empty_into(&mut self.words, &mut self.hashes);
         }
+        self.placements.iter().for_each(|(place, placement)| placement.apply(&mut self.hashes[*place]));
         self.hashes
     }
 }

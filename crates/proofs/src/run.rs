@@ -19,6 +19,7 @@ const HASHES_KEPT_MAX: u32 = 2048;
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
     // To put a branch at each of a folder hash's first n bits takes 2^n hashes, but a name is anyone's to choose.
+    // A resource's first 13 bits come from a cheaper hash, of its name, which still leaves over 2^75.
     const HASH_LEVELS_MAX: usize = 88;
     // A branch, and the hash of its other side.
     const LEVEL_BYTES: usize = 34;

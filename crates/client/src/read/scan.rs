@@ -99,6 +99,35 @@ impl Core {
         Ok((header, rows))
     }
 
+    /// Has a name's deed proved together with `scan`'s ranges in the owner's resource, and caches them all.
+    pub async fn scan_by_deed(
+        &self,
+        scan: &Scan,
+        at: At,
+        deadline: Instant,
+    ) -> Result<CertifiedHeader, Error> {
+        let query = |at| Query::Scan { scan: scan.clone(), at, follows_deed: true };
+        let check = |answer, table| match answer {
+            Answer::Scan(proof) => {
+                let owned = scan.following_deed_of(&proof).ok_or(Trouble::OFF_THE_POINT)?;
+                Ok((proof.check(table, &owned)?, owned))
+            }
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let (shard, mut ranges) = (self.shard(&scan.ranges()[0].0.folder().hash()), Vec::new());
+        let (header, (proven, owned)) =
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, query, check).boxed().await?;
+        let mut rest = proven.add_to(&mut ranges);
+        while let Some(scan) = rest {
+            let (_, (proven, _)) = self.scan_once(&scan, At::Exactly(header.height), deadline).await?;
+            rest = proven.add_to(&mut ranges);
+        }
+        for ((range, _), ProvenRange { rows, .. }) in owned.ranges().iter().zip(ranges) {
+            self.scans.put(range, header.height, &rows.into());
+        }
+        Ok(header)
+    }
+
     /// Asks for as many proofs as `scan` takes, all of one height, and gives `show` each.
     pub async fn scan_showing(
         &self,
@@ -124,7 +153,7 @@ impl Core {
         at: At,
         deadline: Instant,
     ) -> Result<(CertifiedHeader, (ProvenScan, Box<ScanProof>)), Error> {
-        let query = |at| Query::Scan { scan: scan.clone(), at };
+        let query = |at| Query::Scan { scan: scan.clone(), at, follows_deed: false };
         let check = |answer, table| match answer {
             Answer::Scan(proof) => Ok((proof.check(table, scan)?, proof)),
             _ => Err(Trouble::OFF_THE_POINT),

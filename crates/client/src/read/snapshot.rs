@@ -7,10 +7,11 @@
 use std::sync::OnceLock;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use proofs::claims::{Name, Resource};
 use proofs::read::{KeyRange, ProvenRow, ReadProof, Scan, ScanProof, Sieve};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{CertifiedHeader, Hash, Height, Key};
+use proofs::{BrokerId, CertifiedHeader, Hash, Height, Key};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -111,6 +112,27 @@ impl Snapshot {
         let mut placed = Vec::from_iter(sorted.iter().map(|(_, place)| *place).zip(scanned));
         placed.sort_unstable_by_key(|(place, _)| *place);
         Ok(placed.into_iter().map(|(_, rows)| rows).collect())
+    }
+
+    /// The deed of `name`, if it has one. The same proof brings the `ranges` of the owner's resource, so a scan of those that
+    /// follows at once asks no keeper. They must be apart, and no more than fit in one proof beside the deed.
+    pub async fn deed(
+        &self,
+        name: &Name,
+        ranges: impl FnOnce(&Resource) -> Vec<KeyRange>,
+    ) -> Result<Option<Row>, Error> {
+        let anyones = Resource { name: name.clone(), owner: BrokerId(0) };
+        let mut ranges = Vec::from_iter(ranges(&anyones).into_iter().map(|range| (range, None)));
+        ranges.sort_unstable();
+        let (folder, is_short) = (anyones.folder(), ranges.len() < Scan::RANGES_MAX);
+        let is_sound = is_short && ranges.iter().all(|(range, _)| *range.folder() == folder);
+        let scan = Scan::new(ranges).filter(|_| is_sound);
+        let scan =
+            &scan.ok_or(Error::BadRequest("name 1 to 255 ranges of the resource that do not overlap"))?;
+        let fetch =
+            |at, deadline| async move { Ok((self.core().scan_by_deed(scan, at, deadline).await?, ())) };
+        self.ask(folder.hash(), fetch).await?;
+        Ok(self.scan(&[KeyRange::only(&name.deed_key())]).await?[0].first().cloned())
     }
 
     /// Proofs of all of `scan` that stand alone, so that they can be shown to others.

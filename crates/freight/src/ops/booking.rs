@@ -17,7 +17,6 @@ use crate::ops::doors::{Candidates, Placing, Wanted};
 use crate::ops::keys;
 use crate::ops::load::Load;
 use crate::ops::repeat::{self, PLACED};
-use crate::ops::site::no_facility;
 use crate::ops::story::Placed;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::list;
@@ -123,7 +122,7 @@ impl Freight {
         load: &Load,
     ) -> Result<Decision<Booking>, Error> {
         let snapshot = &tx.snapshot();
-        let title = self.title(snapshot, facility, None).await?.ok_or_else(|| no_facility(facility))?;
+        let title = self.title_to_survey(snapshot, facility, wanted.span()).await?;
         // Under a lease, the log's clock may be that much further on than the client knows.
         if wanted.span().start.minus(LEASE_MINUTES + 1) <= self.now() {
             tx.require_fresh()?;

@@ -348,12 +348,19 @@ impl Freight {
         if title.is_old || self.era(snapshot) != Era::Frozen {
             return Ok(title.is_old);
         }
-        let (folder, known) = (folder(), &self.known().old_folders);
+        self.has_frozen_rows(snapshot, folder()).await
+    }
+
+    /// Whether version 1 wrote anything in `folder`, which the switch has frozen.
+    pub(crate) async fn has_frozen_rows(&self, snapshot: &Snapshot, folder: Folder) -> Result<bool, Error> {
+        let known = &self.known().old_folders;
         if let Some(has_rows) = known.get(&folder.hash()) {
             return Ok(has_rows);
         }
-        let first =
-            Box::pin(self.client().page(&folder, None, At::AtLeast(self.client().tip().height), 1)).await?;
+        // An answer at the snapshot's height needs no other certificate checked.
+        let at =
+            snapshot.header().map_or(At::AtLeast(self.client().tip().height), |it| At::Preferably(it.height));
+        let first = Box::pin(self.client().page(&folder, None, at, 1)).await?;
         let has_rows = !first.rows.is_empty() || first.next.is_some();
         known.put(folder.hash(), has_rows);
         Ok(has_rows)

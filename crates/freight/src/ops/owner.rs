@@ -104,20 +104,34 @@ impl Freight {
         ids: &[Name],
         run: Option<Page>,
     ) -> Result<Vec<Option<Title>>, Error> {
-        let known = &self.known().titles;
-        let recall = |id: &Name| Some(Title { id: id.clone(), ..known.get(&(name_of(id, run), run))? });
-        let mut titles = Vec::from_iter(ids.iter().map(recall));
+        let mut titles = Vec::from_iter(ids.iter().map(|id| self.known_title(id, run)));
         let unknown = Vec::from_iter(ids.iter().zip(&mut titles).filter(|(_, title)| title.is_none()));
         let each = if self.era(snapshot) == Era::OnlyClaims { 1 } else { 3 };
         let keys =
             Vec::from_iter(unknown.iter().flat_map(|(id, _)| Title::keys(id, run).into_iter().take(each)));
         let rows = snapshot.rows(&keys).await?;
         for ((id, title), rows) in unknown.into_iter().zip(rows.chunks(each)) {
-            *title = Title::new(id, run, rows);
-            if let Some(title) = title.as_ref().filter(|_| self.era(snapshot) != Era::Unfrozen) {
-                known.put((name_of(id, run), run), title.clone());
-            }
+            *title = self.learn_title(snapshot, id, run, rows);
         }
         Ok(titles)
+    }
+
+    pub(crate) fn known_title(&self, id: &Name, run: Option<Page>) -> Option<Title> {
+        Some(Title { id: id.clone(), ..self.known().titles.get(&(name_of(id, run), run))? })
+    }
+
+    /// [`Title::new`], for `rows` that `snapshot` has read. The title is kept if it can no longer change.
+    pub(crate) fn learn_title(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        run: Option<Page>,
+        rows: &[Option<Row>],
+    ) -> Option<Title> {
+        let title = Title::new(id, run, rows)?;
+        if self.era(snapshot) != Era::Unfrozen {
+            self.known().titles.put((name_of(id, run), run), title.clone());
+        }
+        Some(title)
     }
 }

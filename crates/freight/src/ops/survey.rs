@@ -1,4 +1,4 @@
-//! Reading pages of claims. Once a name's owner is known, its plan, its lanes and its pages take one round of reads.
+//! Reading pages of claims. A facility's deed, its plan, its lanes and its pages take one round of reads.
 //!
 //! Only the pages asked for are read, and keepers skip the rows that do not count. So the cost depends neither on past
 //! days nor on how far a flood goes beyond the rows that count.
@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use proofs::claims::{Entry, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
+use futures::future::{try_join_all, try_join3};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use proofs::claims::{Entry, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader};
@@ -55,6 +55,16 @@ pub fn counted(
     sieve: fn(usize) -> Sieve,
 ) -> KeyRange {
     KeyRange::from(resource.pages(first..=last)).sieved(sieve(Limits::PROTOCOL.counted_rows + old + 1))
+}
+
+/// The ranges in which the pages that `span` touches are read, each from one page to another.
+fn page_ranges(span: Span) -> Vec<[Page; 2]> {
+    match span.pages() {
+        [first, last] if last.day() - first.day() < PAGES_APART_MAX => {
+            first.through(last).map(|it| [it; 2]).collect()
+        }
+        all => vec![all],
+    }
 }
 
 /// A sheet for each page that has any of `rows` or `old`, and for each of `pages`.
@@ -129,14 +139,46 @@ impl Freight {
         span: Span,
         doors: Doors,
     ) -> Result<Survey, Error> {
-        let title = self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?;
-        let ranges = match span.pages() {
-            [first, last] if last.day() - first.day() < PAGES_APART_MAX => {
-                first.through(last).map(|it| [it; 2]).collect()
-            }
-            all => vec![all],
+        let title = self.title_to_survey(snapshot, id, span).await?;
+        Ok(self.surveys(snapshot, &[(title, page_ranges(span))], doors).await?.remove(0))
+    }
+
+    /// The owner of the facility `id`. If that takes a read, the same round brings what a survey of `span` needs.
+    pub(crate) async fn title_to_survey(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        span: Span,
+    ) -> Result<Title, Error> {
+        if let Some(title) = self.known_title(id, None) {
+            return Ok(title);
+        }
+        self.read_title_to_survey(snapshot, id, span).boxed().await?.ok_or_else(|| no_facility(id))
+    }
+
+    async fn read_title_to_survey(
+        &self,
+        snapshot: &Snapshot,
+        id: &Name,
+        span: Span,
+    ) -> Result<Option<Title>, Error> {
+        let ([_, old_keys @ ..], name) = (Title::keys(id, None), id.of_kind(Kind::Facility));
+        let ranges = |resource: &Resource| {
+            let pages =
+                page_ranges(span).into_iter().map(|pages| counted(resource, pages, 0, Sieve::counted));
+            pages.chain(Site::ranges(resource)).collect()
         };
-        Ok(self.surveys(snapshot, &[(title, ranges)], doors).await?.remove(0))
+        let rows = match self.era(snapshot) {
+            Era::Unfrozen => return self.title(snapshot, id, None).await,
+            Era::OnlyClaims => vec![snapshot.deed(&name, ranges).await?],
+            Era::Frozen => {
+                let cells = self.has_frozen_rows(snapshot, frozen::facility(id));
+                let (deed, old, _) =
+                    try_join3(snapshot.deed(&name, ranges), snapshot.rows(&old_keys), cells).await?;
+                [deed].into_iter().chain(old).collect()
+            }
+        };
+        Ok(self.learn_title(snapshot, id, None, &rows))
     }
 
     /// Several facilities, each with the pages from one to another of some ranges.

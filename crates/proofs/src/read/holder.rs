@@ -10,7 +10,7 @@ use crate::codec::List;
 use crate::row::{Leaf, Path, Row};
 use crate::table::EntryProof;
 use crate::trie::PartialTree;
-use crate::{BadProof, BrokerId, Hash, Height, Key, Protocol};
+use crate::{BadProof, BrokerId, Folder, Hash, Height, Key, Protocol};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HolderProof {
@@ -54,7 +54,7 @@ impl HolderProof {
         let (root, tree) = (entry.check(table)?.tree, tree.check()?);
         BadProof::unless(tree.root() == root, "the tree is not the shard's")?;
         let check = |(key, row): (&Key, &Option<Row>)| {
-            let (folder, row) = (key.folder_hash(), row.as_ref());
+            let (folder, row) = (Folder::hash_under(protocol, key.split().0.as_bytes()), row.as_ref());
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             BadProof::unless(row.is_none_or(|row| row.key == *key), "a row is another key's")?;
             let stored = tree.get(&Path::in_folder(&folder, key.name()))?.map(|leaf| leaf.row);

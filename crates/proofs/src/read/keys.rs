@@ -10,7 +10,7 @@ use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::Damaged;
 use crate::trie::{Checked, PartialTree, Span};
-use crate::{BadProof, CertifiedHeader, Genesis, Hash, Height, Key, Protocol, Value};
+use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Protocol, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
@@ -225,10 +225,11 @@ impl ReadProof {
         BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
         BadProof::unless(keys.len() == self.rows.len(), "it answers for other keys")?;
         let (first, mut claims) = (keys.first().ok_or(BadProof("no key was asked for"))?, Claims(Vec::new()));
-        let first_folder = first.folder_hash();
+        let folder_of = |key: &Key| Folder::hash_under(protocol, key.split().0.as_bytes());
+        let first_folder = folder_of(first);
         let newer = self.chain.runs(&first_folder)?;
         for (key, row) in keys.iter().zip(&self.rows) {
-            let folder = if key.split().0 == first.split().0 { first_folder } else { key.folder_hash() };
+            let folder = if key.split().0 == first.split().0 { first_folder } else { folder_of(key) };
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             BadProof::unless(row.as_ref().is_none_or(|row| row.key == *key), "a row is another key's")?;
             let path = Path::in_folder(&folder, key.name());

@@ -11,6 +11,7 @@ mod holder;
 mod keys;
 mod known;
 mod list;
+mod owned;
 mod range;
 mod scan;
 mod sieve;

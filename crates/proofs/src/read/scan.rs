@@ -31,7 +31,7 @@ pub struct ScanProof {
     /// Left out when the reader has all that the tree holds of the ranges.
     tree: Option<PartialTree<Leaf>>,
     /// In order, with tombstones.
-    rows: List<Row, { ScanProof::ROWS_MAX }>,
+    pub(super) rows: List<Row, { ScanProof::ROWS_MAX }>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -341,10 +341,11 @@ impl State {
         let mut asked = Vec::new();
         for (index, each) in (0..).zip(&docket.transactions) {
             let Some(Writer { broker, .. }) = each.writer else { continue };
-            let mut ask = |key: &[u8]| asked.push((broker, Cost::of(&self.table, key)));
-            each.transaction.parts().flat_map(BorrowedPart::writes).for_each(|write| ask(write.key));
+            for write in each.transaction.parts().flat_map(BorrowedPart::writes) {
+                asked.push((broker, Cost::under(self.header().protocol, &self.table, write.key)));
+            }
             if let Some(claims) = self.asked(docket, index, each) {
-                claims.rows(|key, _| ask(key));
+                claims.rows(|key, _| asked.push((broker, Cost::of(&self.table, key))));
             }
         }
         Room::shared(&self.table, asked.into_iter())

@@ -7,7 +7,7 @@
 use foldhash::HashMap;
 use proofs::body::Runs;
 use proofs::table::Table;
-use proofs::{BrokerId, Folder, Key, Shard};
+use proofs::{BrokerId, Folder, Key, Protocol, Shard};
 
 /// What a write to one key takes of its shard's room.
 #[derive(Clone, Copy)]
@@ -18,7 +18,12 @@ pub struct Cost {
 
 impl Cost {
     pub fn of(table: &Table, key: &[u8]) -> Self {
-        let shard = table.shards().of(&Folder::hash_of(Key::split_bytes(key).0));
+        Self::under(Protocol::NEWEST, table, key)
+    }
+
+    /// The versions differ only for keys that no transaction may write.
+    pub fn under(protocol: Protocol, table: &Table, key: &[u8]) -> Self {
+        let shard = table.shards().of(&Folder::hash_under(protocol, Key::split_bytes(key).0));
         Self { shard, weight: proofs::run::weight(key) }
     }
 }

@@ -70,6 +70,8 @@ pub enum Query {
     Scan {
         scan: Scan,
         at: At,
+        /// Whether to prove what [`Scan::following_deed_in`] gives, in its place.
+        follows_deed: bool,
     },
 }
 

@@ -97,6 +97,9 @@ impl World {
                     (Query::List { folder, after, .. }, Answer::List(proof)) => {
                         proof.check(table(proof.height()), folder, after.as_ref()).is_ok()
                     }
+                    (Query::Scan { scan, follows_deed: true, .. }, Answer::Scan(proof)) => {
+                        proof.check(table(proof.height()), &scan.following_deed_of(&proof).unwrap()).is_ok()
+                    }
                     (Query::Scan { scan, .. }, Answer::Scan(proof)) => {
                         let shards = HISTORY.log.tip.table.shards();
                         let shard = |(range, _): &(KeyRange, _)| shards.of(&range.folder().hash());
@@ -211,7 +214,7 @@ pub fn queries() -> Vec<Query> {
             known: Default::default(),
         },
         Query::List { folder: key().folder(), after: Some(key()), limit: 1, at },
-        Query::Scan { scan: scan(), at },
+        Query::Scan { scan: scan(), at, follows_deed: false },
         Query::History { key: key(), at },
         Query::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
         Query::Chunk { shard, tree: entry.tree, after: None },

@@ -215,7 +215,11 @@ impl Holding {
             Query::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
-            Query::Scan { scan, at } => {
+            Query::Scan { scan, at, follows_deed: true } => self.prove(*at, context, |view| {
+                let scan = scan.following_deed_in(view)?.ok_or(Unanswered::NotHeld)?;
+                Ok(Answer::Scan(ScanProof::prove(view, &scan)?.into()))
+            }),
+            Query::Scan { scan, at, follows_deed: false } => {
                 self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
             }
             Query::History { key, at } => {
