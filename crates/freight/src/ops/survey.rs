@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use client::{KeyRange, Snapshot};
 use futures::future::{try_join_all, try_join3};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use proofs::claims::{Entry, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
@@ -173,8 +173,12 @@ impl Freight {
             Era::OnlyClaims => vec![snapshot.deed(&name, ranges).await?],
             Era::Frozen => {
                 let cells = self.has_frozen_rows(snapshot, frozen::facility(id));
-                let (deed, old, _) =
-                    try_join3(snapshot.deed(&name, ranges), snapshot.rows(&old_keys), cells).await?;
+                let (deed, old, _) = try_join3(
+                    snapshot.deed(&name, ranges).err_into(),
+                    snapshot.rows(&old_keys).err_into(),
+                    cells,
+                )
+                .await?;
                 [deed].into_iter().chain(old).collect()
             }
         };

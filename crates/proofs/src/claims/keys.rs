@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::Page;
 use crate::codec::invalid;
-use crate::{BrokerId, Folder, Height, Key, Shards};
+use crate::{BrokerId, Folder, Hash, Height, Key, Shards};
 
 pub(super) const COPIES: &str = "~held/";
 pub(super) const LISTED: &str = "~listed/";

@@ -1,5 +1,6 @@
 //! Proofs about rows, against a plain map of every write.
 
+mod deeds;
 mod honest;
 mod imports;
 mod lies;

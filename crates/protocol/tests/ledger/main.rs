@@ -5,6 +5,7 @@ mod checkpoints;
 mod claims;
 mod conflicts;
 mod following;
+mod key_material;
 mod oddities;
 mod offers;
 mod presence;

@@ -754,7 +754,7 @@ fn of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed() {
 
 #[test]
 fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_after_revoke_and_rekey() {
-    let federation = Federation::start("--peers 5 --brokers 4");
+    let federation = Federation::with_a_past("--peers 5 --brokers 4");
     let [acme, rival, .., stolen] = &federation.peers[..] else { panic!() };
     assert_eq!(acme.broker, stolen.broker);
     add_facility(acme);

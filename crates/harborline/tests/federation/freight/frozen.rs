@@ -9,6 +9,11 @@ use crate::harness::{Federation, Running, has};
 use crate::upgrade::fixture::Version1;
 
 impl Federation {
+    /// A federation whose gateways look for what protocol version 1 may have written, as they do after an upgrade.
+    pub fn with_a_past(flags: &str) -> Self {
+        Self::with_rows(flags, &[("b0", json!({"dock/past/0": "x"}))])
+    }
+
     /// A federation that begins with some brokers' rows.
     pub fn with_rows(flags: &str, rows: &[(&str, Value)]) -> Self {
         let mut lines = String::new();

@@ -262,7 +262,10 @@ fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
 
 /// A federation with a facility, whose broker b1 is about to change its keys, and the sealing key that a thief has.
 fn before_a_rekey() -> (Federation, [u8; 32]) {
-    let federation = Federation::start("");
+    before_a_rekey_in(Federation::start(""))
+}
+
+fn before_a_rekey_in(federation: Federation) -> (Federation, [u8; 32]) {
     federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     federation.out("keygen new.root --name b1");
     let sealing = federation.peers[1].secret("sealing");
@@ -271,7 +274,7 @@ fn before_a_rekey() -> (Federation, [u8; 32]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
-    let (federation, sealing) = before_a_rekey();
+    let (federation, sealing) = before_a_rekey_in(Federation::with_a_past(""));
     let (client, sent) = federation.tapped_client(Duration::ZERO);
     let (_, running) = federation.program(&client, 1).await;
     let is_guessed = async |freight: &Freight, clock, load: &str| {

@@ -55,7 +55,7 @@ async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
 }
 
 #[tokio::test]
-async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
+async fn an_appointment_takes_no_more_round_trips_than_a_key() {
     let federation = Federation::start("");
     let doors = ["1-60"];
     for facility in 0..TRIES {
@@ -87,7 +87,7 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
         "open key {open}, held key {held}, new facility {at_new_facility}, known facility {at_known_facility}"
     );
     assert!(open >= 2, "a key takes a read and a submission");
-    assert!(at_new_facility <= held + 1 && at_known_facility <= open);
+    assert!(at_new_facility <= open && at_known_facility <= open);
 
     let sent = sent.lock();
     let submitted = sent.iter().flat_map(|(_, message)| match message {
@@ -102,6 +102,21 @@ async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
         (1, 1, 0)
     );
     assert!(bytes <= 550, "{bytes}");
+}
+
+#[tokio::test]
+async fn a_new_facility_takes_one_round_of_reads_where_version_1_may_have_written_too() {
+    let federation = Federation::with_a_past("");
+    for facility in 0..TRIES {
+        federation.peers[0].expect(200, &format!("PUT /v1/facilities/F{facility}"), plan(&["A"]));
+    }
+    let (client, sent) = federation.tapped_client(DELAY);
+    let (_, freight) = federation.program(&client, 1).await;
+    let book = async |nth: usize| {
+        let request = AppointmentRequest::new(&format!("F{nth}"), &at("08:00"), 60, "L1");
+        freight.book(&request, Some(&nth.to_string())).await.unwrap();
+    };
+    assert_eq!(round_trips(&sent, book).await, 2);
 }
 
 #[test]
