@@ -65,6 +65,8 @@ const EXTRA_MAX: u64 = 16;
 const EXTRA_BLOCKS_MAX: u64 = 4096;
 /// A task that has got nowhere for this long gives way to others for as long.
 const STUCK: Duration = ms(20_000);
+/// Even a resting peer's tip moves more often than this, unless the log has stalled.
+const STALLED: Duration = ms(5000);
 /// Pieces that come before their bundle has been opened wait, within these bounds.
 const PARCELS_BYTES_MAX: usize = 16 << 20;
 /// Outside the pool memory is dearer, and a peer has few places.
@@ -111,6 +113,17 @@ pub(crate) struct Tools {
 
 fn time_for(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND)
+}
+
+/// Whether a large pool is in the first sixteenth of a busy epoch. The block that files the last epoch calls 200 archivists,
+/// whose pairings and new links would otherwise come just as the new seats are coldest.
+fn is_pool_settling(cx: &mut Context<impl Host>) -> bool {
+    let (tip, settings) = (cx.chain.tip(), cx.federation().settings);
+    let is_young = tip.height.since(settings.closing(tip.epoch.previous())) <= settings.epoch_blocks / 16;
+    is_young
+        && tip.quiet == 0
+        && cx.chain.latest_pool().is_large()
+        && !cx.is_time(cx.chain.moved_at + STALLED)
 }
 
 impl Tools {
@@ -319,8 +332,11 @@ impl Archivist {
         let mut turns =
             BACKLOGS_MAX - self.vault_tasks.values().filter(|vault_task| vault_task.has_turn).count();
         let waiting = self.vaults.iter().filter(|(vault, _)| !self.vault_tasks.contains_key(vault));
-        let waiting =
-            waiting.filter(|(_, standing)| standing.called.is_some() && cx.is_time(standing.rest_until));
+        let mut waiting = waiting.filter(|(_, standing)| standing.called.is_some()).peekable();
+        let is_held_back = waiting.peek().is_some() && is_pool_settling(cx);
+        let waiting = waiting.filter(|(_, standing)| {
+            (standing.is_in_doubt || !is_held_back) && cx.is_time(standing.rest_until)
+        });
         let mut waiting: Vec<_> = waiting
             .filter_map(|(vault, standing)| {
                 Some((standing.put_off == standing.called, standing.rest_until, standing.called?, *vault))
