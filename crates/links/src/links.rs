@@ -223,6 +223,13 @@ impl Links {
         }
     }
 
+    /// Closes the connection as an idle one is closed, so no message is lost.
+    pub fn hang_up(&self, key: &PeerKey) {
+        if self.shared.table.lock().release_current(key) {
+            self.shared.start_dialling(*key, true);
+        }
+    }
+
     pub fn is_up(&self, key: &PeerKey) -> bool {
         self.shared.table.lock().is_up(key)
     }

@@ -503,6 +503,13 @@ impl Table {
         dial
     }
 
+    /// Releases the current connection to `key` as if it were idle.
+    #[must_use]
+    pub fn release_current(&mut self, key: &PeerKey) -> bool {
+        let line = self.links.get(key).and_then(|link| link.current.clone());
+        line.is_some_and(|line| line.is_greeted() && self.release(key, &line, Fault::Idle))
+    }
+
     fn forget_if_unused(&mut self, key: &PeerKey) {
         if self.links.get(key).is_some_and(|link| link.current.is_none() && !link.dialling)
             && let Some(link) = self.links.remove(key)

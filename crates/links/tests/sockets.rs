@@ -397,6 +397,22 @@ async fn an_idle_connection_is_closed_and_made_again_when_wanted() {
     assert_eq!(peer.receive(client.key).await, "evening");
 }
 
+#[tokio::test]
+async fn hanging_up_frees_a_connection_and_loses_no_message() {
+    let mut peer = End::start(listening(1));
+    let client = End::start(config(2)).knowing(&peer);
+    for text in ["morning", "noon", "evening"] {
+        client.send(&peer, text);
+        client.links.hang_up(&peer.key);
+        assert_eq!(peer.receive(client.key).await, text);
+    }
+    until(|| {
+        client.links.hang_up(&peer.key);
+        client.links.counters().connections + peer.links.counters().connections == 0
+    })
+    .await;
+}
+
 #[test]
 fn a_port_in_use_is_a_clear_error() {
     let first = Listener::bind("127.0.0.1:0").unwrap();

@@ -281,6 +281,7 @@ impl Roles {
             Effect::Learn(contact) => self.learn(contact),
             Effect::Introduce(contact) => self.post.links.introduce(contact),
             Effect::Dial(peer) => self.post.links.dial(&peer),
+            Effect::HangUp(peer) => self.post.links.hang_up(&peer),
             Effect::HoldBack(caller) => self.post.node.hold_back(caller, HOLD_BACK),
             Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),
             Effect::Work(job) => match job.urgency() {

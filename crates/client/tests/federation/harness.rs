@@ -278,7 +278,11 @@ impl Federation {
                     Effect::Disk(write) => store.apply(write).unwrap(),
                     Effect::Work(job) => inputs.push(node::Input::Done(job.run())),
                     Effect::Keeper(input) => keeper.handle(self.now(), input, &mut kept),
-                    Effect::Learn(_) | Effect::Introduce(_) | Effect::Dial(_) | Effect::HoldBack(_) => {}
+                    Effect::Learn(_)
+                    | Effect::Introduce(_)
+                    | Effect::Dial(_)
+                    | Effect::HangUp(_)
+                    | Effect::HoldBack(_) => {}
                 }
             }
             while !kept.is_empty() {

@@ -1,23 +1,32 @@
 //! A member passes clients' small reads on to keepers, so that a client needs no link to a keeper that it seldom asks.
 //!
-//! The member checks no proof: the client verifies a forwarded answer like any other. Every forwarded read is answered,
-//! by the keeper or by a refusal. See journal/decisions/forwarded-reads.md.
+//! The member asks the next keeper as soon as one refuses, lies or is late, and passes on the first true answer. The client
+//! verifies that like any other. Every forwarded read is answered, by a keeper or by a refusal. See
+//! journal/decisions/forwarded-reads.md and journal/decisions/hedging-at-members.md.
+
+mod dialer;
+mod proof;
+mod ranking;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofs::codec::encoded_len;
 use proofs::registry::Registry;
-use proofs::{BrokerId, Height, PeerKey, Shards};
+use proofs::{BrokerId, Hash, Height, PeerKey, Shards};
 
+pub use self::dialer::KeeperDialer;
+use self::ranking::Ranking;
 use crate::runtime::{Origin, Tick, ms};
 use crate::wire::forward::{self, ANSWER_BYTES_MAX, Forward, RANKS};
-use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query};
+use crate::wire::{Advance, Answer, AskId, Cannot, Message, Query, keeper};
 
 /// An honest keeper holds a read for a second at most.
 const KEEPER_TIMEOUT: Duration = ms(2500);
-/// How long a keeper that has failed to answer is ranked after the others.
-const SUSPICION: Duration = ms(300_000);
+/// A member that forwards fewer reads than one in this time asks two keepers at once. It learns too slowly which keepers
+/// answer, and has the capacity to spare.
+const RACING_GAP: Duration = ms(50);
+const RACING_BURST: u32 = 8;
 /// A member's share of the peak is about 40 reads in flight, and 0.5 MB a second.
 const PENDING_MAX: usize = 2048;
 const BYTES_A_SECOND: usize = 8 << 20;
@@ -34,18 +43,29 @@ pub type Outgoing = (PeerKey, Message);
 #[derive(Default)]
 pub struct Forwarder {
     serial: u64,
-    /// Oldest first.
+    /// Every keeper that is asked for one read is given the same id.
     pending: BTreeMap<AskId, Pending>,
-    /// Keepers that have failed to answer, and until when that is remembered.
-    suspects: BTreeMap<PeerKey, Tick>,
+    /// When each keeper that has yet to answer was asked. Another may have answered the read meanwhile.
+    asked: BTreeMap<(AskId, PeerKey), Tick>,
+    ranking: Ranking,
     budget: Budget,
+    /// A leaky bucket of reads, which is empty at this time.
+    idle_at: Tick,
+    /// No timer ends before this.
+    wake_at: Option<Tick>,
+    outbox: Vec<Outgoing>,
 }
 
 struct Pending {
     client: Origin,
     client_id: AskId,
-    keeper: PeerKey,
-    expires: Tick,
+    known: Height,
+    query: keeper::Query,
+    /// Best last.
+    untried: Vec<PeerKey>,
+    hedge_at: Tick,
+    /// What the client is told if every keeper fails.
+    refusal: Cannot,
 }
 
 /// The bytes that each broker's reads have cost in the present second.
@@ -81,83 +101,142 @@ fn refusal(client: &Origin, id: AskId, why: Cannot) -> Outgoing {
 }
 
 impl Forwarder {
-    /// The query for a keeper, or else the refusal for `client`. `registry` is this peer's, if it holds a recent one.
+    /// Asks keepers for `client`, or refuses. `registry` is this peer's, if it holds a recent one.
     pub fn handle_read(
         &mut self,
         now: Tick,
         (registry, shards): (Option<&Registry>, Shards),
         (client, client_id, known): (Origin, AskId, Height),
-        Forward { rank, query }: Forward,
-    ) -> Outgoing {
+        Forward { rank, mut query }: Forward,
+    ) {
         if !forward::is_forwardable(&query) {
-            return refusal(&client, client_id, Cannot::TooLarge);
+            return self.outbox.push(refusal(&client, client_id, Cannot::TooLarge));
         }
-        let listed = registry.zip(query.shard(shards)).map(|(registry, shard)| registry.keepers(shard));
-        let mut keepers = Vec::from_iter(listed.into_iter().flatten().take(RANKS).map(|keeper| keeper.key));
-        keepers.sort_by_key(|keeper| self.suspects.get(keeper).copied().filter(|until| now < *until));
-        let Some(&keeper) = keepers.get(usize::from(rank)) else {
-            return refusal(&client, client_id, Cannot::NotHeld);
-        };
-        let own = self
-            .pending
-            .values()
-            .filter(|each| each.client.caller.broker() == client.caller.broker())
-            .count();
+        let shard = proof::make_checkable(&mut query, shards);
+        let listed = registry.zip(shard).map(|(registry, shard)| registry.keepers(shard));
+        let mut untried = self.ranking.order(now, listed.into_iter().flatten().take(RANKS).map(|it| it.key));
+        if untried.len() <= rank.into() {
+            return self.outbox.push(refusal(&client, client_id, Cannot::NotHeld));
+        }
+        untried.rotate_left(rank.into());
+        untried.reverse();
+        let broker = client.caller.broker();
+        let own = self.pending.values().filter(|each| each.client.caller.broker() == broker).count();
         let has_room = own < BROKER_PENDING_MAX && is_within_share(own, self.pending.len(), PENDING_MAX);
-        if !has_room || !self.budget.spend(now, client.caller.broker(), QUERY_BYTES + encoded_len(&query)) {
-            return refusal(&client, client_id, Cannot::Busy);
+        if !has_room || !self.budget.spend(now, broker, QUERY_BYTES + encoded_len(&query)) {
+            return self.outbox.push(refusal(&client, client_id, Cannot::Busy));
         }
         self.serial += 1;
         let id = AskId::forwarded(self.serial);
-        self.pending.insert(id, Pending { client, client_id, keeper, expires: now + KEEPER_TIMEOUT });
-        (keeper, Message::Ask { id, known, query: Query::Keeper(query) })
+        let read = Pending { client, client_id, known, query, untried, hedge_at: now, refusal: Cannot::Busy };
+        self.pending.insert(id, read);
+        self.ask_next(now, id);
+        self.idle_at = (self.idle_at.max(now) + RACING_GAP).min(now + 4 * RACING_BURST * RACING_GAP);
+        if self.idle_at <= now + RACING_BURST * RACING_GAP {
+            self.ask_next(now, id);
+        }
     }
 
-    /// What the client is sent, if `from` is the keeper that was asked.
+    fn ask_next(&mut self, now: Tick, id: AskId) -> Option<()> {
+        let read = self.pending.get_mut(&id)?;
+        let keeper = read.untried.pop()?;
+        read.hedge_at = now + self.ranking.hedge_gap();
+        self.wake_at = self.wake_at.into_iter().chain([read.hedge_at]).min();
+        self.asked.insert((id, keeper), now);
+        self.outbox
+            .push((keeper, Message::Ask { id, known: read.known, query: Query::Keeper(read.query.clone()) }));
+        Some(())
+    }
+
+    /// The keepers that have been asked for a read, and have not answered.
+    fn awaited(&self, id: AskId) -> impl Iterator<Item = PeerKey> {
+        self.asked.range((id, PeerKey([0; 32]))..=(id, PeerKey([0xff; 32]))).map(|((_, keeper), _)| *keeper)
+    }
+
+    /// One keeper has failed a read. The next is asked, and the client is refused once none is left.
+    fn go_on(&mut self, now: Tick, id: AskId) {
+        if self.awaited(id).next().is_none()
+            && self.ask_next(now, id).is_none()
+            && let Some(read) = self.pending.remove(&id)
+        {
+            self.outbox.push(refusal(&read.client, read.client_id, read.refusal));
+        }
+    }
+
+    /// `table_at` gives the root of the shard table at the heights that this member knows.
     pub fn handle_answer(
         &mut self,
         now: Tick,
         (from, id): (PeerKey, AskId),
-        advance: Option<Box<Advance>>,
-        answer: Answer,
-    ) -> Option<Outgoing> {
-        self.pending.get(&id).filter(|pending| pending.keeper == from)?;
-        let Pending { client, client_id, .. } = self.pending.remove(&id)?;
-        let bytes = encoded_len(&(&advance, &answer));
-        if bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge)) {
-            self.budget.spend(now, client.caller.broker(), TOO_LARGE_BYTES);
-            return Some(refusal(&client, client_id, Cannot::TooLarge));
+        (advance, answer): (Option<Box<Advance>>, Answer),
+        table_at: impl FnOnce(Height) -> Option<Hash>,
+    ) -> Option<()> {
+        let asked_at = self.asked.remove(&(id, from))?;
+        let read = self.pending.get_mut(&id)?;
+        let (bytes, broker) = (encoded_len(&(&advance, &answer)), read.client.caller.broker());
+        let is_too_large = bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge));
+        let is_paid = self.budget.spend(now, broker, if is_too_large { TOO_LARGE_BYTES } else { bytes });
+        match &answer {
+            // Other keepers would do as much work for nothing.
+            _ if is_too_large => (read.refusal, read.untried) = (Cannot::TooLarge, Vec::new()),
+            _ if !is_paid => (read.refusal, read.untried) = (Cannot::Busy, Vec::new()),
+            Answer::Cannot(why) => read.refusal = *why,
+            Answer::Keeper(proof) if proof::may_be_true(&read.query, proof, table_at) => {
+                let Pending { client, client_id, .. } = self.pending.remove(&id)?;
+                self.ranking.note_answer(now.since(asked_at));
+                Vec::from_iter(self.awaited(id)).into_iter().for_each(|it| self.ranking.note_outrun(now, it));
+                // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
+                self.outbox.push(match client.check_readable(proof.height()) {
+                    Ok(()) => (client.link(), Message::Answer { id: client_id, advance, answer }),
+                    Err(admitted_at) => refusal(&client, client_id, Cannot::Behind(admitted_at)),
+                });
+            }
+            _ => self.ranking.suspect(now, from),
         }
-        // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
-        let height = if let Answer::Keeper(answer) = &answer { answer.height() } else { None };
-        Some(match (self.budget.spend(now, client.caller.broker(), bytes), client.check_readable(height)) {
-            (true, Ok(())) => (client.link(), Message::Answer { id: client_id, advance, answer }),
-            (true, Err(admitted_at)) => refusal(&client, client_id, Cannot::Behind(admitted_at)),
-            (false, _) => refusal(&client, client_id, Cannot::Busy),
-        })
+        self.go_on(now, id);
+        Some(())
     }
 
-    /// Refuses the reads that wait for `keeper`.
-    pub fn link_down(&mut self, now: Tick, keeper: PeerKey) -> Vec<Outgoing> {
-        let lost = Vec::from_iter(self.pending.extract_if(.., |_, pending| pending.keeper == keeper));
-        lost.into_iter().map(|(_, pending)| self.give_up(now, pending)).collect()
+    pub fn link_down(&mut self, now: Tick, keeper: PeerKey) {
+        self.give_up(now, |asked, _| asked == keeper);
     }
 
-    /// Refuses the oldest read, if its keeper has run out of time.
-    pub fn expire(&mut self, now: Tick) -> Option<Outgoing> {
-        let overdue = self.pending.first_entry().filter(|oldest| oldest.get().expires <= now)?.remove();
-        Some(self.give_up(now, overdue))
+    /// Stops waiting for the keepers that `has_failed` picks, given when each was asked.
+    fn give_up(&mut self, now: Tick, has_failed: impl Fn(PeerKey, Tick) -> bool) {
+        let failed = Vec::from_iter(self.asked.extract_if(.., |(_, keeper), at| has_failed(*keeper, *at)));
+        for ((id, keeper), _) in failed {
+            self.ranking.suspect(now, keeper);
+            self.go_on(now, id);
+        }
     }
 
-    /// When [`Self::expire`] is next due.
+    /// Acts on the timers that have ended, and returns all that there is to send.
+    pub fn poll(&mut self, now: Tick) -> Vec<Outgoing> {
+        if self.wake_at.is_some_and(|at| at <= now) {
+            self.give_up(now, |_, asked_at| asked_at + KEEPER_TIMEOUT <= now);
+            for id in Vec::from_iter(self.hedges().filter(|(_, at)| *at <= now).map(|(id, _)| id)) {
+                if self.ranking.spend_hedge() {
+                    self.ask_next(now, id);
+                } else if let Some(read) = self.pending.get_mut(&id) {
+                    read.hedge_at = now + self.ranking.hedge_gap();
+                }
+            }
+            let timeouts = self.asked.values().map(|asked_at| *asked_at + KEEPER_TIMEOUT);
+            self.wake_at = self.hedges().map(|(_, at)| at).chain(timeouts).min();
+        }
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn hedges(&self) -> impl Iterator<Item = (AskId, Tick)> {
+        self.pending
+            .iter()
+            .filter(|(_, read)| !read.untried.is_empty())
+            .map(|(id, read)| (*id, read.hedge_at))
+    }
+
+    /// When [`Self::poll`] is next due.
     pub fn wake_at(&self) -> Option<Tick> {
-        self.pending.values().next().map(|oldest| oldest.expires)
-    }
-
-    fn give_up(&mut self, now: Tick, pending: Pending) -> Outgoing {
-        self.suspects.retain(|_, until| now < *until);
-        self.suspects.insert(pending.keeper, now + SUSPICION);
-        refusal(&pending.client, pending.client_id, Cannot::Busy)
+        self.wake_at.filter(|_| !self.asked.is_empty())
     }
 }
 

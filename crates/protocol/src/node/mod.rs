@@ -25,7 +25,7 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, Protocol, SecretKey};
 
 use self::admission::Admission;
-use self::forward::Forwarder;
+use self::forward::{Forwarder, KeeperDialer};
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
@@ -190,6 +190,7 @@ struct Roles {
     place: Place,
     herald: Herald,
     forwarder: Forwarder,
+    keeper_dialer: KeeperDialer,
     archivist: Archivist,
     pruner: Pruner,
     /// The last epoch whose pool the keeper was told of.
@@ -240,6 +241,7 @@ impl Node {
                 place: Place::default(),
                 herald: Herald::default(),
                 forwarder: Forwarder::default(),
+                keeper_dialer: KeeperDialer::default(),
                 archivist: Archivist::default(),
                 pruner: Pruner::new(genesis.federation().settings.origin),
                 keeper_epoch: Epoch(0),
@@ -309,23 +311,24 @@ impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
             Input::Received(origin, Message::Ask { id, known, query: Query::Forward(read) }) => {
+                // The answer is checked against the header that the client has.
+                if known > cx.chain.tip().height && self.seat.check_deferred(cx) {
+                    self.advance(cx);
+                }
                 // A member of the last pool goes on for a while, since its clients may not have seen the epoch end.
                 let state = self.seat.fresh_state(cx.chain.tip().height.minus(WINDOW_BLOCKS));
                 let keepers = (state.map(|state| &*state.registry), cx.federation().settings.shards);
-                let (to, message) =
-                    self.forwarder.handle_read(cx.now.tick, keepers, (origin, id, known), read);
-                cx.out.send(to, message);
+                self.forwarder.handle_read(cx.now.tick, keepers, (origin, id, known), read);
             }
             Input::Received(origin, Message::Answer { id, advance, answer }) if id.is_forwarded() => {
-                let reply = self.forwarder.handle_answer(cx.now.tick, (origin.link(), id), advance, answer);
-                reply.into_iter().for_each(|(client, answer)| cx.out.send(client, answer));
+                let table_at = |height| Some(cx.chain.recent.get(height)?.table);
+                self.forwarder.handle_answer(cx.now.tick, (origin.link(), id), (advance, answer), table_at);
             }
             Input::Received(origin, message) => self.receive(cx, origin, message),
             Input::LinkDown(peer) => {
                 self.seat.link_down(cx, peer);
                 self.joiner.link_down(cx, peer);
-                let refusals = self.forwarder.link_down(cx.now.tick, peer);
-                refusals.into_iter().for_each(|(client, refusal)| cx.out.send(client, refusal));
+                self.forwarder.link_down(cx.now.tick, peer);
             }
             Input::Synced(id) => self.seat.synced(cx, id),
             Input::Done(Done(Finished::Seat(done))) => self.seat.done(cx, done),
@@ -486,6 +489,7 @@ impl Roles {
         self.herald.advance(cx, &self.place);
         if has_moved {
             self.warmer.advance(cx, blocks, state);
+            self.keeper_dialer.advance(cx, blocks, state.map(|state| &*state.registry));
         }
         let archived = cx.federation().settings.closing(self.place.archive.archived);
         self.pruner.advance(cx.federation().settings, cx.chain.tip().height, &self.place.safe_epochs, cx.out);
@@ -508,9 +512,7 @@ impl Roles {
             }
         }
         self.rebuilder.advance(cx);
-        while let Some((client, refusal)) = self.forwarder.expire(cx.now.tick) {
-            cx.out.send(client, refusal);
-        }
+        self.forwarder.poll(cx.now.tick).into_iter().for_each(|(to, message)| cx.out.send(to, message));
         self.forwarder.wake_at().map(|tick| cx.wake_by(tick));
         let will_follow = self.seat.follows_at(cx, cx.chain.tip().height.plus(keeper::FETCHED_BLOCKS));
         self.subscription.advance(cx, &self.place, will_follow, !self.unopened.is_empty());

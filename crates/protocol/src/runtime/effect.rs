@@ -28,6 +28,8 @@ pub enum Effect<H: Host> {
     Introduce(Contact),
     /// Opens a link now, because it will soon be needed.
     Dial(PeerKey),
+    /// Closes a link as if it had long been idle, which loses no message.
+    HangUp(PeerKey),
     /// This caller has sent more than can be checked. For a moment, others go first.
     HoldBack(PeerKey),
     Disk(Disk),

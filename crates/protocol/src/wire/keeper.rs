@@ -91,6 +91,17 @@ pub enum Answer {
 }
 
 impl Query {
+    /// The height that it asks for, if it is a read.
+    pub fn at(&self) -> Option<At> {
+        match self {
+            Self::Read { at, .. }
+            | Self::List { at, .. }
+            | Self::Scan { at, .. }
+            | Self::History { at, .. } => Some(*at),
+            Self::Changes { .. } | Self::Chunk { .. } | Self::Runs { .. } => None,
+        }
+    }
+
     /// The shard that it is about, unless it names no key.
     pub fn shard(&self, shards: Shards) -> Option<Shard> {
         let folder = match self {

@@ -470,7 +470,11 @@ impl Host {
                         self.release(outside, 0);
                     }
                 }
-                Effect::Learn(_) | Effect::Introduce(_) | Effect::Dial(_) | Effect::HoldBack(_) => {}
+                Effect::Learn(_)
+                | Effect::Introduce(_)
+                | Effect::Dial(_)
+                | Effect::HangUp(_)
+                | Effect::HoldBack(_) => {}
                 Effect::Disk(write) => {
                     process.writes.push(write);
                     if process.writes.len() == 1 {

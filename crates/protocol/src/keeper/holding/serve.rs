@@ -158,17 +158,13 @@ impl Holding {
     /// The height after which `query` needs every run, if it can be an old one.
     fn reach(&self, query: &Query) -> Option<Height> {
         match query {
-            Query::Read { at, .. }
-            | Query::List { at, .. }
-            | Query::Scan { at, .. }
-            | Query::History { at, .. } => match at {
+            Query::Changes { from: after, .. } | Query::Runs { after, .. } => Some(*after),
+            _ => match query.at()? {
                 At::Exactly(height) | At::Preferably(height) => {
-                    Some(self.entries.get(height)?.entry.folded.height)
+                    Some(self.entries.get(&height)?.entry.folded.height)
                 }
                 At::AtLeast(_) => None,
             },
-            Query::Changes { from: after, .. } | Query::Runs { after, .. } => Some(*after),
-            Query::Chunk { .. } => None,
         }
     }
 
