@@ -3,7 +3,7 @@
 use fixtures::{Draft, Log, card, found_on, secret, settings};
 use proofs::read::ProvenRow;
 use proofs::registry::BrokerOp;
-use proofs::{Key, Protocol};
+use proofs::{CertifiedHeader, Key, Protocol};
 
 use crate::COMMITTED;
 
@@ -26,7 +26,8 @@ fn proved(log: &Log, key: &str) -> ProvenRow {
 }
 
 fn by_tip(log: &Log, key: &str, known: Option<&ProvenRow>) -> Option<ProvenRow> {
-    ProvenRow::by_header(&Key::new(key).unwrap(), known, &log.certified(log.tip.id.height.0), &log.genesis)
+    let tip = CertifiedHeader::vouched(log.tip.leaf.clone(), log.tip.id).unwrap();
+    ProvenRow::by_header(&Key::new(key).unwrap(), known, &tip, &log.genesis)
 }
 
 #[test]

@@ -42,7 +42,10 @@ impl KeeperDialer {
         let shards = cx.federation().settings.shards.count();
         // Each member starts at its own shard, or all would call one keeper at once.
         let start = usize::from(u16::from_le_bytes([cx.me.key.0[0], cx.me.key.0[1]]));
-        let enough = self.dialled.len() + DIALS_A_BLOCK * blocks;
+        // Every shard's first keeper is to have a link when the epoch begins.
+        let blocks_left = cx.federation().settings.closing(epoch.previous()).since(cx.chain.tip().height);
+        let hurried = shards.saturating_sub(self.looked_at).checked_div(blocks_left as usize).unwrap_or(0);
+        let enough = self.dialled.len() + DIALS_A_BLOCK.max(hurried) * blocks;
         for place in (self.looked_at..FRONT_KEEPERS * shards).take(LOOKS_A_BLOCK * blocks) {
             if self.dialled.len() == enough {
                 break;
