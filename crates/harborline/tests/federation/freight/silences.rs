@@ -145,9 +145,10 @@ fn a_day_shows_a_stranded_appointment_that_is_moved_to_slots_of_another_length_w
             (0..blocks).for_each(|count| _ = acme.put(json!({"@b0/busy": count.to_string()})));
         });
         let [shown] = &day.holdings[..] else { panic!("the appointment at {facility} has vanished") };
+        // One proof has the deed, the plan and the page, so the read that was held up is the day's first.
         assert_eq!(
             (shown.id.as_ref(), &*shown.door.to_lowercase(), shown.minutes, shown.disputed),
-            (Some(&id), "a", old, false)
+            (Some(&id), "b", 30, false)
         );
     }
 }
