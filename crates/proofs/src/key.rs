@@ -7,6 +7,8 @@ use std::{fmt, str};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::Protocol;
+use crate::claims::Placement;
 use crate::codec::invalid;
 use crate::{Hash, Shard};
 
@@ -77,8 +79,18 @@ impl Key {
 
     /// Whether `key` lies among some broker's [markers](Self::MARKERS).
     pub fn is_marker(key: &[u8]) -> bool {
-        let slash = key.iter().position(|byte| *byte == b'/');
-        key.starts_with(b"@") && slash.is_some_and(|slash| key[slash..].starts_with(Self::MARKERS.as_bytes()))
+        Self::is_in_own_namespace(key, Self::MARKERS)
+    }
+
+    /// Whether `key` lies where some broker's root key announces and grants its sealing keys.
+    pub fn is_key_material(key: &[u8]) -> bool {
+        Self::is_in_own_namespace(key, "/.keys/")
+    }
+
+    /// Whether `key` starts with some broker's own namespace, and then with `folder`.
+    fn is_in_own_namespace(key: &[u8], folder: &str) -> bool {
+        let slash = || key.iter().position(|byte| *byte == b'/');
+        key.starts_with(b"@") && slash().is_some_and(|slash| key[slash..].starts_with(folder.as_bytes()))
     }
 
     /// The folder, and the name within it.
@@ -123,7 +135,16 @@ impl Folder {
     }
 
     pub fn hash_of(folder: &[u8]) -> Hash {
-        Hash(blake3::hash(folder).into())
+        Self::hash_under(Protocol::NEWEST, folder)
+    }
+
+    /// Version 1 gives no folder a placement by its name, and has no row in any that now has one. That matters only to its verdicts.
+    pub fn hash_under(protocol: Protocol, folder: &[u8]) -> Hash {
+        let mut hash = Hash(blake3::hash(folder).into());
+        if let Some(placement) = Placement::of(folder).filter(|_| protocol > Protocol::V1) {
+            placement.apply(&mut hash);
+        }
+        hash
     }
 
     /// Whether `key` lies directly in this folder.

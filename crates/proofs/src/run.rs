@@ -21,6 +21,7 @@ const CORE_ROWS_MIN: usize = 1536;
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
     // To put a branch at each of a folder hash's first n bits takes 2^n hashes, but a name is anyone's to choose.
+    // A resource's first 13 bits come from a cheaper hash, of its name, which still leaves over 2^75.
     const HASH_LEVELS_MAX: usize = 88;
     // A branch, and the hash of its other side.
     const LEVEL_BYTES: usize = 34;
@@ -186,7 +187,8 @@ impl Encoded {
         for index in 0..paths.len() {
             self.get(index).digest(&mut digests);
         }
-        (Filter::of(paths.clone()), Sorted::new(paths.zip(digests.finish())))
+        let probes = paths.clone().enumerate().map(|(index, path)| Probe::of_key(self.key(index), path));
+        (Filter::of(probes), Sorted::new(paths.zip(digests.finish())))
     }
 }
 
@@ -240,7 +242,8 @@ impl Run {
                 trie.add(hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
-            let filter = Filter::of((0..run.len()).map(|index| paths.encoding(index)));
+            let probe = |index| Probe::of_key(packed.key(index), paths.encoding(index));
+            let filter = Filter::of((0..run.len()).map(probe));
             let root = hasher.later(Hashed::Run, top.as_slice(), &filter);
             (shards.of_start(run[0].0), root, packed.weight(), packed)
         };

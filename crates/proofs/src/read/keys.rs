@@ -10,7 +10,7 @@ use crate::row::{Leaf, Path, Row};
 use crate::run::{Run, UNFOLDED_RUNS_MAX};
 use crate::tree::Damaged;
 use crate::trie::{Checked, PartialTree, Span};
-use crate::{BadProof, Hash, Height, Key, Value};
+use crate::{BadProof, CertifiedHeader, Folder, Genesis, Hash, Height, Key, Protocol, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
@@ -57,6 +57,27 @@ impl ProvenRow {
         let is_unchanged =
             height <= self.height && self.row.as_ref().is_none_or(|row| row.position.height <= height);
         is_unchanged.then(|| Self { height, ..self.clone() })
+    }
+
+    /// What the [key material](Key::is_key_material) `key` held at `header`, if that header shows it with no proof from a
+    /// keeper. `known` is what was proved of the key at some other height of the same log.
+    pub fn by_header(
+        key: &Key,
+        known: Option<&Self>,
+        header: &CertifiedHeader,
+        genesis: &Genesis,
+    ) -> Option<Self> {
+        Key::is_key_material(key.as_str().as_bytes()).then_some(())?;
+        let (since, height) = (genesis.keys_unchanged_since(header), header.height);
+        match known.filter(|known| known.key == *key) {
+            Some(known) if known.height >= height => known.unchanged_since(height),
+            Some(known) => (known.height >= since).then(|| Self { height, ..known.clone() }),
+            None => (since == Height(0) && !genesis.imported_real_rows()).then(|| Self {
+                key: key.clone(),
+                row: None,
+                height,
+            }),
+        }
     }
 
     /// What `key` held at `height`, by its `history`. `rows_at` is asked for the rows of the last block up to there
@@ -141,7 +162,8 @@ impl ReadProof {
     /// Only a reader that has the runs in `known` can check it.
     pub fn prove_knowing(view: View, keys: &[Key], known: Stretch) -> Result<Self, Damaged> {
         let paths: Vec<_> = keys.iter().map(Path::of).collect();
-        let mut sought: Vec<_> = paths.iter().map(|path| (path.span(), Probe::of(path))).collect();
+        let probes = keys.iter().zip(&paths).map(|(key, path)| Probe::of_key(key.as_str().as_bytes(), path));
+        let mut sought: Vec<_> = paths.iter().map(Path::span).zip(probes).collect();
         sought.sort_unstable_by_key(|(span, _)| span.first);
         sought.dedup_by_key(|(span, _)| span.first);
         let (mut search, unfolded) = (Search { sought, found: Vec::new() }, view.unfolded());
@@ -186,20 +208,35 @@ impl ReadProof {
         keys: &[Key],
         known: &mut KnownRuns,
     ) -> Result<Vec<ProvenRow>, BadProof> {
+        self.check_under(Protocol::NEWEST, table, keys, known)
+    }
+
+    /// The versions differ only in where they look for reserved keys, of which version 1 has written none.
+    pub(super) fn check_under(
+        &self,
+        protocol: Protocol,
+        table: Hash,
+        keys: &[Key],
+        known: &mut KnownRuns,
+    ) -> Result<Vec<ProvenRow>, BadProof> {
         // Each key is looked for in each run, so the runs must be real and unfolded before that work is done.
         let entry = &self.chain.entry;
         let folded = entry.check(table)?.folded;
         BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
         BadProof::unless(keys.len() == self.rows.len(), "it answers for other keys")?;
         let (first, mut claims) = (keys.first().ok_or(BadProof("no key was asked for"))?, Claims(Vec::new()));
-        let first_folder = first.folder_hash();
+        let folder_of = |key: &Key| Folder::hash_under(protocol, key.split().0.as_bytes());
+        let first_folder = folder_of(first);
         let newer = self.chain.runs(&first_folder)?;
         for (key, row) in keys.iter().zip(&self.rows) {
-            let folder = if key.split().0 == first.split().0 { first_folder } else { key.folder_hash() };
+            let folder = if key.split().0 == first.split().0 { first_folder } else { folder_of(key) };
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             BadProof::unless(row.as_ref().is_none_or(|row| row.key == *key), "a row is another key's")?;
             let path = Path::in_folder(&folder, key.name());
-            let probe = Probe::of(&path);
+            let probe = match protocol {
+                Protocol::V1 => Probe::of(&path),
+                _ => Probe::of_key(key.as_str().as_bytes(), &path),
+            };
             claims.0.push((path, probe, row.as_ref().map(Row::digest)));
         }
         newer.iter().try_for_each(|run| claims.pass(&run.proof.filter, &run.trie))?;

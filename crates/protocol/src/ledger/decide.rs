@@ -269,8 +269,14 @@ impl State {
                 charges,
             }
         };
+        let writes_key_material = runs.values().flat_map(Run::keys).any(|(key, _)| Key::is_key_material(key));
         let (changes, coded) = cores::join(is_large, changes, || body.code_for(seats));
-        let contents = Contents { body: coded.coding(), weight: weights.iter().sum(), outcomes: None };
+        let contents = Contents {
+            body: coded.coding(),
+            weight: weights.iter().sum(),
+            outcomes: None,
+            writes_key_material,
+        };
         let (block, ()) =
             cores::join(is_large, || self.then(pool, opening, contents, changes), || drop(body));
         Ok(Ran { block: Block { runs: Some(Arc::new(runs)), ..block }, coded })
@@ -353,10 +359,11 @@ impl State {
         let mut asked = Vec::new();
         for (index, each) in (0..).zip(&docket.transactions) {
             let Some(Writer { broker, .. }) = each.writer else { continue };
-            let mut ask = |key: &[u8]| asked.push((broker, Cost::of(&self.table, key)));
-            each.transaction.parts().flat_map(BorrowedPart::writes).for_each(|write| ask(write.key));
+            for write in each.transaction.parts().flat_map(BorrowedPart::writes) {
+                asked.push((broker, Cost::under(self.header().protocol, &self.table, write.key)));
+            }
             if let Some(claims) = self.asked(docket.stamp, index, each) {
-                claims.rows(|key, _| ask(key));
+                claims.rows(|key, _| asked.push((broker, Cost::of(&self.table, key))));
             }
         }
         Room::shared(&self.table, asked.into_iter())
@@ -654,9 +661,10 @@ impl Judge<'_> {
             height if height == self.parent.id.height => Some(self.parent.header().table),
             height => self.parent.window.table_at(height),
         };
-        let mut holders = HashMap::new();
+        let (mut holders, protocol) = (HashMap::new(), self.parent.header().protocol);
         for (keys, proof) in self.transaction.holder_proofs() {
-            let shown = table.and_then(|table| proof.check(table, &keys).ok()).unwrap_or_default();
+            let shown =
+                table.and_then(|table| proof.check_under(protocol, table, &keys).ok()).unwrap_or_default();
             // A proof from before the read height says nothing of a key that was written between the two.
             let still_holds = |(key, _): &(Key, _)| {
                 self.parent

@@ -6,6 +6,7 @@ mod claims;
 mod conflicts;
 mod cores;
 mod following;
+mod key_material;
 mod oddities;
 mod offers;
 mod presence;

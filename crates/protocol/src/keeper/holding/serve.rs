@@ -158,17 +158,13 @@ impl Holding {
     /// The height after which `query` needs every run, if it can be an old one.
     fn reach(&self, query: &Query) -> Option<Height> {
         match query {
-            Query::Read { at, .. }
-            | Query::List { at, .. }
-            | Query::Scan { at, .. }
-            | Query::History { at, .. } => match at {
+            Query::Changes { from: after, .. } | Query::Runs { after, .. } => Some(*after),
+            _ => match query.at()? {
                 At::Exactly(height) | At::Preferably(height) => {
-                    Some(self.entries.get(height)?.entry.folded.height)
+                    Some(self.entries.get(&height)?.entry.folded.height)
                 }
                 At::AtLeast(_) => None,
             },
-            Query::Changes { from: after, .. } | Query::Runs { after, .. } => Some(*after),
-            Query::Chunk { .. } => None,
         }
     }
 
@@ -215,7 +211,11 @@ impl Holding {
             Query::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),
-            Query::Scan { scan, at } => {
+            Query::Scan { scan, at, follows_deed: true } => self.prove(*at, context, |view| {
+                let scan = scan.following_deed_in(view)?.ok_or(Unanswered::NotHeld)?;
+                Ok(Answer::Scan(ScanProof::prove(view, &scan)?.into()))
+            }),
+            Query::Scan { scan, at, follows_deed: false } => {
                 self.prove(*at, context, |view| Ok(Answer::Scan(ScanProof::prove(view, scan)?.into())))
             }
             Query::History { key, at } => {
