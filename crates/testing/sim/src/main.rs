@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use harborline_sim::{Load, Plan};
+use harborline_sim::{Load, Measurement, Plan};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -88,7 +88,10 @@ fn run_load(load: &Load, seeds: std::ops::Range<u64>) -> ExitCode {
     for seed in seeds {
         let began = Instant::now();
         match proofs::memo::during(|| load.run(seed)) {
-            Ok(all) => all.iter().for_each(|measurement| println!("{measurement:#}")),
+            Ok(all) => {
+                all.iter().for_each(|measurement| println!("{measurement:#}"));
+                println!("in all: {}", Measurement::waits_of_all(&all));
+            }
             Err(why) => {
                 println!("FAILED seed {seed}: {why}");
                 return ExitCode::FAILURE;

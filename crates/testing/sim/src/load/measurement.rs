@@ -44,6 +44,18 @@ impl Measurement {
         waits.get(self.due() * percent / 100).copied()
     }
 
+    fn percentile_text(&self, percent: usize) -> String {
+        self.percentile_ms(percent).map_or("never".into(), |ms| format!("{ms} ms"))
+    }
+
+    /// The percentiles of every rate's bookings together, in words.
+    pub fn waits_of_all(all: &[Self]) -> String {
+        let waits_ms = all.iter().flat_map(|each| &each.waits_ms).copied().collect();
+        let failed = all.iter().map(|each| each.refused + each.failed).sum();
+        let whole = Self { waits_ms, failed, ..Self::default() };
+        [50, 90, 99].map(|percent| format!("p{percent} {}", whole.percentile_text(percent))).join(", ")
+    }
+
     /// What all the peers sent, for each confirmed booking.
     pub fn bytes_per_commit(&self) -> u64 {
         let peers = self.members.iter().chain(&self.outsiders);
@@ -78,8 +90,7 @@ impl Measurement {
 impl fmt::Display for Measurement {
     /// One line and, with `{:#}`, a table of bytes by purpose.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [p50, p99] =
-            [50, 99].map(|it| self.percentile_ms(it).map_or("never".into(), |ms| format!("{ms} ms")));
+        let [p50, p99] = [50, 99].map(|it| self.percentile_text(it));
         let [refused, failed] =
             [self.refused, self.failed].map(|count| 100.0 * count as f64 / self.due().max(1) as f64);
         write!(

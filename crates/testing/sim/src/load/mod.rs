@@ -11,6 +11,7 @@ use std::time::Duration;
 use clap::builder::TypedValueParser;
 use client::{Booked, Booking, Error, Request};
 use futures::FutureExt;
+use proofs::pool::Roster;
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
 use proofs::{Protocol, Shards};
@@ -45,6 +46,10 @@ pub struct Load {
     /// How many peers have stake, of which each has the same.
     #[arg(long, default_value_t = 64)]
     pub pool: usize,
+    /// How many members share each seat. By default the pool has a place for every peer with stake. With fewer places,
+    /// more of each epoch's members are new.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=Roster::CREW_MAX as i64))]
+    pub crew: Option<u8>,
     /// How many more peers have none. They keep rows, and their brokers book.
     #[arg(long, default_value_t = 0)]
     pub outsiders: usize,
@@ -71,6 +76,12 @@ pub struct Load {
     /// For the rates at these places in --rates, half of the members are paused, and so the log stalls.
     #[arg(long, value_delimiter = ',')]
     pub stall_at: Vec<usize>,
+    /// For the rates at these places in --rates, --down members have lost power. They then start again.
+    #[arg(long, value_delimiter = ',')]
+    pub down_at: Vec<usize>,
+    /// How many members --down-at takes down.
+    #[arg(long, default_value_t = 1)]
+    pub down: usize,
     /// The last broker takes no part in --rates, and books this many a second instead.
     #[arg(long)]
     pub quiet: Option<u64>,
@@ -115,7 +126,7 @@ impl Load {
         let settings = Settings {
             shards: Shards::new(16).expect("a power of two"),
             epoch_blocks: self.epoch_blocks,
-            crew: self.pool.div_ceil(SEATS) as u8,
+            crew: self.crew.unwrap_or(self.pool.div_ceil(SEATS) as u8),
             keepers_per_shard: 6,
             for_tests: true,
             ..Settings::default()
@@ -136,6 +147,20 @@ impl Load {
     /// Returns what was measured at each rate, or the promise that was broken.
     pub fn run(&self, seed: u64) -> Result<Vec<Measurement>, String> {
         crate::catch(|| story::stage(self.plan(seed), async |sim| self.offer(sim).await)).map(|(all, _)| all)
+    }
+
+    /// Cuts or restores the power of the last members, as the `nth` rate begins.
+    fn switch_power(&self, sim: &Sim, nth: usize) {
+        let was_down = self.down_at.iter().any(|spell| spell + 1 == nth);
+        sim.with(|world| {
+            for host in world.hosts[..self.pool].iter_mut().rev().take(self.down) {
+                match (was_down, self.down_at.contains(&nth)) {
+                    (false, true) => host.kill(&mut world.outside, true),
+                    (true, false) => host.release(&mut world.outside, 0),
+                    _ => {}
+                }
+            }
+        });
     }
 
     async fn offer(&self, sim: &Sim) -> Vec<Measurement> {
@@ -167,6 +192,7 @@ impl Load {
                 let pause = |host: &mut Host| host.paused_until = began + 1000 * self.seconds * spells;
                 sim.with(|world| world.hosts[..self.pool].iter_mut().step_by(2).for_each(pause));
             }
+            self.switch_power(sim, nth);
             if let Some((rate, office)) = &quiet {
                 let count = rate * self.seconds / self.limits.scale;
                 for after in (0..count).map(|at| Duration::from_millis(at * 1000 * self.seconds / count)) {
