@@ -180,7 +180,8 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
     log.push(Block { runs: None, ..block });
     let (sealed, key) = (log.sealed(height), voting("b0.0"));
     samples.time("certificate", || sealed.verify(&pool).unwrap());
-    samples.time("lot", || assert!(committee.is_leaders(&opening.lot, |round| round < opening.round)));
+    let leader = &pool.member(parent.leader(&committee)).voting;
+    samples.time("lot", || assert!(opening.lot.is_by([leader], &committee.vrf_digest())));
     let statement = Statement { epoch: pool.epoch(), round: opening.round, vote_kind: VoteKind::Certify(id) };
     samples.time("vote", || statement.sign(pool.federation().id, &key));
     run

@@ -1,6 +1,5 @@
 //! Runs old blocks again, to see that the seats decided each as the rules say.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
-use proofs::committee::TERM_SPAN;
 use proofs::pool::Pool;
+use proofs::terms::{Leaders, Led};
 use proofs::transaction::SignedTransaction;
 use proofs::{CertifiedHeader, Epoch, Genesis, Height, Round};
 use protocol::ledger::State;
@@ -64,20 +63,16 @@ pub async fn run(args: &Args) -> Result<()> {
         .transpose()?
         .map(|genesis| Arc::new(State::genesis(&genesis)));
 
-    let (mut last, mut transactions, mut rounds) = (None, 0, rounds_before(&client, from).await?);
+    let (mut last, mut transactions, mut leaders) = (None, 0, leaders_before(&client, from).await?);
     let mut blocks =
         stream::iter(from.through(to)).map(|height| check(&client, height)).buffered(BLOCKS_AT_ONCE);
     while let Some(Checked { header, pool, body }) = blocks.try_next().await? {
         let failed = || format!("the audit FAILED at block {}", header.height);
         let follows = last.replace(header.id()).is_none_or(|last| last == header.leaf().parent());
         ensure!(follows, "{}: it does not follow the block before", failed());
-        let has_block = |round| rounds.contains(&(header.epoch, round));
-        let is_leaders = pool.committee(header.round).is_leaders(&header.lot, has_block);
+        let is_leaders = leaders.allow(&pool.committee(header.round), &header.lot);
         ensure!(is_leaders, "{}: its lot is not its leader's", failed());
-        rounds.retain(|(epoch, round)| {
-            *epoch == header.epoch && *round >= header.round.minus(TERM_SPAN as u32)
-        });
-        rounds.insert((header.epoch, header.round));
+        leaders.record(&pool, Led::from(&*header));
         if let Some(state) = &mut state {
             *state = state.replay(&pool, &header, &body).with_context(failed)?;
         }
@@ -96,15 +91,22 @@ pub async fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// The rounds of the blocks before `from`, as far back as they bear on who leads.
-async fn rounds_before(client: &Client, from: Height) -> Result<BTreeSet<(Epoch, Round)>> {
+/// Who leads as of the block before `from`, which follows from the earlier headers of `from`'s epoch.
+async fn leaders_before(client: &Client, from: Height) -> Result<Leaders> {
     let settings = client.genesis().federation().settings;
-    let first = settings.closing(settings.epoch_of(from).previous()).next().max(from.minus(TERM_SPAN as u64));
-    let round = async |height| {
+    let first = settings.closing(settings.epoch_of(from).previous()).next();
+    let fetch = async |height| {
         let unfetched = || format!("the audit stopped, since header {height} cannot be fetched");
-        client.header(height).await.map(|header| (header.epoch, header.round)).with_context(unfetched)
+        let header = client.header(height).await.with_context(unfetched)?;
+        let committee = client.committee(&header).await.with_context(unfetched)?;
+        anyhow::Ok((committee.pool().clone(), Led::from(&*header)))
     };
-    stream::iter(first.through(from.previous())).map(round).buffered(BLOCKS_AT_ONCE).try_collect().await
+    let mut blocks = stream::iter(first.through(from.previous())).map(fetch).buffered(BLOCKS_AT_ONCE);
+    let mut leaders = Leaders::default();
+    while let Some((pool, block)) = blocks.try_next().await? {
+        leaders.record(&pool, block);
+    }
+    Ok(leaders)
 }
 
 fn whole_genesis(args: &Args, client: &Client) -> Result<Genesis> {

@@ -75,7 +75,7 @@ impl Kind {
         use SeatMessage::*;
         match message {
             Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
-            Message::Seat(Proposal(_) | NonceRoots(_) | RootsTaken(_)) => Self::Leading,
+            Message::Seat(Proposal(_) | NonceRoots(_) | RootsTaken(_) | StepTimes(..)) => Self::Leading,
             Message::Seat(
                 Fold(_)
                 | Witness { .. }

@@ -3,18 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::bls::BlsSignature;
 use crate::pool::{MemberId, Pool};
 use crate::seats::{SEATS, Seats, spread};
 use crate::{Hash, Round};
 
-/// A leader whose blocks are saved leads this many rounds, and one that fails leads no more. So a liar gets to spoil
-/// a round only when a term begins, however it behaves.
+/// Under protocol version 1, a leader whose blocks are saved leads this many rounds. [`crate::terms`] has the later rule.
 const TERM: u32 = 100;
 /// The rounds of a term are this far apart: enough for all to know how the last one ended, and for a leader that
 /// leaves a booking out to delay it by only one block. It shares no factor with [`TERM`].
-const TERM_GAP: u32 = 9;
-/// From a term's first round to its last is fewer rounds than this.
+pub(crate) const TERM_GAP: u32 = 9;
+/// Under version 1, from a term's first round to its last is fewer rounds than this.
 pub const TERM_SPAN: usize = (TERM * TERM_GAP) as usize;
 
 #[derive(Clone, Debug)]
@@ -97,16 +95,10 @@ impl Committee {
         std::iter::successors(before(&self.round), before).take_while(|round| *round > Round(0))
     }
 
-    /// Who leads, given which earlier rounds `have_blocks`. It need hold no seat in this one.
-    pub fn leader(&self, have_blocks: impl Fn(Round) -> bool) -> MemberId {
+    /// Who leads under version 1, given which earlier rounds `have_blocks`. It need hold no seat in this one.
+    pub fn leader_v1(&self, have_blocks: impl Fn(Round) -> bool) -> MemberId {
         let first = self.term().take_while(|round| have_blocks(*round)).last();
         first.map_or_else(|| self.drawn_leader(), |first| self.pool.committee(first).drawn_leader())
-    }
-
-    /// Whether `lot` is by one of the two whom seats allow: the round's drawn leader, and the one who has the term.
-    pub fn is_leaders(&self, lot: &BlsSignature, have_blocks: impl Fn(Round) -> bool) -> bool {
-        let is_by = |id| lot.is_by([&self.pool.member(id).voting], &self.vrf_digest());
-        is_by(self.leader(have_blocks)) || is_by(self.drawn_leader())
     }
 
     /// Up to `count` different members who turn this round's votes into certificates. Those not known to be present

@@ -134,7 +134,16 @@ impl Roster {
         };
         let (members, (protocol, protocol_since)) =
             (List::first_of(members.into_iter().map(member)), Default::default());
-        pool::Roster { epoch, seed, members, crews, attendance, protocol, protocol_since }
+        pool::Roster {
+            epoch,
+            seed,
+            members,
+            crews,
+            attendance,
+            protocol,
+            protocol_since,
+            incumbents: Default::default(),
+        }
     }
 }
 

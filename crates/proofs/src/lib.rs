@@ -44,6 +44,7 @@ pub mod settings;
 pub mod sort;
 pub mod succession;
 pub mod table;
+pub mod terms;
 pub mod transaction;
 pub mod tree;
 pub mod trie;

@@ -14,6 +14,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
 use crate::seats::{SEATS, Seats, spread};
+use crate::terms::{Incumbents, LEADERS};
 use crate::verified::Verified;
 use crate::version::{Outdated, extended};
 use crate::{
@@ -52,8 +53,8 @@ pub struct Roster {
     pub epoch: Epoch,
     pub seed: Hash,
     /// Neighbours here are far apart on the line of stake, so the first few belong to different brokers.
-    /// Those that are present come before all that are not.
-    pub members: List<Member, { SEATS * Self::CREW_MAX }>,
+    /// Those that are present come before all that are not. An incumbent leader is a member though it be in no crew.
+    pub members: List<Member, { SEATS * Self::CREW_MAX + LEADERS }>,
     /// Every seat's first candidate, then every seat's second, and so on.
     pub crews: List<MemberId, { SEATS * Self::CREW_MAX }>,
     /// As it was in the registry that this pool was drawn from.
@@ -61,9 +62,11 @@ pub struct Roster {
     /// The version of the rules for the epoch's blocks, and the height of the log's first block under that version.
     pub protocol: Protocol,
     pub protocol_since: Height,
+    /// Version 1 has none.
+    pub incumbents: Incumbents,
 }
 
-extended!(Roster { epoch, seed, members, crews, attendance } + { protocol, protocol_since });
+extended!(Roster { epoch, seed, members, crews, attendance } + { protocol, protocol_since, incumbents });
 
 /// A roster that was drawn here, or that a certified header names.
 #[derive(Debug)]
@@ -207,16 +210,52 @@ impl Pool {
         }
         let (members, crews) = (List::first_of(members), List::first_of(crews));
         let (protocol, protocol_since) = registry.protocol_drawn();
+        let incumbents = Incumbents::default();
         Some(Self::new(
             federation,
-            Roster { epoch, seed, members, crews, attendance, protocol, protocol_since },
+            Roster { epoch, seed, members, crews, attendance, protocol, protocol_since, incumbents },
         ))
+    }
+
+    /// This newly drawn pool, with the `incumbents` of the pool `before`. A leader stays only if it is a present voter
+    /// with stake, both in the registry that this pool was drawn from and in the `latest`. The crews are unchanged.
+    pub fn with_incumbents(
+        &self,
+        (before, incumbents): (&Self, Incumbents),
+        drawn_from: &Registry,
+        latest: &Registry,
+    ) -> Arc<Self> {
+        let as_voter = |registry: &Registry, old: &Member| {
+            let stake = registry.stake_of(old.broker).filter(Stake::is_present)?;
+            Member::of(registry, stake.voters.iter().find(|peer| peer.key == old.contact.key)?, true, true)
+        };
+        let staying = (incumbents.leaders.iter().map(|id| before.member(*id)))
+            .filter_map(|old| as_voter(latest, old).and(as_voter(drawn_from, old)));
+        let present = self.roster.members.partition_point(|member| member.is_present);
+        let (mut members, mut leaders) = (self.roster.members[..present].to_vec(), Vec::new());
+        for leader in staying {
+            let index = members.iter().position(|member| member.contact.key == leader.contact.key);
+            leaders.push(MemberId(index.unwrap_or(members.len()) as u16));
+            members.extend(index.is_none().then_some(leader));
+        }
+        let added = (members.len() - present) as u16;
+        members.extend_from_slice(&self.roster.members[present..]);
+        let renumbered =
+            |id: &MemberId| if usize::from(id.0) < present { *id } else { MemberId(id.0 + added) };
+        let roster = Roster {
+            members: List::new(members).expect("a roster has room for its leaders"),
+            crews: List::first_of(self.roster.crews.iter().map(renumbered)),
+            incumbents: Incumbents { leaders: List::first_of(leaders), ..incumbents },
+            ..self.roster
+        };
+        Self::new(self.federation, roster)
     }
 
     /// The same crews for another epoch, when `registry` has no one to draw.
     pub fn again(&self, seed: Hash, registry: &Registry) -> Arc<Self> {
         let (epoch, (protocol, protocol_since)) = (self.epoch().next(), registry.protocol_drawn());
-        Self::new(self.federation, Roster { epoch, seed, protocol, protocol_since, ..self.roster.clone() })
+        let (incumbents, roster) = (Incumbents::default(), self.roster.clone());
+        Self::new(self.federation, Roster { epoch, seed, protocol, protocol_since, incumbents, ..roster })
     }
 
     /// Accepts the roster that `header` names as the next. The header may be a liar's own, and so may name a roster
@@ -230,13 +269,14 @@ impl Pool {
         BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool").map(|()| pool)
     }
 
-    /// Checks only that the roster fills every seat.
+    /// Checks only that the roster fills every seat, and names only its own members.
     pub(crate) fn of_any(federation: Federation, roster: Roster) -> Result<Arc<Self>, BadProof> {
         let is_member = |id: &MemberId| usize::from(id.0) < roster.members.len();
         BadProof::unless(
             roster.crews.len() >= SEATS && roster.crews.iter().all(is_member),
             "a seat has no crew",
         )?;
+        BadProof::unless(roster.incumbents.leaders.iter().all(is_member), "a leader is no member")?;
         Ok(Self::new(federation, roster))
     }
 

@@ -222,6 +222,7 @@ fn a_real_directory_keeps_it_all() {
     assert!(matches!(Store::found(files.clone(), FEDERATION), Err(CannotOpen::NotEmpty)));
     let (mut store, _) = reopen(files.clone(), 0);
     let roster = Roster {
+        incumbents: Default::default(),
         epoch: Epoch(2),
         seed: Hash::ZERO,
         members: Default::default(),

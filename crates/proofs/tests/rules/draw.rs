@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fixtures::{chi_squared, found, secret, settings};
+use fixtures::{chi_squared, found, found_on, secret, settings};
 use harborline_proofs::pool::{MemberId, Pool};
 use harborline_proofs::settings::Settings;
-use harborline_proofs::{BrokerId, Epoch, Genesis, Hash, Round, Shards};
+use harborline_proofs::terms::{Leaders, Led};
+use harborline_proofs::{BrokerId, Epoch, Genesis, Hash, Height, Protocol, Round, Shards, Time};
 
 /// The poorest broker has the most peers, which must buy it nothing.
 const BROKERS: [(u32, u32); 8] = [(1, 12), (3, 1), (7, 4), (20, 2), (33, 3), (70, 1), (170, 5), (331, 2)];
@@ -128,7 +129,7 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
     let fails = |leader: &MemberId| pool.member(*leader).broker.0.is_multiple_of(4);
     let mut leaders = Vec::<MemberId>::new();
     for round in Round(1).through(Round(1600)) {
-        leaders.push(pool.committee(round).leader(|earlier| !fails(&leaders[earlier.0 as usize - 1])));
+        leaders.push(pool.committee(round).leader_v1(|earlier| !fails(&leaders[earlier.0 as usize - 1])));
     }
     // Were each round's leader drawn afresh, 400 would fail.
     let failures = leaders.iter().filter(|leader| fails(leader)).count();
@@ -143,12 +144,15 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
 /// This is all that `audit --from` asks of a lot. Seats allow a round's drawn leader, and the one who has the term.
 #[test]
 fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
-    let genesis = found(&[(1, 1); 16], settings());
-    let committee = genesis.pool().committee(Round(891));
-    let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.vrf_digest());
-    for skipped in [0, 450, 882] {
-        let passes = |broker: &u32| committee.is_leaders(&lot(*broker), |round| round != Round(skipped));
-        let passing = (0..16).filter(passes).count();
+    let cases = [Protocol::V1, Protocol::V2].map(|protocol| [0, 450, 882].map(|skipped| (protocol, skipped)));
+    for (protocol, skipped) in cases.concat() {
+        let genesis = found_on(protocol, &[(1, 1); 16], Settings { epoch_blocks: 1000, ..settings() });
+        let (committee, mut leaders) = (genesis.pool().committee(Round(891)), Leaders::default());
+        for (round, height) in (1..891).filter(|round| *round != skipped).map(Round).zip((1..).map(Height)) {
+            leaders.record(genesis.pool(), Led { height, round, time: Time(200 * height.0), weight: 0 });
+        }
+        let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.vrf_digest());
+        let passing = (0..16).filter(|broker| leaders.allow(&committee, &lot(*broker))).count();
         assert!((1..=2).contains(&passing), "so many members' lots pass: {passing}");
     }
 }

@@ -10,3 +10,4 @@ mod draw;
 mod outcomes;
 mod pieces;
 mod signatures;
+mod terms;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use proofs::{Header, Height, PeerKey, Time};
 
 use crate::runtime::{Now, Tick, ms};
+use crate::wire::StepTimes;
 
 /// Blocks are at least this far apart, so that a window of 64 is a usable time.
 pub const BLOCK_GAP: Duration = ms(200);
@@ -152,6 +153,20 @@ impl Pacemaker {
     /// About how long it takes from sealing a payload until the seats have checked it.
     fn lead(&self) -> Duration {
         self.hop() + self.spreading.usual * 3 / 2
+    }
+
+    pub fn step_times(&self) -> StepTimes {
+        let [proposing_ms, spreading_ms, voting_ms] = [&self.proposing, &self.spreading, &self.voting]
+            .map(|step| step.usual.as_millis().try_into().unwrap_or(u16::MAX));
+        StepTimes { proposing_ms, spreading_ms, voting_ms }
+    }
+
+    /// Takes another member's word as one round's measurements, up to the longest timeout that measurements bring.
+    pub fn note_step_times(&mut self, StepTimes { proposing_ms, spreading_ms, voting_ms }: StepTimes) {
+        let steps = [&mut self.proposing, &mut self.spreading, &mut self.voting];
+        for (step, took_ms) in steps.into_iter().zip([proposing_ms, spreading_ms, voting_ms]) {
+            step.note(ms(took_ms.into()).min(3 * TIMEOUT_MIN));
+        }
     }
 
     /// The timing of a round that begins now, until its parent is known.

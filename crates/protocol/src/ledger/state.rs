@@ -14,6 +14,7 @@ use proofs::pool::{MemberId, Pool};
 use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
+use proofs::terms::Led;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
 use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time};
 
@@ -157,6 +158,11 @@ impl State {
         self.draw.leader(committee, if is_same_epoch { self.header().round } else { Round(0) })
     }
 
+    /// Whether that leader has yet to show that it makes blocks.
+    pub fn is_trial(&self, committee: &Committee) -> bool {
+        self.draw.is_trial(committee)
+    }
+
     /// The block after this one. `pool` is that block's.
     pub(super) fn then(
         &self,
@@ -171,9 +177,10 @@ impl State {
 
         let mut draw = self.draw.clone();
         let mut frozen = if starts_epoch { Some(self.registry.clone()) } else { self.frozen.clone() };
-        draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, opening);
+        let led = Led { height, round: opening.round, time: opening.time, weight };
+        draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, led, opening.lot);
         let next_pool = if height == settings.drawing(pool.epoch()) {
-            frozen.take().map(|frozen| draw.next_pool(pool, &frozen))
+            frozen.take().map(|frozen| draw.next_pool(pool, &frozen, &self.registry))
         } else {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };

@@ -42,7 +42,9 @@ impl Liar {
                 &[NoShreds, ShredsToSome, LateShreds, Garbled]
             }
             Message::Seat(SeatMessage::Shred { .. }) => &[SilentRelay, SelectiveRelay, LateShreds, Garbled],
-            Message::Seat(SeatMessage::NonceRoots(_) | SeatMessage::RootsTaken(_)) => &[Garbled],
+            Message::Seat(
+                SeatMessage::NonceRoots(_) | SeatMessage::RootsTaken(_) | SeatMessage::StepTimes(..),
+            ) => &[Garbled],
             Message::Answer { advance: Some(advance), answer: Answer::Fresh(path), .. } => {
                 self.proofs.last = Some((advance.clone(), path.clone()));
                 &[Garbled]

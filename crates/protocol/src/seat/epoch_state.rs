@@ -16,7 +16,7 @@ use super::collector::{Collector, Counted};
 use super::deferred::{self, Deferred};
 use super::proposal::{Decided, Proposed, Stage};
 use super::route::{self, COLLECTORS};
-use super::{Held, Host};
+use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
 use crate::dissemination::{Payloads, Supply};
@@ -345,6 +345,7 @@ impl EpochState {
             cx.out.disk(Disk::Persist(BlockStoreItem::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);
             send_delta(cx, crewmates, block.step.clone());
+            timings::report(cx, &held.pacemaker, (&proposed.committee, self.me), &block.state);
             held.blocks.add(cx, block);
         }
     }
@@ -432,7 +433,10 @@ impl EpochState {
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
             // A round that waited for its seats to start says nothing of how long rounds take.
             self.note_block(cx, &mut held.pacemaker);
-            if self.schedule.timing.is_busy && self.schedule.is_on_duty() {
+            // The next leader hears of both ends of the round as soon as its seats do, and may never hold a seat.
+            let is_timed =
+                self.schedule.is_on_duty() || self.schedule.leader_of(left.next()) == Some(self.me);
+            if self.schedule.timing.is_busy && is_timed {
                 held.cap.note_voting(cx.now.tick.since(self.schedule.timing.due));
             }
         }

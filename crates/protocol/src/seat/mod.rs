@@ -15,6 +15,7 @@ mod folds;
 mod proposal;
 mod route;
 mod status;
+mod timings;
 mod transfer;
 mod wal;
 mod work;
@@ -173,6 +174,10 @@ impl Seat {
             SeatMessage::StateDelta(step) if self.is_following => {
                 held.outcomes.handle_delta(from, &step);
                 held.blocks.handle_delta(cx, from, step)
+            }
+            SeatMessage::StepTimes(round, times) => {
+                let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
+                timings::receive(cx, &mut held.pacemaker, schedule, from, (round, times))
             }
             SeatMessage::Snapshot(snapshot) => held.blocks.handle_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.handle_rows(cx.now.tick, from, &rows),

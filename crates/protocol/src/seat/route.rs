@@ -6,6 +6,7 @@ use proofs::certificate::{Statement, VoteKind};
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 use proofs::seats::SEATS;
+use proofs::terms::LEADERS;
 use proofs::{Height, PeerKey, Round};
 
 use crate::consensus::LEADER_WARNING_ROUNDS;
@@ -66,9 +67,9 @@ fn next_leaders(pool: &Arc<Pool>, round: Round, state: &State) -> Vec<MemberId> 
     (1..=LEADER_WARNING_ROUNDS).map(|ahead| state.leader(&pool.committee(round.plus(ahead)))).collect()
 }
 
-/// The first seat whose crew each member of `pool` is in.
+/// The first seat whose crew each member of `pool` is in. Leaders that are in none get seats far apart.
 fn home_seats(pool: &Pool) -> Vec<usize> {
-    let mut homes = vec![0; pool.members().len()];
+    let mut homes = Vec::from_iter((0..pool.members().len()).map(|id| id * (SEATS / LEADERS) % SEATS));
     (0..SEATS).rev().for_each(|seat| pool.crew(seat).for_each(|id| homes[usize::from(id.0)] = seat));
     homes
 }
@@ -93,14 +94,28 @@ pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -
     let wants = |id: MemberId| is_ours(&homes, id) || helped.contains(&id);
     let off_duty = pool.members().filter(|(id, _)| wants(*id) && on_duty.binary_search(id).is_err());
     let mut to: Vec<_> = off_duty.map(|(_, member)| member.contact.key).collect();
-    if let Some(next) = chain.pool(pool.epoch().next()) {
-        let homes = home_seats(next);
-        let warming = next.members().filter(|(id, member)| {
-            is_ours(&homes, *id)
-                && state.id.height > warm_from(next, *id)
-                && pool.find(&member.contact.key).is_none()
-        });
-        to.extend(warming.map(|(_, member)| member.contact.key));
-    }
+    to.extend(incoming(committee, me, state, chain));
     to
+}
+
+/// The next pool's new members that follow the state through our seats.
+pub fn incoming(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -> Vec<PeerKey> {
+    let pool = committee.pool();
+    let Some(next) = chain.pool(pool.epoch().next()) else { return Vec::new() };
+    let homes = home_seats(next);
+    let warming = next.members().filter(|(id, member)| {
+        committee.holders()[homes[usize::from(id.0)]] == me
+            && state.id.height > warm_from(next, *id)
+            && pool.find(&member.contact.key).is_none()
+    });
+    warming.map(|(_, member)| member.contact.key).collect()
+}
+
+/// Whether `member` is in the crew through which `newcomer` follows the state.
+pub fn feeds_incoming(chain: &Chain, member: PeerKey, newcomer: PeerKey) -> bool {
+    let (Some(pool), Some(next)) = (chain.pool(chain.epoch()), chain.pool(chain.epoch().next())) else {
+        return false;
+    };
+    let home = next.find(&newcomer).map(|id| home_seats(next)[usize::from(id.0)]);
+    home.is_some_and(|home| pool.crew(home).any(|id| pool.key(id) == member))
 }

@@ -26,7 +26,7 @@ pub(crate) use self::fresh::NONCE_ROOTS_MAX;
 pub use self::fresh::{NonceRoots, RootsTaken};
 pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Rejection, Submission, Taken};
-pub use self::seat::{Content, Proposal, SeatMessage};
+pub use self::seat::{Content, Proposal, SeatMessage, StepTimes};
 pub(crate) use self::shred::Seal;
 pub use self::shred::{PayloadId, Shred};
 

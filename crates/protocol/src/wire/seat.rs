@@ -102,6 +102,16 @@ pub enum SeatMessage {
     },
     NonceRoots(NonceRoots),
     RootsTaken(RootsTaken),
+    /// From a seat of this round, to a leader or an incoming member that has no seat to measure them from.
+    StepTimes(Round, StepTimes),
+}
+
+/// How long each step of a round has usually taken of late.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StepTimes {
+    pub proposing_ms: u16,
+    pub spreading_ms: u16,
+    pub voting_ms: u16,
 }
 
 impl SeatMessage {

@@ -268,6 +268,32 @@ fn a_broker_that_gives_up_its_last_voter_keeps_seats_that_only_a_successor_can_f
     }
 }
 
+/// The order comes after the registry was frozen for the draw, so the peer still has its seats in the next epoch.
+#[test]
+fn leaders_go_on_in_the_next_epoch_unless_they_are_revoked_or_expelled_before_its_draw() {
+    for is_expelled in [false, true] {
+        let mut log = Log::new(found(&[(1, 1); 40], Settings { epoch_blocks: 60, ..settings() }));
+        log.idle(28);
+        let leaders = |log: &Log| {
+            let (pool, Opening { round, .. }) = log.opening();
+            let leader = |round| pool.member(log.tip.leader(&pool.committee(round))).broker.0;
+            BTreeSet::from_iter(round.through(round.plus(8)).map(leader))
+        };
+        let mut staying = leaders(&log);
+        let gone = staying.pop_first().unwrap();
+        let order = match is_expelled {
+            true => log.resolve(&Vec::from_iter(0..40), &[GovernanceOp::Remove(BrokerId(gone))]),
+            false => log.order(gone, BrokerOp::Revoke(PeerId(gone))),
+        };
+        assert_eq!(log.submit(order), COMMITTED);
+        log.idle(31);
+        let (pool, opening) = log.opening();
+        assert_eq!((pool.epoch(), opening.round, staying.len()), (Epoch(2), Round(1), 8));
+        assert_eq!(pool.roster().incumbents.leaders.len(), 8);
+        assert!(leaders(&log).is_superset(&staying));
+    }
+}
+
 /// Every seat draws the next pool, and does so again after a restart, so a panic there would end the log.
 #[test]
 fn a_successor_that_has_no_address_leaves_its_brokers_seats_empty() {

@@ -335,6 +335,10 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
+        SeatMessage::StepTimes(
+            Round(1),
+            protocol::wire::StepTimes { proposing_ms: 30, spreading_ms: 60, voting_ms: 90 },
+        ),
         SeatMessage::Abstaining { epoch, doubt: protocol::storage::AbstainReason::Copied },
     ];
     let submission = Submission { transaction, insist: true };

@@ -153,8 +153,7 @@ async fn rogue(sim: &Sim, attack: Attack, seen: &RefCell<Seen>) {
             }
         }
         let (epoch, Some(now)) = (pool.epoch(), status.seat.round) else { continue };
-        let rounds = sim.oracle().rounds_with_blocks(epoch);
-        let leader_of = |round| pool.committee(round).leader(|round| rounds.contains(&round));
+        let leader_of = |round| sim.oracle().leaders.leader(&pool.committee(round));
         if matches!(attack, Attack::Scatter(_)) {
             let want = SeatMessage::WantShreds { epoch, round: now, held: Seats::default() };
             send(0, &[pool.key(leader_of(now))], want.into());

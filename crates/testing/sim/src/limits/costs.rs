@@ -61,7 +61,7 @@ impl Costs {
                 ("shreds", 1.0, 0, 15.0 + bytes as f64 / 1000.0)
             }
             Message::Seat(StateDelta(step)) => ("deltas", 1.0, encoded_len(&step.changes), 10.0),
-            Message::Seat(NonceRoots(_) | RootsTaken(_)) => ("leading", 1.0, 0, 10.0),
+            Message::Seat(NonceRoots(_) | RootsTaken(_) | StepTimes(..)) => ("leading", 1.0, 0, 10.0),
             Message::Seat(_) => ("deltas", 1.0, 0, 10.0),
             Message::Feed { .. } => ("feeds", 1.0, 0, 100.0),
             // Each block in a backlog is priced as a feed is, and the newest one's certificate is checked.

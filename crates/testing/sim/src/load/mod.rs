@@ -247,8 +247,7 @@ async fn skip_a_round(sim: Sim) {
     sim.with(|world| {
         let (status, _) = world.hosts[0].status().expect("no peer is down");
         let (pool, round) = (status.pool, status.seat.round.expect("it is in the pool").plus(2));
-        let rounds = world.outside.oracle.rounds_with_blocks(pool.epoch());
-        let leader = pool.key(pool.committee(round).leader(|round| rounds.contains(&round)));
+        let leader = pool.key(world.outside.oracle.leaders.leader(&pool.committee(round)));
         let places = world.outside.places.values().flatten().max().map_or(0, |last| last + 1);
         let mut sides = vec![0; places];
         sides[world.outside.places[&leader][0]] = 1;

@@ -12,7 +12,7 @@ pub mod progress;
 mod roll;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofs::body::Body;
@@ -21,6 +21,7 @@ use proofs::pool::Pool;
 use proofs::row::Row;
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
+use proofs::terms::Leaders;
 use proofs::{BlockId, CertifiedHeader, Epoch, Genesis, Hash, Header, Height, Leaf, PeerKey, codec};
 use protocol::node::Effect;
 use protocol::runtime::Disk;
@@ -63,6 +64,8 @@ pub struct Oracle {
     pub model: Model,
     /// The highest block that any peer holds a certificate for.
     pub saved: Height,
+    /// Anyone can work this out from the certified headers.
+    pub leaders: Leaders,
     pub evidence: u64,
     pub faulty_seats: usize,
     /// If set, the seats owe no pieces of a block that the archive has.
@@ -101,6 +104,7 @@ impl Oracle {
         };
         Self {
             saved: Height(0),
+            leaders: Leaders::default(),
             evidence: 0,
             faulty_seats: 0,
             trusts_the_archive: false,
@@ -163,12 +167,6 @@ impl Oracle {
         {
             self.vote(place, vote.statement);
         }
-    }
-
-    /// Anyone can read these from the certified headers.
-    pub fn rounds_with_blocks(&self, epoch: Epoch) -> BTreeSet<proofs::Round> {
-        let headers = self.log.iter().filter_map(|block| Some(&self.leaves.get(block)?.0.header));
-        headers.filter(|header| header.epoch == epoch).map(|header| header.round).collect()
     }
 
     /// How many rounds a quorum has voted to skip.
@@ -245,6 +243,7 @@ impl Oracle {
         let body =
             body.unwrap_or_else(|| panic!("{block:?} is certified, but honest disks cannot rebuild it"));
         self.check_valid(&leaf, &body);
+        self.leaders.record(&self.pools[&leaf.header.epoch], (&leaf.header).into());
         self.model.replay(&leaf.header, &body);
         self.follow_archive(&leaf, &body);
         self.log.push(block);
@@ -253,14 +252,7 @@ impl Oracle {
     /// What a lying leader could have got wrong.
     fn check_valid(&self, leaf: &Leaf, body: &Body) {
         let (header, pool) = (&leaf.header, &self.pools[&leaf.header.epoch]);
-        let committee = pool.committee(header.round);
-        let earlier = self.log.iter().rev().filter_map(|block| Some(&self.leaves.get(block)?.0.header));
-        let rounds =
-            Vec::from_iter(earlier.take_while(|each| each.epoch == header.epoch).map(|each| each.round));
-        // Seats follow the drawn leader if they have yet to see the term's last round certified.
-        let leaders = [committee.leader(|round| rounds.contains(&round)), committee.drawn_leader()];
-        let is_leaders =
-            leaders.iter().any(|id| header.lot.is_by([&pool.member(*id).voting], &committee.vrf_digest()));
+        let is_leaders = self.leaders.allow(&pool.committee(header.round), &header.lot);
         assert!(is_leaders, "{header:?} has a lot that its leader chose");
         let earliest =
             self.leaves.get(&leaf.parent()).map_or(0, |(parent, _)| parent.header.time.0 + BLOCK_GAP_MS);
