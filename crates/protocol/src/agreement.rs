@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::certificate::VoteKind;
 use proofs::{BlockId, Height, Round};
+use rangemap::RangeSet;
 
 /// How many rounds after the last certified one may have transactions.
 const FILLED_ROUNDS_MAX: u32 = 32;
@@ -27,7 +28,8 @@ pub struct Agreement {
     /// The last round known to be certified. Nothing before it matters any more.
     certified: Notarized,
     notarized: BTreeMap<Round, BlockId>,
-    skipped: BTreeSet<Round>,
+    /// As ranges, so that a long stall makes nothing here slower.
+    skipped: RangeSet<Round>,
     cast: BTreeSet<(Round, VoteKind)>,
     /// A restarted peer votes only once it knows that `cast` lacks nothing from this round on.
     voting_from: Option<Round>,
@@ -40,7 +42,7 @@ impl Agreement {
             closing,
             certified: (Round(0), opening),
             notarized: BTreeMap::new(),
-            skipped: BTreeSet::new(),
+            skipped: RangeSet::new(),
             cast: BTreeSet::new(),
             voting_from: None,
         }
@@ -48,8 +50,7 @@ impl Agreement {
 
     /// The first round that is not known to be over.
     pub fn round(&self) -> Round {
-        let last = self.notarized.keys().next_back().max(self.skipped.last());
-        last.map_or(self.certified.0, |round| *round).next()
+        self.latest().0.next().max(self.skipped.last().map_or(Round(0), |rounds| rounds.end))
     }
 
     pub fn certified(&self) -> Notarized {
@@ -87,11 +88,11 @@ impl Agreement {
         }
         match vote_kind {
             VoteKind::Notarize(block) => _ = self.notarized.insert(round, block),
-            VoteKind::Skip => _ = self.skipped.insert(round),
+            VoteKind::Skip => self.skipped.insert(round.min(Round(u32::MAX - 1))..round.next()),
             VoteKind::Certify(block) => {
                 self.certified = (round, block);
                 self.notarized.retain(|other, _| *other > round);
-                self.skipped.retain(|other| *other > round);
+                self.skipped.remove(Round(0)..round.next());
                 self.cast.retain(|(other, _)| *other > round);
             }
         }
@@ -110,9 +111,12 @@ impl Agreement {
     /// Whether we hold the certificates that let a block of `round` extend `parent`.
     pub fn may_extend(&self, round: Round, parent: Notarized) -> bool {
         let is_notarized = parent == self.certified || self.notarized.get(&parent.0) == Some(&parent.1);
-        is_notarized
-            && parent.0 < round
-            && parent.0.next().through(round.previous()).all(|between| self.skipped.contains(&between))
+        is_notarized && parent.0 < round && self.first_unskipped(parent.0.next()) >= round
+    }
+
+    /// The first round, from `round` on, that is not known to have been skipped.
+    fn first_unskipped(&self, round: Round) -> Round {
+        self.skipped.get(&round).map_or(round, |rounds| rounds.end)
     }
 
     /// The first round whose certificate we lack to extend `parent`. That is the present round, if we lack no other.
@@ -120,8 +124,7 @@ impl Agreement {
         if self.lacks(round, VoteKind::Notarize(block)) {
             return round.min(self.round());
         }
-        let mut since = round.max(self.certified.0).next().through(self.round());
-        since.find(|round| !self.skipped.contains(round)).unwrap_or(self.round())
+        self.first_unskipped(round.max(self.certified.0).next()).min(self.round())
     }
 
     pub fn start_voting(&mut self, from: Round) {
@@ -193,6 +196,6 @@ mod tests {
             (0..8).map(cost).min().unwrap()
         };
         let [early, late] = [100, 50_000].map(cost_after);
-        fixtures::may_fail(late < 10 * early, format!("it has slowed from {early:?} to {late:?}"));
+        assert!(late < 10 * early, "it has slowed from {early:?} to {late:?}");
     }
 }
