@@ -16,6 +16,7 @@ use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
 use crate::Stored;
+use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Disk, Enrolled, Tick, Urgency, ms};
 use crate::storage::BlockStoreItem;
 use crate::wire::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Query};
@@ -25,6 +26,8 @@ const SCAN_BLOCKS: u64 = 256;
 const SETTLING_BLOCKS: u64 = 2;
 /// How many blocks are rebuilt at once. One at a time is slower than the log grows.
 const MENDING_MAX: usize = 16;
+/// Blocks that a peer only missed are rebuilt as fast as the log grows, or this many bytes for each new block.
+const MISSED_BYTES_MIN: u32 = 256 << 10;
 const ASK_AGAIN: Duration = ms(500);
 /// After this many queries in a row that did not help, the archive is asked as well.
 const MISSES_MAX: u32 = 4;
@@ -43,7 +46,12 @@ enum Lack {
     /// The header that names the epoch's pool.
     Opening,
     Roster,
-    Share(Box<Leaf>, Seats),
+    /// `is_lost` says that the block's certificate has our vote, so we once had these pieces.
+    Share {
+        leaf: Box<Leaf>,
+        seats: Seats,
+        is_lost: bool,
+    },
 }
 
 pub struct Mender {
@@ -54,6 +62,8 @@ pub struct Mender {
     /// Who was asked last, and whether that helped. Every epoch takes queries, and one that fails costs a long wait.
     source: Option<(PeerKey, bool)>,
     misses: u32,
+    /// Whether the disk has lost pieces that we voted with. Until they are back the log has fewer than it counts on.
+    has_lost: bool,
     /// A roster that is not lacked is no help, however true.
     lacks_roster: bool,
     /// The members that were asked for the headers that are still lacked, and have not answered.
@@ -68,6 +78,7 @@ impl Default for Mender {
             scan_at: Tick::default(),
             source: None,
             misses: 0,
+            has_lost: false,
             lacks_roster: false,
             asked_for_headers: BTreeSet::new(),
         }
@@ -119,7 +130,12 @@ impl Mender {
         let misses = std::mem::take(&mut self.misses);
         let query = match lacks {
             None => return,
-            Some(Lack::Share(leaf, seats)) => {
+            Some(Lack::Share { leaf, seats, is_lost }) => {
+                self.has_lost |= is_lost;
+                if !self.has_lost {
+                    let pace = cx.chain.tip().load.max(MISSED_BYTES_MIN);
+                    self.scan_at = cx.now.tick + BLOCK_GAP * leaf.header.body.len / pace;
+                }
                 rebuilder.mend(leaf, seats);
                 return self.next = Some(next.next());
             }
@@ -226,7 +242,8 @@ fn scan(stored: &Stored, me: (PeerId, PeerKey), first: Height, last: Height) -> 
         if let Some(seats) = seats.filter(|seats| seats.count() > 0)
             && stored.block_store.share(header.id()).is_none()
         {
-            return stop(Lack::Share(Box::new(header.leaf().clone()), seats));
+            let is_lost = (header.claim().votes.seats & seats).count() > 0;
+            return stop(Lack::Share { leaf: Box::new(header.leaf().clone()), seats, is_lost });
         }
     }
     Scanned { next: last.next(), lacks: None }
