@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use proofs::terms::LEADERS;
 use proofs::{Header, Height, PeerKey, Time};
 
 use crate::runtime::{Now, Tick, ms};
@@ -191,6 +192,19 @@ impl Pacemaker {
         Timing { entered_at, due: due.max(entered_at), is_busy: self.last.2 || follows_skip }
     }
 
+    /// The likely timing of the next epoch's first round, if `tip` was certified at `moved_at` and is `left` blocks
+    /// before the closing one. There is none while it is too early to seal, or the log is idle.
+    pub fn opening(&self, moved_at: Tick, tip: &Header, left: u64) -> Option<Timing> {
+        let left = u32::try_from(left).ok().filter(|left| *left <= SEALING_ROUNDS_MAX)?;
+        let due = moved_at + self.period * left;
+        (tip.quiet < QUIET_BLOCKS).then_some(Timing { entered_at: due, due, is_busy: true })
+    }
+
+    /// When batchers begin to fill that round's payload. Any sooner, and more of it would repeat the last blocks.
+    pub fn first_parts_at(&self, opening: Timing) -> Tick {
+        opening.due.minus(self.lead() + 2 * self.hop())
+    }
+
     /// The time that a leader gives the child of `parent`.
     pub fn date(now: Now, parent: &Header) -> Time {
         Time(now.wall.0.saturating_sub(BACKDATING_MAX.as_millis() as u64)).max(parent.time + BLOCK_GAP)
@@ -255,6 +269,24 @@ impl Pacemaker {
                 slow.max(at + timeout).max(self.skip_at(round, Progress::Waiting(at)))
             }
         }
+    }
+
+    /// Like [`Self::skip_at`], for a leader on trial. Its steps share one deadline, which allows for one fetch, so no
+    /// lie costs much more than another. `has_shreds` says that some of the payload has come.
+    pub fn end_trial_at(&self, round: Timing, progress: Progress, has_shreds: bool) -> Tick {
+        let usual = self.skip_at(round, progress);
+        // After so many timeouts every leader is on trial, and the network is the likelier cause.
+        if !round.is_busy || self.timeouts > LEADERS as u32 {
+            return usual;
+        }
+        let deadline = (self.fetch_at(round.due) + self.timeout()).max(round.due + 2 * self.period);
+        usual.min(match progress {
+            // The shreds left no later than the proposal, and have one hop more.
+            Progress::Waiting(heard_at) if !has_shreds => deadline.min(heard_at + self.timeout() / 2),
+            Progress::Waiting(_) => deadline,
+            Progress::Decided { at, .. } => deadline.max(at + 2 * self.voting.usual),
+            Progress::Unproposed(_) | Progress::Working(_) => usual,
+        })
     }
 
     /// When a member that has said nothing in a round first asks whether the round is over.
@@ -401,6 +433,34 @@ mod tests {
             pacemaker.skip_at(round, Progress::Decided { at, split_at: Some(at) })
                 >= pacemaker.skip_at(round, Progress::Waiting(at))
         );
+    }
+
+    #[test]
+    fn a_leader_on_trial_has_one_deadline_for_all_its_steps_unless_every_leader_is_failing() {
+        let (mut pacemaker, due) = (Pacemaker::default(), Tick::default());
+        let round = Timing { entered_at: due, due, is_busy: true };
+        let decided = Progress::Decided { at: due + ms(400), split_at: None };
+        let cases =
+            [(Progress::Waiting(due), false), (Progress::Waiting(due + ms(160)), true), (decided, true)];
+        let waits = |pacemaker: &Pacemaker| {
+            cases.map(|(progress, has_shreds)| {
+                let ends =
+                    [pacemaker.end_trial_at(round, progress, has_shreds), pacemaker.skip_at(round, progress)];
+                ends.map(|end| end.since(due).as_millis())
+            })
+        };
+        assert_eq!(waits(&pacemaker), [[165, 825], [660, 985], [660, 990]]);
+        (0..=LEADERS).for_each(|_| _ = pacemaker.skipped());
+        assert!(waits(&pacemaker).iter().all(|[on_trial, usual]| on_trial == usual));
+    }
+
+    #[test]
+    fn a_member_that_is_told_of_slow_steps_waits_and_seals_as_their_measurer_does() {
+        let (mut seat, mut newcomer) = (Pacemaker::default(), Pacemaker::default());
+        seat.proposing.note(ms(400));
+        seat.spreading.note(ms(250));
+        newcomer.note_step_times(seat.step_times());
+        assert_eq!((newcomer.timeout(), newcomer.lead()), (ms(800), seat.lead()));
     }
 
     #[test]

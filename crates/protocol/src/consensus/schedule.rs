@@ -25,6 +25,8 @@ pub struct Schedule {
     pub seats: Seats,
     /// Whether we hold a seat in the present round or the next, or are about to lead.
     pub is_needed_soon: bool,
+    /// Whether the present round's leader has yet to show that it makes blocks.
+    pub is_trial: bool,
     pub timing: Timing,
     /// The state after the block that the present round should extend, once we have that state.
     pub parent: Option<Arc<State>>,
@@ -40,7 +42,8 @@ impl Schedule {
             std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
         let leads_soon = leaders[..=LEADER_WARNING_ROUNDS as usize].contains(&me);
         let is_needed_soon = committee.has(me) || pool.committee(round.next()).has(me) || leads_soon;
-        Self { me, seats: committee.seats_of(me), is_needed_soon, committee, timing, parent: None, leaders }
+        let (seats, is_trial) = (committee.seats_of(me), tip.is_trial(&committee));
+        Self { me, seats, is_needed_soon, is_trial, committee, timing, parent: None, leaders }
     }
 
     pub fn pool(&self) -> &Arc<Pool> {

@@ -64,6 +64,10 @@ impl Assembly {
         }
     }
 
+    pub fn has_nothing(&self) -> bool {
+        matches!(self.supply, Supply::Short) && self.shreds.is_empty()
+    }
+
     fn is_of(&self, id: PayloadId) -> bool {
         self.payload.is_some_and(|(own, _)| own == id)
     }

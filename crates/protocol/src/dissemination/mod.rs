@@ -148,6 +148,11 @@ impl Payloads {
         self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
     }
 
+    /// Whether not one shred has come of the payload that was proposed for `round`.
+    pub fn has_nothing(&self, round: Round) -> bool {
+        self.assemblies.get(&round).is_none_or(Assembly::has_nothing)
+    }
+
     /// Asks for the shreds that the present round still lacks, once they are overdue.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, pacemaker: &Pacemaker) {
         if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {

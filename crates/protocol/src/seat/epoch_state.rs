@@ -595,7 +595,10 @@ impl EpochState {
             Progress::Decided { at, .. } if !has_voted() => Progress::Decided { at, split_at: Some(at) },
             progress => progress,
         });
-        let skip_at = progress.map_or(cx.now.tick, |progress| held.pacemaker.skip_at(timing, progress));
+        let skip_at = progress.map_or(cx.now.tick, |progress| match self.schedule.is_trial {
+            true => held.pacemaker.end_trial_at(timing, progress, !self.payloads.has_nothing(round)),
+            false => held.pacemaker.skip_at(timing, progress),
+        });
         if self.gave_up < round
             && self.agreement.is_voting()
             && cx.is_time(skip_at.max(held.voting_since + held.pacemaker.timeout()))
