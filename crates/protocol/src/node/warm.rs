@@ -28,8 +28,9 @@ impl Warmer {
     }
 
     /// Otherwise a new pool's first feeds would each wait for a handshake, and so would the reads that need them.
+    /// A large pool feeds only its subscribers, and they call it themselves.
     fn call_fed_peers(&mut self, cx: &mut Context, state: &State) -> Option<()> {
-        let pool = state.next_pool.as_ref().filter(|pool| pool.epoch() > self.feeding)?;
+        let pool = state.next_pool.as_ref().filter(|pool| pool.epoch() > self.feeding && !pool.is_large())?;
         self.feeding = pool.epoch();
         let seats = pool.seats_open_to(pool.find(&cx.me.key)?);
         let fed = seats.iter().flat_map(|seat| state.registry.fed_by(seat));

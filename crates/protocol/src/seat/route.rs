@@ -74,10 +74,13 @@ fn home_seats(pool: &Pool) -> Vec<usize> {
     homes
 }
 
-/// The height from which a member of the next pool follows the state. They do not all start together, since
-/// each starts with a snapshot.
+/// The height from which a member of the next pool follows the state. Each starts with a snapshot, which is about 64
+/// deltas and a registry, so they start over an eighth of an epoch. Any earlier, the added deltas would cost more.
 pub fn warm_from(next: &Pool, member: MemberId) -> Height {
-    next.federation().settings.closing(next.epoch().previous()).minus(12 + u64::from(member.0 % 32))
+    let settings = next.federation().settings;
+    let (margin, span) =
+        ((settings.epoch_blocks / 32).clamp(12, 32), (settings.epoch_blocks / 8).clamp(32, 128));
+    settings.closing(next.epoch().previous()).minus(margin + u64::from(member.0) % span)
 }
 
 /// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be. The next leaders
