@@ -397,6 +397,13 @@ impl Pool {
         &self.batchers_by_stake
     }
 
+    /// A batcher by `turn`, each as often as it has a share of their stake. Neighbouring turns are far apart.
+    pub fn batcher_by_stake(&self, turn: usize) -> MemberId {
+        const PRIME_STRIDE: usize = 1277;
+        let all = &self.batchers_by_stake;
+        all[turn % all.len() * PRIME_STRIDE % all.len()]
+    }
+
     /// How often `member` is in [`Self::batchers_by_stake`].
     pub fn batcher_stake(&self, member: MemberId) -> usize {
         let all = &self.batchers_by_stake;

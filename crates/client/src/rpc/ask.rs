@@ -93,7 +93,7 @@ impl Core {
         loop {
             self.unhalted()?;
             let now = Instant::now();
-            let wait = if let Some(remote) = peers.pick(&survey.passed) {
+            let wait = if let Some(remote) = survey.next(peers, now) {
                 survey.begin(remote.clone(), now);
                 let (answer, gap) =
                     (ask(remote.clone()), pace.hedge_gap(&remote, peers).mul_f64(backoff).min(GAP_MAX));
@@ -106,7 +106,7 @@ impl Core {
             } else if survey.is_hopeless(peers, now - began) {
                 return Err(self.give_up(survey));
             } else {
-                survey.go_round_again(now);
+                survey.passed = survey.excluded(now);
                 pause = (2 * pause).min(GAP_MAX / 2);
                 let is_unearned = survey.are_all_busy() && !self.retries.lock().spend(now, Retry::Query);
                 if is_unearned { GAP_MAX } else { pause }
@@ -185,7 +185,7 @@ struct Survey {
     /// How long an honest peer may keep the query.
     parked: Duration,
     grace: Duration,
-    /// Those who are not to be asked again in this turn.
+    /// Those who have had their turn, once for each query.
     passed: Vec<PeerKey>,
     waiting: Vec<(Arc<Remote>, Instant)>,
     /// The latest from each peer.
@@ -193,6 +193,16 @@ struct Survey {
 }
 
 impl Survey {
+    /// Whom to ask next in this turn. Only silence has a peer asked twice, so quick refusals bring no more queries.
+    fn next(&self, peers: &PeerRanking, now: Instant) -> Option<Arc<Remote>> {
+        let next = peers.pick(&self.passed)?;
+        if self.waiting.last().is_none_or(|(last, _)| self.passed.last() != Some(&last.key)) {
+            return Some(next);
+        }
+        let excluded = self.excluded(now);
+        peers.owed_before(&next, &self.passed, |key| !excluded.contains(key)).or(Some(next))
+    }
+
     fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
         self.passed.push(remote.key);
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
@@ -246,7 +256,8 @@ impl Survey {
             || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))
     }
 
-    fn go_round_again(&mut self, now: Instant) {
+    /// The peers that may yet answer, and those that never will.
+    fn excluded(&self, now: Instant) -> Vec<PeerKey> {
         let waiting = self
             .waiting
             .iter()
@@ -254,6 +265,6 @@ impl Survey {
             .map(|(remote, _)| remote);
         let useless =
             self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);
-        self.passed = waiting.chain(useless).map(|remote| remote.key).collect();
+        waiting.chain(useless).map(|remote| remote.key).collect()
     }
 }

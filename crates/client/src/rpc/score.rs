@@ -112,6 +112,24 @@ impl PeerRanking {
         }
     }
 
+    /// A member that `may_answer`, and whose stake earns it another query before `next` has its first. `asked` names each
+    /// peer once for every query. Liars can be most of the members, but so get only their stake's share of the queries.
+    pub fn owed_before(
+        &self,
+        next: &Remote,
+        asked: &[PeerKey],
+        may_answer: impl Fn(&PeerKey) -> bool,
+    ) -> Option<Arc<Remote>> {
+        let pool = self.pool.as_ref()?;
+        let due = |remote: &Remote| {
+            let queries = asked.iter().filter(|key| **key == remote.key).count();
+            pool.find(&remote.key).map_or(0, |id| pool.stake(id)) / (1 + queries)
+        };
+        let again =
+            self.remotes.iter().filter(|remote| asked.contains(&remote.key) && may_answer(&remote.key));
+        again.max_by_key(|remote| due(remote)).filter(|remote| due(remote) > due(next)).cloned()
+    }
+
     /// The least blamed of those not in `passed`, and of those one that has room.
     pub fn pick(&self, passed: &[PeerKey]) -> Option<Arc<Remote>> {
         let now = Instant::now();
@@ -246,22 +264,10 @@ impl Core {
     }
 }
 
-/// A question goes to every peer of an [`PeerRanking`] before it goes to any again, so a broker has only this many slight
-/// batchers there. One is slight if it has under a quarter of the stake of the batcher that holds the median place.
-const SLIGHT_BATCHERS_MAX: usize = 5;
-
-/// Batchers with over half of the batchers' stake, shuffled by stake. Those known to be present come first.
+/// The batchers, shuffled by stake. Those known to be present come first.
 fn batchers_to_ask(pool: &Pool, salt: Hash) -> Vec<MemberId> {
     let mut places = Vec::from_iter(pool.batchers_by_stake().iter().copied().zip(0u32..));
-    places.sort_by_cached_key(|(id, _)| pool.batcher_stake(*id));
-    let usual = places.get(places.len().saturating_sub(1) / 2).map_or(0, |(id, _)| pool.batcher_stake(*id));
     places.sort_by_cached_key(|(id, nth)| (!pool.member(*id).is_present, Hash::of("order", &(salt, nth))));
-    let (mut seen, mut slight) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
-    let has_room = |id: &MemberId| {
-        let is_slight = 4 * pool.batcher_stake(*id) < usual;
-        let count = slight.entry(pool.member(*id).broker).or_default();
-        *count += usize::from(is_slight);
-        !is_slight || *count <= SLIGHT_BATCHERS_MAX
-    };
-    places.into_iter().map(|(id, _)| id).filter(|id| seen.insert(*id)).filter(has_room).collect()
+    let mut seen = BTreeSet::new();
+    places.into_iter().map(|(id, _)| id).filter(|id| seen.insert(*id)).collect()
 }

@@ -50,6 +50,17 @@ async fn many_silent_voters_do_not_keep_a_client_from_members_that_were_busy_for
     timeout(Duration::from_secs(15), client.latest()).await.unwrap().unwrap();
 }
 
+/// The silent voters are 60 of the 64 batchers. Only the one that is asked as the spell ends may cost its 4 s.
+#[tokio::test(start_paused = true)]
+async fn liars_that_are_most_of_the_batchers_by_number_cost_a_query_only_one_wait() {
+    let federation = Federation::with_ghosts(100).await;
+    for spell in [100, 2000, 5000].map(Duration::from_millis) {
+        let (client, wire) = federation.client();
+        keep_members_busy(&wire, spell);
+        timeout(spell + Duration::from_millis(4200), client.latest()).await.unwrap().unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_revocation_that_met_full_queues_waits_for_no_allowance() {
     let federation = Federation::start().await;

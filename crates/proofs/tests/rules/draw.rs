@@ -178,7 +178,9 @@ fn many_voters_win_a_broker_no_more_of_the_batchers_than_its_stake() {
     }
 }
 
-fn assert_liars_are_not_most(batchers: fn(&Pool) -> &[MemberId]) {
+#[test]
+fn liars_with_under_a_third_of_the_stake_do_not_have_most_of_the_batchers_stake() {
+    let batchers = Pool::batchers_by_stake;
     // The first so many brokers lie.
     let are_most = |liars: u32, brokers: &[(u32, u32)]| {
         let pool = found(brokers, settings()).pool().clone();
@@ -188,15 +190,4 @@ fn assert_liars_are_not_most(batchers: fn(&Pool) -> &[MemberId]) {
     let several = are_most(6, &[&[(5, 5); 6][..], &[(18, 1); 3], &[(16, 30)]].concat());
     let one = are_most(1, &[(30, 100), (45, 1), (25, 30)]);
     assert!(!several && !one, "liars are most of the batchers: several {several}, one {one}");
-}
-
-#[test]
-fn liars_with_under_a_third_of_the_stake_do_not_have_most_of_the_batchers_stake() {
-    assert_liars_are_not_most(Pool::batchers_by_stake);
-}
-
-#[test]
-#[should_panic(expected = "liars are most of the batchers")]
-fn liars_with_under_a_third_of_the_stake_are_not_most_of_the_batchers() {
-    assert_liars_are_not_most(Pool::batchers);
 }

@@ -451,7 +451,7 @@ fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog>
 fn origin(cx: &mut Context<impl Host>, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
     let member = pool.and_then(|pool| match pool.is_large() {
-        true => Some(pool.member(*cx.pick(pool.batchers())?).contact.clone()),
+        true => Some(pool.member(*cx.pick(pool.batchers_by_stake())?).contact.clone()),
         false => Some(cx.pick(&pool.roster().members)?.contact.clone()),
     });
     member.unwrap_or_else(|| cx.some_member())

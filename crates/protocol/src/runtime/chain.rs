@@ -22,7 +22,7 @@ pub const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASK_AGAIN_MAX: Duration = ms(4000);
 /// Over this many blocks at most, everyone outside the pool fetches the next one.
-const FETCHING_BLOCKS_MAX: u64 = 32;
+const FETCHING_BLOCKS_MAX: u64 = 256;
 /// One poll in this many also goes to a batcher, and to the same one as many times running, to spare handshakes.
 const POLLS_FOR_A_BATCHER: usize = 3;
 const ASKED_MAX: usize = 8;
@@ -429,7 +429,7 @@ impl Chain {
                 let pool = self.latest_pool();
                 if pool.is_large() && self.polls.is_multiple_of(POLLS_FOR_A_BATCHER) {
                     let turn = self.own_place() + self.polls / POLLS_FOR_A_BATCHER.pow(2);
-                    self.catch_up(now, pool.key(pool.batchers()[turn % pool.batchers().len()]), out);
+                    self.catch_up(now, pool.key(pool.batcher_by_stake(turn)), out);
                 }
                 let turn = self.own_place() + self.polls;
                 let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);

@@ -101,10 +101,10 @@ impl Heartbeat {
             self.signed = offer.sign(cx.federation().id, &cx.me.secret).ok();
         }
         let (pool, turn) = (cx.chain.latest_pool(), self.sent / 2 + usize::from(cx.me.key.0[0]));
-        // Every other try goes by stake, since most batchers may be one liar's. The stride is a prime.
-        let (all, stride) =
-            if self.sent.is_multiple_of(2) { (pool.batchers(), 1) } else { (pool.batchers_by_stake(), 1277) };
-        let batcher = pool.key(all[turn * stride % all.len()]);
+        // Every other try goes by stake, since most batchers may be one liar's.
+        let in_turn = pool.batchers()[turn % pool.batchers().len()];
+        let batcher =
+            pool.key(if self.sent.is_multiple_of(2) { in_turn } else { pool.batcher_by_stake(turn) });
         self.sent += 1;
         let heartbeat = self
             .signed
