@@ -11,7 +11,7 @@ use proofs::body::Body;
 use proofs::pool::Pool;
 use proofs::terms::{Leaders, Led};
 use proofs::transaction::SignedTransaction;
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Round};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height};
 use protocol::ledger::State;
 use tokio::task::spawn_blocking;
 

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,8 +24,9 @@ pub const LEADERS: usize = TERM_GAP as usize;
 const TURNOVER_BLOCKS: u64 = 1000;
 /// A term may end for its age, and another for poor blocks, this often.
 const REVIEW_BLOCKS: u64 = 100;
-/// A poor block earns two demerits, and a good one takes one away. A review ends a term that has this many.
-const DEMERITS_MAX: u8 = 6;
+/// A term is judged by a moving average of about this many of its blocks, once it has the least of them.
+const SAMPLES_MAX: u8 = 8;
+const SAMPLES_MIN: u8 = 3;
 /// While blocks usually weigh less, a thin or late one may be chance.
 const TELLING_WEIGHT: u32 = 4 << 10;
 
@@ -57,8 +59,9 @@ pub struct Terms {
     early_ends: u8,
     /// The dates of the epoch's last two blocks, the latest first.
     times: [Time; 2],
-    /// The last block's round, and how many rounds in a row up to that one have a block.
+    /// The last block's round and weight, and how many rounds in a row up to that one have a block.
     latest: Round,
+    weight: u32,
     unbroken: u8,
 }
 
@@ -69,15 +72,24 @@ struct Term {
     next: Round,
     /// Its last round, once a review has ended it.
     last: Option<Round>,
-    /// Its last block's weight, and the time from that block's parent to its child. A leader's own date would hide a delay.
+    /// Its blocks' mean weight, and the mean time from a block's parent to its child. A leader's own date would hide a delay.
     weight: u32,
     span_ms: u32,
-    demerits: u8,
+    samples: u8,
 }
 
 impl Term {
     fn new(leader: MemberId, next: Round) -> Self {
-        Self { leader, next, last: None, weight: 0, span_ms: 0, demerits: 0 }
+        Self { leader, next, last: None, weight: 0, span_ms: 0, samples: 0 }
+    }
+
+    fn sample(&mut self, weight: u32, span: Duration) {
+        self.samples = SAMPLES_MAX.min(self.samples + 1);
+        let count = u32::from(self.samples);
+        let span_ms = span.as_millis().try_into().unwrap_or(u32::MAX);
+        for (mean, sample) in [(&mut self.weight, weight), (&mut self.span_ms, span_ms)] {
+            *mean = (*mean - *mean / count).saturating_add(sample / count);
+        }
     }
 
     fn reaches(&self, round: Round) -> bool {
@@ -85,10 +97,20 @@ impl Term {
     }
 }
 
-fn median(terms: &[Term], of: impl Fn(&Term) -> u32) -> u32 {
-    let mut all = Vec::from_iter(terms.iter().map(of));
-    all.sort_unstable();
-    all.get(all.len() / 2).copied().unwrap_or_default()
+/// The term whose blocks have under a third of the usual weight, or else take longest, if that is half a round longer
+/// than usual. A late leader also lengthens a neighbour's spans, so the usual span is one of the quicker ones.
+fn poorest(terms: &mut [Term]) -> Option<&mut Term> {
+    let mut judged = Vec::from_iter(terms.iter_mut().filter(|term| term.samples >= SAMPLES_MIN));
+    let quantile = |of: fn(&Term) -> u32, parts: usize| {
+        let mut all = Vec::from_iter(judged.iter().map(|term| of(term)));
+        all.sort_unstable();
+        all.get(all.len() / parts).copied()
+    };
+    let weight = quantile(|term| term.weight, 2).filter(|weight| *weight >= TELLING_WEIGHT)?;
+    let span_ms = quantile(|term| term.span_ms, 4)?;
+    let is_thin = |term: &Term| term.weight < weight / 3;
+    judged.retain(|term| term.last.is_none() && (is_thin(term) || term.span_ms / 5 > span_ms / 4));
+    judged.into_iter().rev().max_by_key(|term| (is_thin(term), term.span_ms))
 }
 
 /// Half as many again as `broker`'s stake is due, so that any two-thirds of the stake can hold them all.
@@ -129,8 +151,9 @@ impl Terms {
         let skipped = block.round.since(self.latest.next());
         self.add_early_ends(skipped);
         self.unbroken = if skipped == 0 { self.unbroken.saturating_add(1) } else { 1 };
-        if self.unbroken >= 3 {
-            self.judge_parent(&mut terms, block.time);
+        let parents = terms.iter_mut().find(|term| term.next == self.latest.plus(TERM_GAP));
+        if let Some(term) = parents.filter(|_| self.unbroken >= 3) {
+            term.sample(self.weight, block.time.since(self.times[1]));
         }
         terms.retain(|term| term.next > block.round || term.next == block.round && term.reaches(block.round));
         if !terms.iter().any(|term| term.next == block.round) {
@@ -140,29 +163,15 @@ impl Terms {
             terms.extend((held < terms_max(pool, broker)).then(|| Term::new(drawn, block.round)));
         }
         if let Some(term) = terms.iter_mut().find(|term| term.next == block.round) {
-            (term.next, term.weight) = (block.round.plus(TERM_GAP), block.weight);
+            term.next = block.round.plus(TERM_GAP);
         }
         self.review(pool, &mut terms, block.height);
-        (self.latest, self.times) = (block.round, [block.time, self.times[0]]);
+        (self.latest, self.weight, self.times) = (block.round, block.weight, [block.time, self.times[0]]);
         self.running = List::new(terms).expect("each term has its own one of the next nine rounds");
     }
 
     fn add_early_ends(&mut self, failures: u32) {
         self.early_ends = failures.saturating_add(self.early_ends.into()).min(TERM_GAP) as u8;
-    }
-
-    /// A block is poor if it has under a quarter of the usual weight, or took half a round longer than usual.
-    fn judge_parent(&self, terms: &mut [Term], child_time: Time) {
-        let (weight, span_ms) = (median(terms, |term| term.weight), median(terms, |term| term.span_ms));
-        let Some(term) = terms.iter_mut().find(|term| term.next == self.latest.plus(TERM_GAP)) else {
-            return;
-        };
-        term.span_ms = child_time.since(self.times[1]).as_millis().try_into().unwrap_or(u32::MAX);
-        let is_poor = term.weight < weight / 4 || span_ms > 0 && term.span_ms / 5 > span_ms / 4;
-        term.demerits = match is_poor && weight >= TELLING_WEIGHT {
-            true => term.demerits.saturating_add(2),
-            false => term.demerits.saturating_sub(1),
-        };
     }
 
     /// Reviews are timed from the epoch's draw, so that the turnover's new leader is proven by then.
@@ -173,16 +182,15 @@ impl Terms {
             let distance = height.0.abs_diff(settings.drawing(self.epoch).minus(before_draw).0);
             distance == 0 || distance.is_multiple_of(period) && !is_near_edge
         };
-        let (for_age, for_demerits) = (settings.epoch_blocks / 3, settings.epoch_blocks / 7);
+        let (for_age, for_poor_blocks) = (settings.epoch_blocks / 3, settings.epoch_blocks / 7);
         if is_due(for_age, if self.early_ends > 0 { REVIEW_BLOCKS } else { TURNOVER_BLOCKS })
             && let Some(oldest) = terms.iter_mut().find(|term| term.last.is_none())
         {
             oldest.last = Some(oldest.next);
             self.early_ends = self.early_ends.saturating_sub(1);
         }
-        let poor = terms.iter_mut().filter(|term| term.last.is_none() && term.demerits >= DEMERITS_MAX);
-        if is_due(for_demerits, REVIEW_BLOCKS)
-            && let Some(poorest) = poor.max_by_key(|term| term.demerits)
+        if is_due(for_poor_blocks, REVIEW_BLOCKS)
+            && let Some(poorest) = poorest(terms)
         {
             poorest.last = Some(poorest.next);
             // A liar can make its neighbour's blocks look poor.

@@ -108,12 +108,12 @@ fn leaders_that_leave_bookings_out_or_are_just_quick_enough_soon_lose_their_term
 #[test]
 fn liars_that_made_every_honest_leader_fail_do_not_keep_all_the_terms() {
     let lies = |broker: u32| broker.is_multiple_of(4);
-    let act = |height, broker| if height < 200 && !lies(broker) { Deed::Skipped } else { Deed::Good };
+    let act = |height, broker| if height < 250 && !lies(broker) { Deed::Skipped } else { Deed::Good };
     let turns = run(600, (1, 1000), act);
     let honest = |heights: std::ops::Range<u64>| {
         turns.iter().filter(|turn| heights.contains(&turn.height) && !lies(turn.broker)).count()
     };
-    assert_eq!(honest(220..260), 0);
+    assert_eq!(honest(250..270), 0);
     assert!(honest(580..589) > 0 && honest(900..909) >= 3);
 }
 
