@@ -50,6 +50,8 @@ pub struct Batcher {
     roots: Roots,
     /// By the rounds of the present epoch.
     sent: BTreeMap<Round, Sent>,
+    /// The same for the next epoch's first rounds.
+    sent_early: BTreeMap<Round, Sent>,
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
     /// whether it is passed over until then.
     suspects: BTreeMap<MemberId, (Round, bool)>,
@@ -213,6 +215,20 @@ impl Batcher {
         Some(next.unwrap_or(first))
     }
 
+    pub fn has_open_round(&self, schedule: &Schedule) -> bool {
+        self.open_round(schedule).is_some()
+    }
+
+    /// Runs `act` with the next epoch's rounds in place of this epoch's.
+    pub fn in_next_epoch<T>(&mut self, act: impl FnOnce(&mut Self) -> T) -> T {
+        let suspects = std::mem::take(&mut self.suspects);
+        std::mem::swap(&mut self.sent, &mut self.sent_early);
+        let result = act(self);
+        std::mem::swap(&mut self.sent, &mut self.sent_early);
+        self.suspects = suspects;
+        result
+    }
+
     /// Sends a part's worth of the backlog, unless no leader would have room for any.
     fn send(
         &mut self,
@@ -271,18 +287,22 @@ impl Batcher {
         self.suspects.retain(|_, (until, _)| last < *until);
     }
 
-    /// No payload crosses an epoch's edge, so all that is undecided is for the new pool's leaders.
-    pub fn enter_epoch(&mut self, cx: &mut Context<impl Host>, tip: &State) {
-        self.settle(cx, tip, Round(u32::MAX - 1));
+    /// No payload crosses an epoch's edge, so all that is undecided is for the new pool's leaders. They have what was
+    /// sent early, if this `is_next` of the epochs.
+    pub fn enter_epoch(&mut self, cx: &mut Context<impl Host>, tip: &State, is_next: bool) {
+        for _ in 0..if is_next { 1 } else { 2 } {
+            self.settle(cx, tip, Round(u32::MAX - 1));
+            self.sent = std::mem::take(&mut self.sent_early);
+        }
         self.suspects.clear();
     }
 
     /// Sends every waiting client on to the new batchers.
     pub fn close(&mut self, cx: &mut Context<impl Host>) {
-        if !self.waiting.is_empty() || !self.sent.is_empty() {
+        if !self.waiting.is_empty() || !self.sent.is_empty() || !self.sent_early.is_empty() {
             let ids = self.waiting.ids();
             self.waiting.turn_back(cx, ids.into_iter().map(|id| (id, Rejection::NotGathering)));
-            (self.backlog, self.sent) = Default::default();
+            (self.backlog, self.sent, self.sent_early) = Default::default();
         }
     }
 }

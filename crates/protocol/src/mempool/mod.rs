@@ -21,6 +21,7 @@ mod intake;
 mod outcomes;
 mod proxy;
 
+pub(crate) use self::batcher::Batcher;
 pub(crate) use self::builder::{Builder, CheckedParts};
 pub(crate) use self::cap::Cap;
 pub(crate) use self::clients::Client;

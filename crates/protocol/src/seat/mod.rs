@@ -12,6 +12,7 @@ mod eligibility;
 mod epoch_state;
 mod feeder;
 mod folds;
+mod prelude;
 mod proposal;
 mod route;
 mod status;
@@ -37,6 +38,7 @@ use self::eligibility::{Heartbeat, Unsure, VoteEligibility};
 use self::epoch_state::EpochState;
 use self::feeder::Feeder;
 use self::folds::Folds;
+use self::prelude::Prelude;
 use self::wal::Wal;
 use crate::consensus::Pacemaker;
 use crate::dissemination::{self, CheckedFold, Rebuilt, Sealed};
@@ -111,6 +113,7 @@ pub(crate) struct Seat {
     duty: Option<EpochState>,
     /// The epoch that `duty` is about, whether or not we have one in it.
     epoch: Epoch,
+    prelude: Option<Prelude>,
     /// Messages for a later epoch. They stay as bytes, since a liar's take 40 times as much once they are decoded.
     early: BTreeMap<PeerKey, Vec<Vec<u8>>>,
     genesis: Arc<State>,
@@ -144,6 +147,7 @@ impl Seat {
             heartbeat: Heartbeat::default(),
             duty: None,
             epoch: Epoch(0),
+            prelude: None,
             early: BTreeMap::new(),
             has_whole_genesis: genesis.registry.is_whole(),
             genesis,
@@ -187,6 +191,9 @@ impl Seat {
             }
             _ if message.epoch() == Some(self.epoch) => self.handle_on_duty(cx, from, message),
             _ if message.epoch() > Some(self.epoch) => {
+                if let Some(prelude) = self.prelude.as_mut().filter(|prelude| prelude.takes(&message)) {
+                    return prelude.receive(cx, (held, &mut self.mempool.batcher), from, message);
+                }
                 cx.catch_up(from);
                 let early = self.early.entry(from).or_default();
                 if early.len() < EARLY_MESSAGES_MAX && encoded_len(&message) <= EARLY_BYTES_MAX {
@@ -350,6 +357,11 @@ impl Seat {
 
     pub fn done(&mut self, cx: &mut Context<impl Host>, done: Done) {
         let (held, epoch) = (&mut self.held, self.epoch);
+        let done = match &mut self.prelude {
+            Some(prelude) => prelude.done(cx, held, done),
+            None => Some(done),
+        };
+        let Some(done) = done else { return };
         match (done, &mut self.duty) {
             (Done::Verified(arrivals), _) => {
                 self.mempool.verified(cx, &held.blocks.tip, &held.outcomes, arrivals)
@@ -431,8 +443,11 @@ impl Seat {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + SEAL_GRACE);
             // In a large pool, only batchers have checked every header's votes.
-            let sources =
-                if duty.pool.is_large() { duty.pool.batchers() } else { duty.schedule.committee.holders() };
+            let sources = if duty.pool.is_large() {
+                duty.pool.batchers_by_stake()
+            } else {
+                duty.schedule.committee.holders()
+            };
             let anyone = cx.pick(sources).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
@@ -496,6 +511,7 @@ impl Seat {
             self.prover.advance(cx, None);
         }
         if self.is_following {
+            self.prepare_next_epoch(cx);
             self.seek_state(cx);
             if cx.chain.is_batcher(&cx.me.key) {
                 self.held.outcomes.seek(cx);
@@ -529,13 +545,27 @@ impl Seat {
         }
     }
 
+    fn prepare_next_epoch(&mut self, cx: &mut Context<impl Host>) {
+        if self.prelude.is_none() && self.epoch == cx.chain.epoch() {
+            self.prelude = Prelude::start(cx, &self.held);
+        }
+        if let Some(prelude) = &mut self.prelude {
+            let present = self.duty.as_ref().map(|duty| &duty.schedule);
+            prelude.advance(cx, (&self.held, &mut self.mempool.batcher), present);
+        }
+    }
+
     fn enter_epoch(&mut self, cx: &mut Context<impl Host>) {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some() && pool.check_known().is_ok());
         self.epoch = pool.epoch();
-        self.mempool.batcher.enter_epoch(cx, &self.held.blocks.tip);
+        let prelude = self.prelude.take().filter(|prelude| prelude.epoch() == self.epoch);
+        self.mempool.batcher.enter_epoch(cx, &self.held.blocks.tip, prelude.is_some());
         self.folds.enter_epoch(me.is_some());
         self.duty = me.and_then(|me| EpochState::start(cx, &mut self.held, pool, me));
+        if let Some((duty, prelude)) = self.duty.as_mut().zip(prelude) {
+            (duty.builder, duty.payloads) = (prelude.builder, prelude.payloads);
+        }
         self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));
         let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {

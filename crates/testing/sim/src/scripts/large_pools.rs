@@ -259,6 +259,38 @@ fn a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults() {
 }
 
 #[test]
+fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload_already_spread() {
+    play(Plan { latency_ms: 40, ..large(60) }, async |sim| {
+        let script = async {
+            reach(sim, 50).await;
+            let events = Rc::new(RefCell::new(Vec::new()));
+            let noted = events.clone();
+            let closes = |kind| matches!(kind, VoteKind::Certify(block) if block.height == Height(60));
+            watch(sim, move |_, message| {
+                noted.borrow_mut().extend(match message {
+                    Message::Seat(SeatMessage::Certificates(all)) => {
+                        all.iter().any(|each| closes(each.statement.vote_kind)).then_some("closed")
+                    }
+                    Message::Seat(sent @ SeatMessage::Shred { .. }) => {
+                        (sent.epoch() == Some(proofs::Epoch(2))).then_some("spread")
+                    }
+                    Message::Seat(SeatMessage::StepTimes(round, _)) if round.0 < 50 => Some("leader told"),
+                    _ => None,
+                });
+                false
+            });
+            let skipped = sim.oracle().skipped_rounds();
+            reach(sim, 75).await;
+            assert_eq!((events.borrow()[0], sim.oracle().skipped_rounds()), ("spread", skipped));
+            let pool = sim.with(|world| world.hosts[0].status().unwrap().0.pool);
+            assert!(pool.roster().incumbents.leaders.iter().any(|leader| pool.stake(*leader) == 0));
+            assert!(events.borrow().contains(&"leader told"));
+        };
+        under_load(sim, script).await;
+    });
+}
+
+#[test]
 fn no_member_defers_a_block_that_revokes_a_key() {
     play(large(1000), async |sim| {
         let script = async {
