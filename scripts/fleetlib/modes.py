@@ -98,14 +98,17 @@ def overload(scene: Scene, args: argparse.Namespace, capacity: float) -> Summary
 
     def summary() -> Figures:
         booked, during = scene.booked_per_s(ops, start, end), scene.due(ops, start, end)
-        # The driver repeats a call that ends as unknown or with status 429, so a refusal is a request's first answer.
+        # The driver repeats a refused call once its Retry-After has passed, so a refusal is a request's first answer.
+        admitted = [each for each in during if each["result"] in SERVED and len(each["attempts"]) == 1]
         refused = [each for each in during if each["result"] not in SERVED or len(each["attempts"]) > 1]
         refusals_ms = [(each["attempts"][0]["end_us"] - each["due_us"]) / 1000 for each in refused if each["attempts"]]
         return {
             "booked_per_s": booked,
             "booked_against_capacity": ratio(booked, capacity),
             "results": waits(during)["results"],
-            "served": waits([each for each in during if each["result"] in SERVED]),
+            "served_at_first_call": waits(admitted),
+            "served_when_repeated": waits([each for each in refused if each["result"] in SERVED]),
+            "repeated_calls": sum(len(each["attempts"][1:]) for each in refused),
             "refusals": {"count": len(refused)} | percentiles(refusals_ms),
             "mb_at_start_middle_end": [round(sum(each.megabytes.values())) for each in scene.censuses.values()],
             "before": waits(scene.due(ops, usual, calm_until(usual, start))),

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Extension, Request};
+use axum::http::header::RETRY_AFTER;
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -26,10 +27,14 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
     } else {
         StatusCode::OK
     };
-    let admitted = guard::admit(gateway, caller, request, next).await;
+    let (admitted, retry_after) =
+        client::with_retry_after(guard::admit(gateway, caller, request, next)).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
     let mut response = admitted.into_response();
+    if let Some(wait) = retry_after {
+        response.headers_mut().insert(RETRY_AFTER, (wait.as_secs_f64().round() as u64).into());
+    }
     let Some(key) = key else { return response };
     response.headers_mut().insert(HEADER, key);
     let words = match response.extensions_mut().remove::<Refusal>() {

@@ -112,6 +112,7 @@ impl Kind {
             | Message::Relay(_)
             | Message::Allowance(..)
             | Message::WantAllowance(_)
+            | Message::LoadReport(_)
             | Message::Receipts { .. }
             | Message::Rejection(_) => Self::Transactions,
             _ => Self::Log,

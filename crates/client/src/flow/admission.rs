@@ -6,19 +6,26 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-use super::controller::{Controller, Limit, REFUSAL_WAIT, Ticket};
+use super::controller::{Controller, Limit, REFUSAL_WAIT, RETRY_AFTER_MIN, Ticket};
 use crate::Error;
 
-pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
+pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN };
+/// Time alone makes room in a fraction of a window, so an operation that waits looks this often.
+const POLL: Duration = Duration::from_millis(175);
 
 /// The servers that could each take an operation.
 pub trait Servers {
     fn limit(&self) -> Limit;
 
-    /// Asks again for the allowances that are old, since an operation waits on them.
+    /// Asks again for the allowances that are old, if any server sets a limit.
     fn refresh(&self);
+
+    /// When a refused caller should come back, if the cause is no lack of capacity.
+    fn retry_after(&self) -> Option<Duration> {
+        None
+    }
 }
 
 type State<L> = Controller<L, oneshot::Sender<()>>;
@@ -35,12 +42,13 @@ pub struct Permit<'a, L: Ord + Copy> {
 
 impl<L: Ord + Copy> Admission<L> {
     pub fn new(weight: fn(&L) -> u32) -> Self {
-        Self(Mutex::new(Controller::new(weight)))
+        Self(Mutex::new(Controller::new(Instant::now(), weight)))
     }
 
     /// Makes a change, and starts whatever then has room.
     fn change<T>(&self, change: impl FnOnce(&mut State<L>) -> T) -> T {
         let controller = &mut *self.0.lock();
+        controller.advance(Instant::now());
         let result = change(controller);
         while let Some(waker) = controller.start_next() {
             waker.send(()).expect("an operation that stops waiting leaves the queue");
@@ -52,29 +60,46 @@ impl<L: Ord + Copy> Admission<L> {
         self.change(|controller| controller.set_limit(limit));
     }
 
-    /// Waits for room, in turn with other lanes. `draw` is random, from 0 to 1.
-    pub async fn enter(&self, lane: L, draw: f64, servers: impl Servers) -> Result<Permit<'_, L>, Error> {
+    pub fn is_refusing(&self) -> bool {
+        self.change(|controller| controller.is_refusing())
+    }
+
+    /// Waits for room, in turn with other lanes. The operation has `waited` for other room already.
+    pub async fn enter(
+        &self,
+        lane: L,
+        waited: Duration,
+        servers: impl Servers,
+    ) -> Result<Permit<'_, L>, Error> {
+        let mut due = Instant::now() + REFUSAL_WAIT.saturating_sub(waited);
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
-            let (waker, woken) = (!controller.arrive(lane, draw)).then(oneshot::channel)?;
-            Some((controller.wait(Instant::now(), lane, waker), woken))
+            let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
+            Some((controller.wait(lane, waker), woken))
         });
-        let (mut permit, mut spells) = (Permit { admission: self, lane, waiting }, 0);
+        let mut permit = Permit { admission: self, lane, waiting };
+        servers.refresh();
         while let Some((_, woken)) = &mut permit.waiting {
-            servers.refresh();
-            match timeout(REFUSAL_WAIT, &mut *woken).await {
+            match timeout_at(due.min(Instant::now() + POLL), &mut *woken).await {
                 Ok(Ok(())) => permit.waiting = None,
-                Ok(Err(_)) => return Err(OVERLOADED),
+                Ok(Err(_)) => return Err(self.refuse(lane, &servers)),
+                Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
-                    spells += 1;
                     self.set_limit(servers.limit());
-                    if woken.is_empty() && self.0.lock().refuses(Instant::now(), lane, spells) {
-                        return Err(OVERLOADED);
+                    if woken.is_empty() && self.0.lock().sheds() {
+                        return Err(self.refuse(lane, &servers));
                     }
+                    due += REFUSAL_WAIT;
                 }
             }
         }
         Ok(permit)
+    }
+
+    fn refuse(&self, lane: L, servers: &impl Servers) -> Error {
+        let in_turn = self.change(|controller| controller.refuse(lane));
+        let otherwise = servers.retry_after().inspect(|_| self.change(Controller::forget_returns));
+        Error::Overloaded { retry_after: otherwise.unwrap_or(in_turn) }
     }
 }
 

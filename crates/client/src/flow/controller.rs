@@ -1,29 +1,35 @@
 //! Keeps a client's operations within what its servers admit. It measures nothing, and goes only by the [`Limit`].
 //!
-//! Operations beyond the window wait, and lanes (such as brokers) take turns. One is refused only if the servers are shedding,
-//! its lane has more than an equal part of the window, and one of that lane's has waited for [`REFUSAL_WAIT`].
+//! An operation starts if the window has room, or if its lane (such as a broker) is within an equal part of the window.
+//! Otherwise it waits its lane's turn, and is refused after [`REFUSAL_WAIT`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use protocol::gate::LONG_STALL;
 use tokio::time::Instant;
 
-/// An operation that has waited this long is refused then, or else is admitted and only waits on.
+use super::fading::Fading;
+
 pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
-/// No operation waits longer, whatever the servers say or fail to say. The last few of a lane's backlog get twice as long.
-const WAIT_MAX: Duration = Duration::from_secs(7);
-const LAST_FEW: usize = 16;
 /// Once transactions have waited this long for a block, more would only leave a backlog. They wait, and later are refused.
 const STALL_HOLDS: Duration = Duration::from_secs(2);
-const STALL_SHEDS: Duration = Duration::from_secs(6);
 /// Bounds the operations that run, and likewise those that wait.
 const OPERATIONS_MAX: usize = 1 << 16;
+/// Bounds the debt, either way, in seconds of one operation.
+const DEBT_MAX: f64 = 2.0;
+/// Refused callers are asked back at this part of the rate at which operations end, so that they bring no second overload.
+const RETURN_SHARE: f64 = 0.25;
+const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
+pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
+const RATE_SPAN: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limit {
-    /// How many operations may be under way. A fraction is the chance of one more.
+    /// How many operations may be under way. A fraction is the part of the time for which one more may be.
     pub window: f64,
-    /// Whether the excess is to be refused.
+    /// Whether the excess is refused, as it always is under servers' limits. A short stall and the client's own bounds only delay.
     pub sheds: bool,
 }
 
@@ -32,7 +38,7 @@ impl Limit {
 
     /// The limit once the log has been `stalled` for that long. Servers that are down or out of reach cannot set one.
     pub fn of_stall(stalled: Duration) -> Option<Self> {
-        (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > STALL_SHEDS })
+        (stalled > STALL_HOLDS).then_some(Self { window: 2.0, sheds: stalled > LONG_STALL })
     }
 }
 
@@ -46,8 +52,12 @@ pub struct Ticket<L> {
 /// `T` is whatever wakes an operation. It is dropped unused if the operation is refused.
 pub struct Controller<L, T> {
     limit: Limit,
-    /// From 0 to 1, drawn for each arrival. It rounds the window.
-    draw: f64,
+    /// By how many seconds of one operation the window has been exceeded, as of some time.
+    debt: (f64, Instant),
+    ended: Fading,
+    refused_at: Option<Instant>,
+    /// When the last of the refused callers has been asked back.
+    returns_until: Instant,
     running: usize,
     queue: fair::Queue<(), L, (), (u64, T)>,
     /// Those with operations that run or wait.
@@ -63,9 +73,37 @@ struct Lane {
 
 impl<L: Ord + Copy, T> Controller<L, T> {
     /// Lanes get turns in proportion to their `weight`.
-    pub fn new(weight: fn(&L) -> u32) -> Self {
+    pub fn new(now: Instant, weight: fn(&L) -> u32) -> Self {
         let queue = fair::Queue::new(OPERATIONS_MAX).with_shares(|()| 1, weight);
-        Self { limit: Limit::NONE, draw: 0.0, running: 0, queue, lanes: BTreeMap::new(), tickets: 0 }
+        Self {
+            limit: Limit::NONE,
+            debt: (0.0, now),
+            ended: Fading::default(),
+            refused_at: None,
+            returns_until: now,
+            running: 0,
+            queue,
+            lanes: BTreeMap::new(),
+            tickets: 0,
+        }
+    }
+
+    /// Call this before any other method, whenever time has passed.
+    pub fn advance(&mut self, now: Instant) {
+        let excess = (self.running as f64 - self.limit.window) * (now - self.now()).as_secs_f64();
+        self.debt = ((self.debt.0 + excess).clamp(-DEBT_MAX * self.limit.window.fract(), DEBT_MAX), now);
+    }
+
+    fn now(&self) -> Instant {
+        self.debt.1
+    }
+
+    pub fn sheds(&self) -> bool {
+        self.limit.sheds
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.refused_at.is_some_and(|at| self.now() - at < 2 * REFUSAL_WAIT)
     }
 
     pub fn set_limit(&mut self, limit: Limit) {
@@ -73,20 +111,19 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     }
 
     fn has_room(&self) -> bool {
-        self.running as f64 + self.draw < self.limit.window
+        let free = self.limit.window - self.running as f64;
+        free >= 1.0 || free > 0.0 && self.debt.0 <= 0.0
     }
 
-    /// Room comes only with a block's receipts. So a lane within its equal part overdraws the window, by a quarter at most,
-    /// and the busy lanes make up for that.
+    /// Room comes only with a block's receipts. So a lane within its equal part overdraws the window, and the busy lanes
+    /// make up for that.
     fn may_borrow(&self, lane: L) -> bool {
         (self.lanes[&lane].operations * self.lanes.len()) as f64 <= self.limit.window
-            && self.queue.weight_of_broker(&(), &lane) == 0
-            && self.running < OPERATIONS_MAX.min((1.25 * self.limit.window) as usize)
+            && self.running < OPERATIONS_MAX
     }
 
     /// Counts an operation in, until it [leaves](Self::leave). Returns whether it runs at once.
-    pub fn arrive(&mut self, lane: L, draw: f64) -> bool {
-        self.draw = draw;
+    pub fn arrive(&mut self, lane: L) -> bool {
         self.lanes.entry(lane).or_default().operations += 1;
         let starts = self.queue.is_empty() && self.has_room() || self.may_borrow(lane);
         self.running += usize::from(starts);
@@ -95,15 +132,12 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
     /// keeps a short one.
-    pub fn wait(&mut self, now: Instant, lane: L, waker: T) -> Ticket<L> {
+    pub fn wait(&mut self, lane: L, waker: T) -> Ticket<L> {
+        let now = self.now();
         self.tickets += 1;
         let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
-        let refused_at = &mut self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at;
-        if refused_at.is_some_and(|at| now - at < REFUSAL_WAIT)
-            && self.queue.weight_of_broker(&(), &lane) >= short
-        {
-            *refused_at = Some(now);
-        } else {
+        let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
+        if !is_refused || !self.limit.sheds || self.queue.weight_of_broker(&(), &lane) < short {
             _ = self.queue.push(((), lane, ()), (self.tickets, waker), 1);
         }
         Ticket { lane, number: self.tickets }
@@ -116,16 +150,22 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         Some(waker)
     }
 
-    /// Says whether an operation is refused, now that it has waited for this many `spells` of [`REFUSAL_WAIT`].
-    pub fn refuses(&mut self, now: Instant, lane: L, spells: u32) -> bool {
-        let wait_max =
-            if self.queue.weight_of_broker(&(), &lane) <= LAST_FEW { 2 * WAIT_MAX } else { WAIT_MAX };
-        let equal_part = self.limit.window / self.lanes.len() as f64;
-        let lane = self.lanes.get_mut(&lane).expect("the operation has arrived");
-        let is_excess = self.limit.sheds && lane.operations as f64 > equal_part;
-        let is_refused = spells == 1 && is_excess || spells * REFUSAL_WAIT >= wait_max;
-        lane.refused_at = if is_refused { Some(now) } else { lane.refused_at };
-        is_refused
+    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it.
+    pub fn refuse(&mut self, lane: L) -> Duration {
+        let now = self.now();
+        self.refused_at = Some(now);
+        self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
+        // A new client has ended nothing yet, and an operation takes about a second.
+        let rate = (self.ended.at(now, RATE_SPAN) / RATE_SPAN.as_secs_f64()).max(self.limit.window / 2.0);
+        let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        let retry_after = (self.returns_until - now).clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
+        self.returns_until = now + retry_after + gap;
+        retry_after
+    }
+
+    /// Forgets the callers that have been asked back.
+    pub fn forget_returns(&mut self) {
+        self.returns_until = self.now();
     }
 
     /// Takes an operation out of the queue, if it is there.
@@ -136,6 +176,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, lane: L, has_run: bool) {
         self.running -= usize::from(has_run);
+        self.ended.add(self.now(), RATE_SPAN, has_run.into());
         let operations = &mut self.lanes.get_mut(&lane).expect("the operation has arrived").operations;
         *operations -= 1;
         if *operations == 0 {
@@ -148,11 +189,39 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 mod tests {
     use super::*;
 
+    fn limited_to(window: f64, now: Instant) -> Controller<u8, ()> {
+        let mut controller = Controller::new(now, |_| 1);
+        controller.set_limit(Limit { window, sheds: true });
+        controller
+    }
+
     #[test]
-    fn a_quiet_lane_overdraws_a_full_window_by_a_quarter_and_a_busy_one_not_at_all() {
-        let mut controller = Controller::<u8, ()>::new(|_| 1);
-        controller.set_limit(Limit { window: 20.0, sheds: true });
-        let started = [0, 1].map(|lane| (0..).take_while(|_| controller.arrive(lane, 0.0)).count());
-        assert_eq!(started, [20, 5]);
+    fn a_quiet_lane_overdraws_a_full_window_by_its_equal_part_and_a_busy_one_not_at_all() {
+        let mut controller = limited_to(20.0, Instant::now());
+        let started = [0, 1].map(|lane| (0..).take_while(|_| controller.arrive(lane)).count());
+        assert_eq!(started, [20, 10]);
+    }
+
+    #[test]
+    fn a_fifth_of_a_window_is_used_for_a_fifth_of_the_time_however_often_callers_try() {
+        let start = Instant::now();
+        let (mut controller, mut ends_at, mut count) = (limited_to(0.2, start), None, 0);
+        for tick in 0..10_000 {
+            controller.advance(start + Duration::from_millis(10 * tick));
+            ends_at.take_if(|at| *at == tick).inspect(|_| controller.leave(0, true));
+            match controller.arrive(0) {
+                true => (ends_at, count) = (Some(tick + 100), count + 1),
+                false => controller.leave(0, false),
+            }
+        }
+        assert_eq!(count, 20);
+    }
+
+    #[test]
+    fn refused_callers_are_asked_back_one_after_another_and_within_five_minutes() {
+        let mut controller = limited_to(8.0, Instant::now());
+        controller.arrive(0);
+        let seconds = Vec::from_iter((0..1000).map(|_| controller.refuse(0).as_secs()));
+        assert_eq!((&seconds[..3], seconds[999]), (&[1, 2, 3][..], 300));
     }
 }

@@ -1,7 +1,7 @@
 //! What each server admits of this client, and what that comes to for the servers that could all do one job.
 //!
-//! An allowance binds only the server that gave it. So windows add up, a minority limits nothing, and nothing is refused while a
-//! working server sets no limit.
+//! An allowance binds only the server that gave it. So windows add up, a minority limits nothing, and a working server that
+//! sets no limit counts for more than it has been given.
 
 use std::time::Duration;
 
@@ -10,32 +10,30 @@ use protocol::wire::Allowance;
 use tokio::time::Instant;
 
 use super::controller::{Limit, REFUSAL_WAIT};
+use super::fading::Fading;
 
-/// While operations wait, an allowance of this age is asked for again.
+/// While operations come, an allowance of this age is asked for again.
 const REFRESH: Duration = Duration::from_millis(1400);
-/// A server that sets no limit while most do may be swallowing its work. It counts for this many operations, and for twice
-/// those that it has completed within about [`REFRESH`].
-const UNEARNED_WINDOW: f64 = 1.0;
+/// A server that sets no limit while most do may be swallowing its work. It counts for twice the operations that it has
+/// completed within about [`REFRESH`], and for this many more: if it has been failing, and if it has been working.
+const UNEARNED_WINDOWS: [f64; 2] = [1.0, 64.0];
 
 #[derive(Clone, Copy, Default)]
 pub struct Grant {
     heard: Option<(Allowance, Instant)>,
     asked_at: Option<Instant>,
-    /// A fading count of the operations that the server has completed, as of some time.
-    completed: Option<(f64, Instant)>,
+    /// When it was first asked for an allowance that has not come.
+    unanswered_since: Option<Instant>,
+    completed: Fading,
 }
 
 impl Grant {
     pub fn receive(&mut self, now: Instant, allowance: Allowance) {
-        self.heard = Some((allowance, now));
+        (self.heard, self.unanswered_since) = (Some((allowance, now)), None);
     }
 
     pub fn note_success(&mut self, now: Instant) {
-        self.completed = Some((self.completed(now) + 1.0, now));
-    }
-
-    fn completed(&self, now: Instant) -> f64 {
-        self.completed.map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f64(REFRESH)).exp())
+        self.completed.add(now, REFRESH, 1.0);
     }
 
     pub fn window(&self, now: Instant) -> Option<f64> {
@@ -51,31 +49,28 @@ impl Grant {
     pub fn take_refresh(&mut self, now: Instant) -> bool {
         let last = self.asked_at.max(self.heard.map(|(_, at)| at));
         let is_due = last.is_none_or(|at| now - at >= REFRESH);
-        self.asked_at = if is_due { Some(now) } else { self.asked_at };
+        if is_due {
+            self.asked_at = Some(now);
+            self.unanswered_since.get_or_insert(now);
+        }
         is_due
-    }
-
-    /// The allowance, if it is a limit that is recent enough to refuse an operation on.
-    fn recent_limit(&self, now: Instant) -> Option<Allowance> {
-        let (allowance, at) = self.heard?;
-        (allowance != Allowance::Unlimited && now - at < REFRESH + 2 * REFUSAL_WAIT).then_some(allowance)
     }
 }
 
 /// What `servers` admit together. Each comes with whether it has been working.
 pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
-    let is_most = |test: &dyn Fn(&Grant) -> bool| {
-        2 * servers.iter().filter(|(grant, _)| test(grant)).count() > servers.len()
-    };
-    if !is_most(&|grant| grant.window(now).is_some()) {
+    let windows = || servers.iter().filter_map(|(grant, _)| grant.window(now));
+    if 2 * windows().count() <= servers.len() {
         return Limit::NONE;
     }
-    let window = |(grant, _): &(Grant, bool)| {
-        grant.window(now).unwrap_or_else(|| UNEARNED_WINDOW + 2.0 * grant.completed(now))
+    let [failing, working] = UNEARNED_WINDOWS;
+    let failing = failing.min(windows().fold(0.0, f64::max));
+    let window = |(grant, works): &(Grant, bool)| {
+        let answers = grant.unanswered_since.is_none_or(|since| now - since < 2 * REFUSAL_WAIT);
+        let unearned = if *works && answers { working } else { failing };
+        grant.window(now).unwrap_or_else(|| unearned + 2.0 * grant.completed.at(now, REFRESH))
     };
-    let are_all_full = servers.iter().all(|(grant, works)| !works || grant.recent_limit(now).is_some());
-    let sheds = |grant: &Grant| matches!(grant.recent_limit(now), Some(Allowance::Shedding(_)));
-    Limit { window: servers.iter().map(window).sum(), sheds: are_all_full && is_most(&sheds) }
+    Limit { window: servers.iter().map(window).sum(), sheds: true }
 }
 
 #[cfg(test)]
@@ -94,7 +89,7 @@ mod tests {
         let (liar, mut open) = (shedding(now, 0.0), (Grant::default(), true));
         assert_eq!(combine(now, &[liar, open, open]), Limit::NONE);
         (0..50).for_each(|_| open.0.note_success(now));
-        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 101.0, sheds: false });
+        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 164.0, sheds: true });
         assert_eq!(combine(now, &[liar, liar, shedding(now, 7.0)]), Limit { window: 7.0, sheds: true });
     }
 
@@ -106,11 +101,19 @@ mod tests {
     }
 
     #[test]
-    fn an_old_allowance_is_asked_for_again_and_refuses_nothing() {
+    fn a_server_that_does_not_say_what_it_admits_does_not_lift_the_others_limits() {
+        let (now, mut silent) = (Instant::now(), Grant::default());
+        assert!(silent.take_refresh(now));
+        let servers = [shedding(now, 0.25), shedding(now, 0.25), (silent, true)];
+        assert_eq!(combine(now + 2 * REFUSAL_WAIT, &servers).window, 0.75);
+    }
+
+    #[test]
+    fn an_old_allowance_is_asked_for_again_and_in_the_end_forgotten() {
         let now = Instant::now();
         let (mut server, later) = (shedding(now, 1.0), now + 3 * REFRESH);
         assert_eq!([now, later, later].map(|at| server.0.take_refresh(at)), [false, true, false]);
-        assert_eq!(combine(later, &[server]), Limit { window: 1.0, sheds: false });
+        assert_eq!(combine(later, &[server]), Limit { window: 1.0, sheds: true });
         assert_eq!(combine(now + ALLOWANCE_LIFE, &[server]), Limit::NONE);
     }
 }

@@ -1,4 +1,4 @@
-//! Flow control. Servers say what they admit, and the client keeps within that: it never infers an overload from delay.
+//! Flow control. Servers say what they admit, and the client keeps within that. It reports delay, and infers nothing from it.
 //!
 //! All but [`admission`] are pure, and are given the time. See journal/decisions/admission.md.
 
@@ -6,6 +6,8 @@ pub mod admission;
 pub mod budget;
 pub mod controller;
 pub mod estimator;
+mod fading;
 pub mod grant;
+pub mod lag;
 #[cfg(test)]
 mod tests;

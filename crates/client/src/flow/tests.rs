@@ -10,7 +10,7 @@ use proofs::caller::Class;
 use proofs::{BrokerId, PeerKey};
 use protocol::gate::Gate;
 use protocol::runtime::Tick;
-use protocol::wire::Allowance;
+use protocol::wire::{Allowance, LoadReport};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -101,13 +101,14 @@ impl Model {
         let wait = now - self.working(queue.front().map_or(now, |(came, _)| *came));
         drop(queue);
         self.gate.lock().set_silence(self.silence(), SECOND / 5);
+        let report = LoadReport { read_lag_ms: 0, is_refusing: self.client(client).admission.is_refusing() };
+        self.gate.lock().report(Tick(self.start.elapsed()), &PeerKey([client; 32]), report);
         let payer = |link| (Class::Enrolled, Some(BrokerId(client.into())), link);
         self.tell(client, |gate, now, link| gate.receive(now, (link, payer(link)), operations, wait));
     }
 
-    async fn enter(&self, client: u8, lane: u8, number: u32) -> Option<Permit<'_, u8>> {
-        let draw = (f64::from(number) * std::f64::consts::SQRT_2).fract();
-        self.client(client).admission.enter(lane, draw, (self, client)).await.ok()
+    async fn enter(&self, client: u8, lane: u8) -> Option<Permit<'_, u8>> {
+        self.client(client).admission.enter(lane, Duration::ZERO, (self, client)).await.ok()
     }
 
     fn has_room(&self, client: u8) -> bool {
@@ -172,7 +173,7 @@ async fn offer_from(
             let (model, unloaded, broker) = (model.clone(), unloaded(due), u8::from(number % 20 == 0));
             let mut served = Served { broker, due, ended: None, refused_after: None, rejected: 0 };
             all.spawn(async move {
-                let Some(_permit) = model.enter(client, broker, number).await else {
+                let Some(_permit) = model.enter(client, broker).await else {
                     return Served { refused_after: Some(model.start.elapsed() - due), ..served };
                 };
                 let payload = unloaded * 2 / 3 + Duration::from_millis(300);
@@ -291,8 +292,8 @@ async fn every_refusal_of_an_overload_comes_within_a_second() {
 #[tokio::test(start_paused = true)]
 async fn a_limit_lets_in_no_surge_and_leaves_nothing_behind_once_it_is_lifted() {
     let model = Model::new(1, CAPACITY, 0..0, |_| 1);
-    let enter = |number| futures::FutureExt::now_or_never(model.enter(0, 0, number))?;
-    let four = Allowance::Paced(protocol::wire::Window::of(4.0));
+    let enter = |_| futures::FutureExt::now_or_never(model.enter(0, 0))?;
+    let four = Allowance::Shedding(protocol::wire::Window::of(4.0));
     for (allowance, room) in [(four, 4), (Allowance::Unlimited, 5000), (four, 4)] {
         model.tell(0, |_, _, _| Some(allowance));
         assert_eq!(Vec::from_iter((0..5000).filter_map(enter)).len(), room);
@@ -308,7 +309,7 @@ async fn a_hundred_clients_do_not_bury_the_keepers() {
         sleep_until(model.start + gap * number / 3).await;
         let (model, client) = (model.clone(), (number % 100) as u8);
         all.spawn(async move {
-            let (_permit, asked) = (model.enter(client, 0, number).await?, Instant::now());
+            let (_permit, asked) = (model.enter(client, 0).await?, Instant::now());
             model.serve(client, gap).await;
             Some(asked.elapsed())
         });
@@ -332,7 +333,7 @@ async fn reads_do_not_squeeze_out_writes() {
         for (kind, agreeing) in [(ReadKind::Plain, Duration::ZERO), (ReadKind::OfAWrite, UNLOADED)] {
             let model = model.clone();
             all.spawn(async move {
-                let permit = model.enter(0, kind as u8, number).await?;
+                let permit = model.enter(0, kind as u8).await?;
                 model.serve(0, gap).await;
                 drop(permit);
                 sleep(agreeing).await;

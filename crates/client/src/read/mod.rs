@@ -117,7 +117,7 @@ impl Client {
         F: Future<Output = Result<T, Error>>,
     {
         let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
-        let _permit = self.core.admit_read(&folder, ReadKind::Plain).await?;
+        let _permit = self.core.admit_read(&folder, ReadKind::Plain, Default::default()).await?;
         let deadline = self.core.deadline();
         Box::pin(persist(deadline, || read(at, deadline))).await
     }
@@ -286,6 +286,7 @@ impl Core {
         }
         let (mut at, mut is_second_try) = (at, false);
         loop {
+            let began = Instant::now();
             let ask = |from: Arc<Remote>, rank: Option<u8>| async move {
                 let (asked, query) = (Instant::now(), query(at));
                 let query = match rank {
@@ -319,6 +320,9 @@ impl Core {
                     Box::pin(self.forwarding.read(members, (patience, &self.retries), ask, directly)).await?;
                 self.unhalted().map(|()| answer)?
             };
+            if pace == Pace::Prompt {
+                self.allowances.read_lag.lock().note(Instant::now(), began.elapsed());
+            }
             if !matches!(at, At::AtLeast(_)) || is_second_try || !Box::pin(self.is_outdated(&header)).await {
                 return Ok((header, proven));
             }

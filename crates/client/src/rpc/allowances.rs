@@ -2,24 +2,30 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofs::{Hash, PeerKey, Shard, Shards};
 use protocol::gate::ALLOWANCE_LIFE;
-use protocol::wire::{Allowance, Message, Service};
+use protocol::wire::{Allowance, LoadReport, Message, Service};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::client::Core;
 use crate::flow::admission::{Admission, Permit, Servers};
-use crate::flow::controller::Limit;
+use crate::flow::controller::{Limit, RETRY_AFTER_MIN};
 use crate::flow::grant::{Grant, combine};
+use crate::flow::lag::ReadLag;
+use crate::rpc::meter::note_refusal;
 use crate::rpc::remote::Remote;
 
 /// No server sees a queue on the client's own cores, so first reads have a bound too. A shard may have as many as are still
 /// free, and always a few, so that silent shards cannot shut out the others.
 const READS_MAX: usize = 4096;
 const SHARD_READS_MIN: usize = 16;
+/// A shorter lag is not worth a message.
+const LAG_REPORTED_MIN: Duration = Duration::from_millis(100);
+const STALL_RETRY_AFTER_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadKind {
@@ -34,6 +40,7 @@ pub struct Allowances {
     /// By shard.
     reads: Vec<std::sync::OnceLock<Box<Admission<ReadKind>>>>,
     reading: AtomicUsize,
+    pub read_lag: Mutex<ReadLag>,
     /// When any server last set a limit.
     limited_at: Mutex<Option<Instant>>,
 }
@@ -52,6 +59,7 @@ impl Allowances {
             writes: Admission::new(|_| 1),
             reads: shards.all().map(|_| Default::default()).collect(),
             reading: AtomicUsize::new(0),
+            read_lag: Mutex::default(),
             limited_at: Mutex::default(),
         }
     }
@@ -70,19 +78,6 @@ impl Group<'_> {
 
     fn stall_limit(&self) -> Option<Limit> {
         self.1.is_none().then(|| Limit::of_stall(self.0.stalled_for()))?
-    }
-
-    /// Asks for the allowances that are `wanted`, unless they are recent.
-    fn ask(&self, wanted: fn(&Grant) -> bool) {
-        if self.stall_limit().is_some() {
-            return;
-        }
-        for (server, _) in self.servers() {
-            let is_due = |grant: &mut Grant| wanted(grant) && grant.take_refresh(Instant::now());
-            if is_due(&mut server.grant(self.service())) {
-                self.0.transport.send(&server.contact(), Message::WantAllowance(self.1));
-            }
-        }
     }
 
     /// Each with whether it has been working. There is no need for any while no server sets a limit.
@@ -112,23 +107,66 @@ impl Servers for Group<'_> {
     }
 
     fn refresh(&self) {
-        self.ask(|grant| grant.window(Instant::now()).is_some());
+        let (Self(core, shard), now, servers) = (self, Instant::now(), self.servers());
+        let is_limited = servers.iter().any(|(server, _)| server.grant(self.service()).window(now).is_some());
+        if !is_limited || self.stall_limit().is_some() {
+            return;
+        }
+        for (server, _) in servers {
+            // A proxy that has had no work of ours does not know to tell us. Such a keeper is not worth a new link.
+            let is_due = |grant: &mut Grant| {
+                (shard.is_none() || grant.window(now).is_some()) && grant.take_refresh(now)
+            };
+            if is_due(&mut server.grant(self.service())) {
+                if shard.is_none() {
+                    core.report_load(&server);
+                }
+                core.transport.send(&server.contact(), Message::WantAllowance(*shard));
+            }
+        }
+    }
+
+    /// A stall may well last as long again. Its callers come back spread over that time.
+    fn retry_after(&self) -> Option<Duration> {
+        self.stall_limit()?;
+        Some(RETRY_AFTER_MIN + self.0.up_to(self.0.stalled_for().min(STALL_RETRY_AFTER_MAX)))
     }
 }
 
 impl Core {
     /// A request that is admitted here, and at its first read, is never refused by this client afterwards.
     pub async fn admit_write(&self, broker: PeerKey) -> Result<Permit<'_, PeerKey>, Error> {
-        self.allowances.writes.enter(broker, self.draw(), Group(self, None)).await
+        self.allowances
+            .writes
+            .enter(broker, Duration::ZERO, Group(self, None))
+            .await
+            .inspect_err(note_refusal)
     }
 
-    pub async fn admit_read(&self, folder: &Hash, kind: ReadKind) -> Result<ReadPermit<'_>, Error> {
+    pub async fn admit_read(
+        &self,
+        folder: &Hash,
+        kind: ReadKind,
+        waited: Duration,
+    ) -> Result<ReadPermit<'_>, Error> {
         let (shard, Allowances { reads, reading, .. }) = (self.shard(folder), &self.allowances);
         let admission =
             reads[usize::from(shard.0)].get_or_init(|| Admission::new(|kind| *kind as u32).into());
-        let _permit = admission.enter(kind, self.draw(), Group(self, Some(shard))).await?;
+        let _permit =
+            admission.enter(kind, waited, Group(self, Some(shard))).await.inspect_err(note_refusal)?;
         reading.fetch_add(1, Relaxed);
         Ok(ReadPermit { _permit, reading })
+    }
+
+    /// Call this just before sending `proxy` anything that its gate counts.
+    pub fn report_load(&self, proxy: &Remote) {
+        let lag = self.allowances.read_lag.lock().at(Instant::now());
+        let is_refusing = self.allowances.writes.is_refusing();
+        if is_refusing || lag >= LAG_REPORTED_MIN {
+            let report =
+                LoadReport { read_lag_ms: lag.as_millis().try_into().unwrap_or(u16::MAX), is_refusing };
+            self.transport.send(&proxy.contact(), Message::LoadReport(report));
+        }
     }
 
     /// Starts the requests that a change of allowances, or the end of a stall, has made room for.
@@ -145,9 +183,8 @@ impl Core {
         }
         if service == Service::Writes {
             self.review_writes();
-            // A proxy that has had no work of ours does not know to tell us.
             if is_new_limit {
-                Group(self, None).ask(|_| true);
+                Group(self, None).refresh();
             }
         }
     }

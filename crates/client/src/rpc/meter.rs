@@ -1,9 +1,14 @@
-//! How much memory a caller's reads have brought in, so that a server can charge each of its own callers.
+//! What a server needs to know of each of its own callers' work: the memory that its reads have brought in, and whether it
+//! was refused for overload.
 
 use std::cell::Cell;
+use std::time::Duration;
+
+use crate::Error;
 
 tokio::task_local! {
     static FETCHED: Cell<usize>;
+    static RETRY_AFTER: Cell<Option<Duration>>;
 }
 
 /// Runs `poll`, and counts the bytes that any client hands to the futures which are polled within it.
@@ -13,4 +18,15 @@ pub fn count_fetched<T>(poll: impl FnOnce() -> T) -> (T, usize) {
 
 pub fn note_fetched(bytes: usize) {
     _ = FETCHED.try_with(|fetched| fetched.update(|sum| sum + bytes));
+}
+
+/// Runs `work`. If that was refused for overload, this also says when to try again, whatever `work` made of the error.
+pub async fn with_retry_after<T>(work: impl Future<Output = T>) -> (T, Option<Duration>) {
+    RETRY_AFTER.scope(Cell::new(None), async { (work.await, RETRY_AFTER.with(Cell::get)) }).await
+}
+
+pub(crate) fn note_refusal(error: &Error) {
+    if let Error::Overloaded { retry_after } = error {
+        _ = RETRY_AFTER.try_with(|noted| noted.set(Some(*retry_after)));
+    }
 }

@@ -183,7 +183,9 @@ impl<'a> Request<'a> {
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
+        let arrived = Instant::now();
         let _permit = core.admit_write(self.broker.key).await?;
+        let waited = arrived.elapsed();
         // A request does not spend its own patience while it waits for this proof.
         if self.must_be_fresh {
             self.prove_fresh(core.deadline()).await?;
@@ -198,7 +200,7 @@ impl<'a> Request<'a> {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             let needs_admission = std::mem::take(&mut is_first);
             if needs_admission {
-                tx.require_admission();
+                tx.require_admission(waited);
             }
             if self.needs_lease && losses == 0 {
                 tx.read_at_checked_tip();
@@ -216,8 +218,8 @@ impl<'a> Request<'a> {
             let body = |tx| body(tx, refused.clone());
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, body, earlier, staleness)).await;
-            if needs_admission && matches!(prepared, Err(Error::Overloaded { .. })) {
-                return Err(OVERLOADED);
+            if needs_admission && let Err(refusal @ Error::Overloaded { .. }) = prepared {
+                return Err(refusal);
             }
             self.must_be_fresh |= tx.needs_fresh_reads();
             let Some(prepared) = prepared.transpose() else {

@@ -115,6 +115,7 @@ impl Core {
 
     fn send_parcel(&self, Parcel { to, submissions, .. }: Parcel) {
         let message = Message::Submit { known: self.height(), transactions: List::first_of(submissions) };
+        self.report_load(&to);
         self.transport.send(&to.contact(), message);
     }
 

@@ -86,8 +86,8 @@ struct Draft {
     needs_certifying: bool,
     needs_fresh_reads: bool,
     is_fresh: bool,
-    /// Whether its request has yet to pass a shard's admission.
-    needs_admission: bool,
+    /// How long its request has waited for room, if the request has yet to pass a shard's admission.
+    admission_wait: Option<std::time::Duration>,
     /// Whether it has read through a snapshot, which names nothing as read.
     has_unnamed_reads: bool,
     refusal_guards: Option<List<Guard, GUARDS_MAX>>,
@@ -395,17 +395,15 @@ impl Tx {
         self.0.draft.lock().overwrites = true;
     }
 
-    pub(crate) fn require_admission(&self) {
-        self.0.draft.lock().needs_admission = true;
+    pub(crate) fn require_admission(&self, waited: std::time::Duration) {
+        self.0.draft.lock().admission_wait = Some(waited);
     }
 
     /// Waits for the keepers of `folder` to have room, if this is among a request's first reads.
     pub(crate) async fn admit_read(&self, folder: &proofs::Hash) -> Result<Option<ReadPermit<'_>>, Error> {
-        let is_first = |draft: &Draft| draft.needs_admission && draft.read_at.is_none();
-        if !is_first(&self.0.draft.lock()) {
-            return Ok(None);
-        }
-        self.0.core.admit_read(folder, ReadKind::OfAWrite).await.map(Some)
+        let waited = |draft: &Draft| draft.admission_wait.filter(|_| draft.read_at.is_none());
+        let Some(waited) = waited(&self.0.draft.lock()) else { return Ok(None) };
+        self.0.core.admit_read(folder, ReadKind::OfAWrite, waited).await.map(Some)
     }
 
     /// Has held keys proved as of the read height, which takes more bytes and lasts longer in the window.

@@ -2,13 +2,16 @@
 //!
 //! - A client whose own work does not wait is never limited, whatever others do. Queues are fair, so a flood makes only
 //!   its own work wait.
-//! - A link whose work waits gets a window of its own. When most brokers' work waits, each of those brokers also gets the
-//!   same window, which its links divide.
-//! - A backlog is first only paced. It is shed once it has lasted longer than a burst, a stall or another's flood explains.
+//! - When most brokers' work waits, each of those brokers gets the same window, which its links divide. A link whose work
+//!   waits longer than theirs gets a window of its own.
+//! - A wait is the longest of three, so that it shows whichever stage is the bottleneck: this server's queues, the lag that
+//!   the client reports of its reads, and rounds that load has lengthened.
+//! - A limit is set once a backlog has outlasted a burst, unless a stall or another's flood explains the backlog.
 //!
 //! The gate refuses nothing itself. A client that ignores its allowance meets the bounds of the fair queues.
 //! See journal/decisions/admission.md.
 
+mod rounds;
 mod throttle;
 
 use std::collections::BTreeMap;
@@ -18,9 +21,10 @@ use std::time::Duration;
 use proofs::caller::{Class, Payer};
 use proofs::{BrokerId, PeerKey};
 
-use self::throttle::{BACKLOG_WAIT, HOLD_SECONDS, Interval, SAMPLE_LIFE, TARGET_WAIT, Throttle};
+use self::rounds::Rounds;
+use self::throttle::{Interval, Load, SAMPLE_LIFE, TARGET_WAIT, Throttle};
 use crate::runtime::{Tick, ms};
-use crate::wire::{Allowance, Window};
+use crate::wire::{Allowance, LoadReport, Window};
 
 const REVIEW_GAP: Duration = ms(200);
 const OVERDUE_MIN: Duration = ms(600);
@@ -29,6 +33,10 @@ pub const STALL: Duration = ms(1600);
 /// Each further second of a stall explains this many of backlog.
 const STALL_DRAINS_IN: u32 = 10;
 const DRAIN_MAX: Duration = ms(15_000);
+/// After a stall this long, clients refuse requests by themselves, and earlier windows no longer fit the load.
+pub const LONG_STALL: Duration = ms(6000);
+/// A read passes several queues, so this part of its lag is held against the target for one.
+const READ_LAG_PART: f64 = 0.5;
 /// Rates are averaged over about this many seconds.
 const RATE_SPAN: f64 = 4.0;
 /// A link's own window is only for links that bring much of the load.
@@ -44,19 +52,16 @@ const LINKS_MAX: usize = 16_384;
 pub struct Gate {
     links: BTreeMap<PeerKey, Link>,
     /// The limit on each broker, while most brokers' work waits.
-    common: Option<Throttle>,
+    common: Throttle,
     reviewed_at: Tick,
     /// Whether the next block is late, and by how much it is later than [`STALL`].
     is_overdue: bool,
     stall: Duration,
     /// The most that that has been since the last review.
     longest_stall: Duration,
-    /// How long a block usually takes, and how long it took before the common limit.
-    usual_gap: Duration,
-    unloaded_gap: Duration,
-    busy_gap: Duration,
-    /// Until when the last stall explains a backlog.
-    excused_until: Tick,
+    rounds: Rounds,
+    /// The wait that recent stalls explain, and until when.
+    excuse: (Duration, Tick),
 }
 
 #[derive(Default)]
@@ -72,7 +77,8 @@ struct Link {
     waits: (f64, u32),
     /// Their last mean.
     wait: f64,
-    own: Option<Throttle>,
+    report: (LoadReport, Tick),
+    own: Throttle,
     /// Whether its own work has waited since the common limit was set, if it has been heard from since.
     has_waited: Option<bool>,
     /// How many other links divide its broker's window.
@@ -85,13 +91,22 @@ struct Link {
 struct Tally {
     links: u32,
     rate: f64,
-    waits: Vec<f64>,
+    /// Of those with a recent sample.
+    loads: Vec<Load>,
 }
 
-/// The lower one, so that half of the values cannot raise it.
-fn median(mut values: Vec<f64>) -> Option<f64> {
-    let middle = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+/// Takes the lower median of each figure, so that half of the `loads` cannot raise it.
+fn median(loads: &[Load]) -> Option<Load> {
+    let middle = loads.len().checked_sub(1)? / 2;
+    let of = |figure: fn(&Load) -> f64| {
+        *Vec::from_iter(loads.iter().map(figure)).select_nth_unstable_by(middle, f64::total_cmp).1
+    };
+    Some(Load {
+        rate: of(|load| load.rate),
+        wait: of(|load| load.wait),
+        unexcused_wait: of(|load| load.unexcused_wait),
+        is_refused: of(|load| load.is_refused.into()) > 0.0,
+    })
 }
 
 impl Gate {
@@ -99,13 +114,13 @@ impl Gate {
     /// [`Self::receive`] must leave out the time that work has spent waiting for a stalled log.
     pub fn set_silence(&mut self, silence: Duration, usual: Duration) {
         self.is_overdue = silence > (usual * 5 / 2).max(OVERDUE_MIN);
-        (self.stall, self.usual_gap) = (silence.saturating_sub(STALL), usual);
+        self.stall = silence.saturating_sub(STALL);
         self.longest_stall = self.longest_stall.max(self.stall);
     }
 
-    /// Says how long the last block took, or no time if the log is idle.
-    pub fn set_busy_gap(&mut self, gap: Duration) {
-        self.busy_gap = gap;
+    /// See [`Rounds::note`].
+    pub fn note_block(&mut self, weight: u64, gap: Option<Duration>) {
+        self.rounds.note(weight, gap);
     }
 
     /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
@@ -134,8 +149,14 @@ impl Gate {
         (link.broker, link.heard_at) = (broker.filter(|_| class <= Class::Enrolled), now);
         link.is_member = class == Class::Member;
         link.rate += operations as f64 / RATE_SPAN;
-        link.waits = (link.waits.0 + wait.as_secs_f64(), link.waits.1 + 1);
+        let wait = wait.as_secs_f64().max(read_wait(link.report(now, REVIEW_GAP)));
+        let wait = wait.max(self.rounds.strain() * TARGET_WAIT);
+        link.waits = (link.waits.0 + wait, link.waits.1 + 1);
         self.tell(now, &key, |_, _| false)
+    }
+
+    pub fn report(&mut self, now: Tick, link: &PeerKey, report: LoadReport) {
+        self.links.get_mut(link).into_iter().for_each(|link| link.report = (report, now));
     }
 
     /// The allowance that goes with an answer to `link`, unless the link knows it well enough.
@@ -176,56 +197,50 @@ impl Gate {
 
     fn review(&mut self, now: Tick) {
         let length = now.since(std::mem::replace(&mut self.reviewed_at, now));
-        let is_stalled = !self.stall.is_zero();
-        let drain = (STALL_DRAINS_IN * std::mem::take(&mut self.longest_stall)).min(DRAIN_MAX);
-        if length < DRAIN_MAX {
-            self.excused_until = self.excused_until.max(now + drain);
+        let stall = std::mem::take(&mut self.longest_stall);
+        if !stall.is_zero() && length < DRAIN_MAX {
+            let (wait, until) = if now < self.excuse.1 { self.excuse } else { Default::default() };
+            self.excuse =
+                (wait.max(STALL + stall), until.max(now + (STALL_DRAINS_IN * stall).min(DRAIN_MAX)));
+        }
+        if STALL + stall > LONG_STALL {
+            self.common = Throttle::Open;
+            self.links.values_mut().for_each(|link| link.own = Throttle::Open);
         }
         // Work that waits during a stall waits for this peer, which may well be the stall's cause.
-        let is_excused = !is_stalled && now < self.excused_until;
-        let interval = Interval { end: now, length, is_overdue: self.is_overdue, is_excused };
+        let is_excused = self.stall.is_zero() && now < self.excuse.1;
+        let excused = if is_excused { self.excuse.0.min(LONG_STALL).as_secs_f64() } else { 0.0 };
+        let interval = Interval { end: now, length, is_overdue: self.is_overdue };
         let fading = (-length.as_secs_f64() / RATE_SPAN).exp();
         self.links.retain(|_, link| now.since(link.heard_at) < ALLOWANCE_LIFE);
         self.links.values_mut().for_each(|link| link.rate *= fading);
+        let mut own_loads = Vec::new();
         let (flooder, mut brokers) = (self.flooder(), BTreeMap::<_, Tally>::new());
-        let beside_flooder = Interval { is_excused: is_excused || flooder.is_some(), ..interval };
         for link in self.links.values_mut().filter(|link| !link.is_member) {
-            let (wait, interval) =
-                (link.take_wait(now), if flooder == Some(link.broker) { interval } else { beside_flooder });
-            link.own = Throttle::steer(link.own, interval, link.rate, wait.unwrap_or(0.0), LINK_WINDOW_MIN);
+            let is_beside_flood = flooder.is_some_and(|flooder| flooder != link.broker);
+            let load = link.take_load(now, if is_beside_flood { f64::INFINITY } else { excused });
+            own_loads.push(load.unwrap_or(Load::at(link.rate)));
             if link.is_active() {
                 let tally = brokers.entry(link.broker).or_default();
                 (tally.links, tally.rate) = (tally.links + 1, tally.rate + link.rate);
-                tally.waits.extend(wait);
+                tally.loads.extend(load);
             }
         }
-        let waits =
-            Vec::from_iter(brokers.values_mut().filter_map(|it| median(std::mem::take(&mut it.waits))));
-        let wait = Some(waits).filter(|waits| waits.len() >= BROKERS_MIN).and_then(median).unwrap_or(0.0);
+        let loads = Vec::from_iter(brokers.values().filter_map(|tally| median(&tally.loads)));
         let rate = brokers.values().map(|tally| tally.rate).sum::<f64>() / brokers.len().max(1) as f64;
-
-        // Leaders absorb much of an excess in longer rounds, which every booking waits for. That only slows the window's growth.
-        self.unloaded_gap =
-            if self.common.is_none() { self.usual_gap } else { self.unloaded_gap.min(self.usual_gap) };
-        let strain = self
-            .busy_gap
-            .min(self.usual_gap)
-            .saturating_sub(self.unloaded_gap)
-            .div_duration_f64(self.unloaded_gap.max(REVIEW_GAP));
-        let strained_wait = wait.max((wait + strain * TARGET_WAIT).min(BACKLOG_WAIT));
-        self.common = Throttle::steer(self.common, beside_flooder, rate, strained_wait, BROKER_WINDOW_MIN);
-        let sheds = self.common.is_some_and(|common| common.sheds());
-        for link in self.links.values_mut().filter(|link| !link.is_member) {
-            if self.common.is_none() {
+        let load = median(&loads).filter(|_| loads.len() >= BROKERS_MIN).unwrap_or(Load::at(rate));
+        self.common = self.common.steer(interval, Load { rate, ..load }, BROKER_WINDOW_MIN);
+        let is_open = matches!(self.common, Throttle::Open);
+        for (link, own) in self.links.values_mut().filter(|link| !link.is_member).zip(own_loads) {
+            // The common window answers for the wait that most brokers have, and spares the quiet ones.
+            link.own =
+                link.own.steer(interval, if is_open { own } else { own.beyond(load) }, LINK_WINDOW_MIN);
+            if is_open {
                 link.has_waited = None;
             } else if link.wait > TARGET_WAIT / 2.0 {
                 link.has_waited = Some(true);
-            } else if wait > TARGET_WAIT && now.since(link.heard_at) <= length {
+            } else if load.wait > TARGET_WAIT && now.since(link.heard_at) <= length {
                 link.has_waited.get_or_insert(false);
-            }
-            // Until a backlog is known to be an overload, each link is only kept from bringing much more than it has.
-            if !sheds && (self.is_overdue || wait > TARGET_WAIT && link.has_waited != Some(false)) {
-                link.own.get_or_insert(Throttle::new(now, (link.rate * HOLD_SECONDS).max(LINK_WINDOW_MIN)));
             }
             link.siblings = brokers.get(&link.broker).map_or(0, |tally| tally.links - 1);
         }
@@ -238,7 +253,13 @@ impl Link {
         self.rate * RATE_SPAN > 0.125
     }
 
-    fn take_wait(&mut self, now: Tick) -> Option<f64> {
+    /// What the client has reported within `life`.
+    fn report(&self, now: Tick, life: Duration) -> LoadReport {
+        if now.since(self.report.1) < life { self.report.0 } else { LoadReport::default() }
+    }
+
+    /// There is none without a recent sample. `excused` is how many seconds of the wait are no overload.
+    fn take_load(&mut self, now: Tick, excused: f64) -> Option<Load> {
         let (is_recent, (sum, count)) =
             (now.since(self.heard_at) < SAMPLE_LIFE, std::mem::take(&mut self.waits));
         self.wait = match count {
@@ -246,19 +267,23 @@ impl Link {
             0 => self.wait,
             _ => sum / f64::from(count),
         };
-        is_recent.then_some(self.wait)
+        let (wait, report) = (self.wait, self.report(now, SAMPLE_LIFE));
+        // Reads do not wait for the log, so no stall explains their lag.
+        let lag = if excused.is_finite() { wait.min(read_wait(report)) } else { 0.0 };
+        let unexcused_wait = (wait - excused).max(lag);
+        is_recent.then_some(Load { rate: self.rate, wait, unexcused_wait, is_refused: report.is_refusing })
     }
 
-    fn allowance(&self, common: Option<Throttle>) -> Allowance {
-        let part = |all: Throttle| all.divided_by(1 + self.siblings);
-        let common = common.filter(|all| all.sheds() && self.has_waited != Some(false)).map(part);
-        let limits = [self.own, common].into_iter().flatten();
-        match limits.clone().map(|limit| limit.window).reduce(f64::min) {
-            None => Allowance::Unlimited,
-            Some(window) if limits.clone().any(|it| it.sheds()) => Allowance::Shedding(Window::of(window)),
-            Some(window) => Allowance::Paced(Window::of(window.max(1.0))),
-        }
+    fn allowance(&self, common: Throttle) -> Allowance {
+        let common = common.window().filter(|_| self.has_waited != Some(false));
+        let part = common.map(|all| all / f64::from(1 + self.siblings));
+        let window = [self.own.window(), part].into_iter().flatten().reduce(f64::min);
+        window.map_or(Allowance::Unlimited, |window| Allowance::Shedding(Window::of(window)))
     }
+}
+
+fn read_wait(report: LoadReport) -> f64 {
+    f64::from(report.read_lag_ms) / 1000.0 * READ_LAG_PART
 }
 
 #[cfg(test)]

@@ -31,15 +31,12 @@ fn brokers(count: u8, wait: Duration) -> Vec<Received> {
 }
 
 #[test]
-fn a_backlog_is_paced_and_then_shed_and_the_limit_is_lifted_after_it() {
+fn a_backlog_is_shed_once_it_outlasts_a_burst_and_the_limit_is_lifted_after_it() {
     let mut run = Run::default();
     assert_eq!(run.spend(ms(10_000), &brokers(5, ms(50)))[0], Allowance::Unlimited);
-    let paced = run.spend(ms(600), &brokers(5, LATE))[0];
-    let shed = run.spend(ms(2000), &brokers(5, LATE))[0];
-    assert!(
-        matches!((paced, shed), (Allowance::Paced(_), Allowance::Shedding(_)))
-            && shed.window() < paced.window()
-    );
+    assert_eq!(run.spend(ms(600), &brokers(5, LATE))[0], Allowance::Unlimited);
+    let [first, shed] = [600, 1400].map(|time| run.spend(ms(time), &brokers(5, LATE))[0]);
+    assert!(shed.window().unwrap() < first.window().unwrap());
     assert!(run.spend(ms(2000), &brokers(5, ms(0)))[0].window() > shed.window());
     assert_eq!(run.spend(CALM, &brokers(5, ms(0)))[0], Allowance::Unlimited);
 }
@@ -63,12 +60,27 @@ fn a_brokers_links_divide_its_window() {
 }
 
 #[test]
-fn while_a_block_is_overdue_a_link_may_bring_a_few_seconds_of_its_usual_work() {
-    let mut run = Run::default();
-    run.spend(ms(20_000), &brokers(1, ms(0)));
-    run.gate.set_silence(ms(700), ms(200));
-    let allowance = run.spend(ms(20_000), &brokers(1, ms(0)))[0];
-    assert!(matches!(allowance, Allowance::Paced(_)) && (25.0..35.0).contains(&allowance.window().unwrap()));
+fn reads_that_lag_limit_their_own_links_and_a_newcomer_only_if_most_brokers_report_so() {
+    for (reporters, is_common) in [(4, false), (5, true)] {
+        let (mut run, mut allowances) = (Run::default(), Vec::new());
+        for _ in 0..30 {
+            let report = LoadReport { read_lag_ms: u16::MAX, is_refusing: true };
+            (0..reporters).for_each(|link| run.gate.report(run.now, &PeerKey([link; 32]), report));
+            allowances = run.spend(ms(100), &brokers(8, ms(0)));
+        }
+        assert_eq!(allowances.iter().filter_map(|each| each.window()).count(), usize::from(reporters));
+        assert_eq!(run.spend(ms(100), &[(9, 9, ms(0))])[0].window().is_some(), is_common);
+    }
+}
+
+#[test]
+fn stalls_that_keep_coming_excuse_no_wait_that_is_longer_than_they_are() {
+    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    for _ in 0..3 {
+        [STALL + ms(400), ms(0)].into_iter().for_each(|silence| run.gate.set_silence(silence, ms(200)));
+        allowances = run.spend(ms(1000), &brokers(5, 3 * LATE));
+    }
+    assert!(allowances[0].window().is_some());
 }
 
 #[test]
@@ -77,7 +89,7 @@ fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
     run.gate.set_silence(STALL + ms(1000), ms(200));
     run.spend(ms(300), &brokers(5, ms(0)));
     run.gate.set_silence(ms(0), ms(200));
-    assert!(matches!(run.spend(ms(9000), &brokers(5, LATE))[0], Allowance::Paced(_)));
+    assert_eq!(run.spend(ms(9000), &brokers(5, LATE))[0], Allowance::Unlimited);
     assert!(matches!(run.spend(ms(2000), &brokers(5, LATE))[0], Allowance::Shedding(_)));
 }
 
@@ -85,7 +97,7 @@ fn the_backlog_of_a_stall_is_not_shed_until_it_should_have_drained() {
 fn beside_a_flood_only_the_flood_is_shed() {
     let links = Vec::from_iter(brokers(4, LATE).into_iter().chain((4..24).map(|link| (link, 4, LATE))));
     let allowances = Run::default().spend(ms(10_000), &links);
-    assert!(matches!((allowances[0], allowances[4]), (Allowance::Paced(_), Allowance::Shedding(_))));
+    assert!(matches!((allowances[0], allowances[4]), (Allowance::Unlimited, Allowance::Shedding(_))));
 }
 
 #[test]

@@ -17,16 +17,18 @@ pub const CALM: Duration = ms(8000);
 /// A window is never cut to less than this many seconds of the work that has been coming, and is lifted early at this many.
 const FLOOR_SECONDS: f64 = 0.2;
 const SLACK_SECONDS: f64 = 4.0;
-/// A link that is only held back may have this many seconds of its usual work under way.
-pub const HOLD_SECONDS: f64 = 3.0;
 
-#[derive(Clone, Copy)]
-pub struct Throttle {
-    pub window: f64,
-    /// How long waits have been under the target. Time that they spend near it counts for little.
-    calm: Duration,
-    /// When a backlog will count as an overload, unless it already does.
-    sheds_at: Option<Tick>,
+#[derive(Clone, Copy, Default)]
+pub enum Throttle {
+    #[default]
+    Open,
+    /// Work has waited too long since this time, which may still be a burst.
+    Late(Tick),
+    Limited {
+        window: f64,
+        /// How long waits have been under the target with nothing refused. Time near the target counts for little.
+        calm: Duration,
+    },
 }
 
 /// The time from one review to the next.
@@ -36,57 +38,64 @@ pub struct Interval {
     pub length: Duration,
     /// Short waits say nothing while a block is overdue.
     pub is_overdue: bool,
-    /// Whether something other than an overload explains a backlog.
-    pub is_excused: bool,
+}
+
+/// The work of one link, or of the median broker.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// Operations a second.
+    pub rate: f64,
+    pub wait: f64,
+    /// The part of `wait` that neither a stall nor another's flood explains. Only that sets a limit.
+    pub unexcused_wait: f64,
+    pub is_refused: bool,
+}
+
+impl Load {
+    /// Work that does not wait.
+    pub fn at(rate: f64) -> Self {
+        Self { rate, wait: 0.0, unexcused_wait: 0.0, is_refused: false }
+    }
+
+    pub fn beyond(self, other: Self) -> Self {
+        let [wait, unexcused_wait] =
+            [self.wait - other.wait, self.unexcused_wait - other.unexcused_wait].map(|wait| wait.max(0.0));
+        Self { wait, unexcused_wait, ..self }
+    }
 }
 
 impl Throttle {
-    pub fn new(now: Tick, window: f64) -> Self {
-        Self { window, calm: Duration::ZERO, sheds_at: Some(now + BURST) }
+    pub fn window(self) -> Option<f64> {
+        if let Self::Limited { window, .. } = self { Some(window) } else { None }
     }
 
-    pub fn divided_by(self, parts: u32) -> Self {
-        Self { window: self.window / f64::from(parts), ..self }
-    }
-
-    pub fn sheds(&self) -> bool {
-        self.sheds_at.is_none()
-    }
-
-    /// What becomes of `throttle` after an interval in which work came at `rate` and waited for `wait`.
-    pub fn steer(
-        throttle: Option<Self>,
-        interval: Interval,
-        rate: f64,
-        wait: f64,
-        least: f64,
-    ) -> Option<Self> {
-        let is_late = wait > TARGET_WAIT;
-        let Some(Self { window, calm, sheds_at }) = throttle else {
-            // An operation takes about a second.
-            let window = rate * if interval.is_excused { HOLD_SECONDS } else { 1.0 };
-            return is_late.then(|| Self::new(interval.end, window.max(least)));
-        };
+    /// What becomes of the throttle after an interval with that load. No window is cut below `least`.
+    pub fn steer(self, interval: Interval, load: Load, least: f64) -> Self {
+        let Load { rate, wait, unexcused_wait, is_refused } = load;
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
-        let sheds_at =
-            sheds_at.filter(|at| interval.end < *at || interval.is_excused || wait <= BACKLOG_WAIT);
-        // A backlog that is no overload should drain at full speed.
-        let is_draining = interval.is_excused && sheds_at.is_some();
-        if is_late {
-            // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-            let floor = if is_draining { window } else { (rate * FLOOR_SECONDS).max(least).min(window) };
-            let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
-            Some(Self { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO, sheds_at })
-        } else if interval.is_overdue {
-            throttle
-        } else {
-            // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
-            let growth = rate / 4.0 + window.min(0.25) / 2.0;
-            let haste = if is_draining { 4.0 } else { 1.0 - wait / TARGET_WAIT };
-            let window = window + haste * growth * seconds;
-            let calm = calm + interval.length.mul_f64((2.0 - 2.0 * wait / TARGET_WAIT).min(1.0));
-            let is_slack = calm >= CALM / 3 && window >= rate * SLACK_SECONDS;
-            (!is_slack && calm < CALM).then_some(Self { window, calm, sheds_at })
+        match self {
+            Self::Open if unexcused_wait > TARGET_WAIT => Self::Late(interval.end),
+            Self::Late(_) if unexcused_wait <= BACKLOG_WAIT || interval.length > SAMPLE_LIFE => Self::Open,
+            // An operation takes about a second.
+            Self::Late(since) if interval.end.since(since) >= BURST => {
+                Self::Limited { window: rate.max(least), calm: Duration::ZERO }
+            }
+            Self::Limited { window, .. } if wait > TARGET_WAIT => {
+                // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
+                let floor = (rate * FLOOR_SECONDS).max(least).min(window);
+                let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
+                Self::Limited { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO }
+            }
+            Self::Limited { window, calm } if !interval.is_overdue => {
+                // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
+                let growth = rate / 4.0 + window.min(0.25) / 2.0;
+                let window = window + (1.0 - wait / TARGET_WAIT) * growth * seconds;
+                let calmness = if is_refused { 0.0 } else { (2.0 - 2.0 * wait / TARGET_WAIT).min(1.0) };
+                let calm = calm + interval.length.mul_f64(calmness);
+                let is_slack = calm >= CALM / 3 && window >= rate * SLACK_SECONDS;
+                if is_slack || calm >= CALM { Self::Open } else { Self::Limited { window, calm } }
+            }
+            _ => self,
         }
     }
 }

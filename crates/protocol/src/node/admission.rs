@@ -17,6 +17,7 @@ pub struct Admission {
     moved_at: Tick,
     resumed_at: Tick,
     height: Height,
+    round: u32,
     usual_gap: Duration,
 }
 
@@ -26,6 +27,7 @@ impl Admission {
         let submitted = match message {
             Message::Submit { transactions, .. } => &transactions[..],
             Message::Ask { .. } | Message::WantAllowance(_) => &[],
+            Message::LoadReport(report) => return self.gate.report(cx.now.tick, &origin.link(), *report),
             _ => return,
         };
         let (now, link, mut allowance) = (cx.now.tick, origin.link(), None);
@@ -54,7 +56,10 @@ impl Admission {
             let blocks = height.since(std::mem::replace(&mut self.height, height));
             let block_gap = gap.div_f64(blocks.max(1) as f64);
             self.usual_gap = (self.usual_gap * 15 + block_gap.min(2 * STALL)) / 16;
-            self.gate.set_busy_gap(if cx.chain.tip().quiet == 0 { block_gap } else { Duration::ZERO });
+            let tip = cx.chain.tip();
+            let rounds = tip.round.0.saturating_sub(std::mem::replace(&mut self.round, tip.round.0));
+            let is_timed = tip.quiet == 0 && u64::from(rounds) == blocks;
+            self.gate.note_block(tip.weight.into(), is_timed.then_some(block_gap));
             self.resumed_at = if gap > STALL { moved_at } else { self.resumed_at };
             if !cx.chain.is_member(&cx.me.key) {
                 self.gate = Gate::default();

@@ -417,7 +417,7 @@ impl Roles {
             }
             Message::Rejection(all) => self.seat.handle_refusals(cx, from, all.into_vec()),
             Message::Answer { id, advance, answer } => self.handle_answer(cx, from, id, advance, answer),
-            Message::Allowance(..) | Message::WantAllowance(_) => {}
+            Message::Allowance(..) | Message::WantAllowance(_) | Message::LoadReport(_) => {}
             // The peer that runs this node decides who may ask.
             Message::Pass(_) | Message::Invitation(_) | Message::Enrolment(_) | Message::FollowEnrolment => {}
             Message::Receipts { .. } | Message::Filled(_) | Message::Restore(..) => {}

@@ -16,9 +16,7 @@ pub enum Service {
 pub enum Allowance {
     #[default]
     Unlimited,
-    /// There is a backlog, which may be of a burst or a stall. Work beyond the window should wait.
-    Paced(Window),
-    /// The backlog has lasted. Work beyond the window should be refused.
+    /// The server is overloaded. Work beyond the window should be refused.
     Shedding(Window),
 }
 
@@ -37,7 +35,16 @@ impl Allowance {
     pub fn window(self) -> Option<f64> {
         match self {
             Self::Unlimited => None,
-            Self::Paced(window) | Self::Shedding(window) => Some(f64::from(window.0) / 1000.0),
+            Self::Shedding(window) => Some(f64::from(window.0) / 1000.0),
         }
     }
+}
+
+/// What only a client can see of an overload. A client that sees nothing sends none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoadReport {
+    /// How much longer than usual its reads take, in its own queues, its proxies' and the keepers'.
+    pub read_lag_ms: u16,
+    /// Whether it has just refused a request.
+    pub is_refusing: bool,
 }

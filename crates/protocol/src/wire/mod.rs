@@ -20,7 +20,7 @@ use proofs::registry::{EnrolmentProof, Invitation};
 use proofs::transaction::{TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{BareHeader, Height, SealedHeader, Shard, Shards};
 
-pub use self::allowance::{Allowance, Service, Window};
+pub use self::allowance::{Allowance, LoadReport, Service, Window};
 pub use self::ask::{ANSWERED_HEADERS_MAX, Advance, Answer, AskId, Cannot, Query};
 pub(crate) use self::fresh::NONCE_ROOTS_MAX;
 pub use self::fresh::{NonceRoots, RootsTaken};
@@ -84,6 +84,8 @@ pub enum Message {
     Allowance(Service, Allowance),
     /// From a client that is being limited, and so has few answers: to a keeper of this shard, or else to a member.
     WantAllowance(Option<Shard>),
+    /// Goes to a proxy just ahead of a submission, or of a request for an allowance.
+    LoadReport(LoadReport),
     WantFeed(keeper::FeedRequest),
     /// From a member, on request: the headers after the asker's, of which only the last has votes that the sender
     /// vouches for. `feed` is as of that one, with the runs of the blocks that the sender decided.

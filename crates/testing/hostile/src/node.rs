@@ -345,6 +345,7 @@ pub fn samples() -> Vec<Message> {
         Message::Restore(Shard(0), Default::default()),
         Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(1.5))),
         Message::WantAllowance(None),
+        Message::LoadReport(protocol::wire::LoadReport { read_lag_ms: 300, is_refusing: true }),
         Message::Rejection(List::first_of([(id, Rejection::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
         Message::WantFeed(FeedRequest::Backlog { after: Height(1) }),

@@ -33,20 +33,23 @@ pub struct Caller {
 /// The pauses between the calls of one request.
 struct Backoff {
     pause: Duration,
+    /// The last answer's `Retry-After`.
+    asked: Option<Duration>,
     deadline: Instant,
 }
 
 impl Backoff {
     fn until(deadline: Instant) -> Self {
-        Self { pause: Duration::from_millis(50), deadline }
+        Self { pause: Duration::from_millis(50), asked: None, deadline }
     }
 
     /// Says whether there is time for another call.
     async fn wait(&mut self) -> bool {
         self.pause = (self.pause * 2).min(Duration::from_secs(2));
-        let has_time = Instant::now() + self.pause < self.deadline;
+        let pause = self.pause.max(self.asked.take().unwrap_or_default());
+        let has_time = Instant::now() + pause < self.deadline;
         if has_time {
-            sleep(self.pause).await;
+            sleep(pause).await;
         }
         has_time
     }
@@ -85,11 +88,12 @@ impl Caller {
             let start_us = self.clock.us(Instant::now());
             let answer = timeout_at(backoff.deadline, broker.call(&request)).await;
             let end_us = self.clock.us(Instant::now());
-            let heard =
-                answer.context("the gateway did not answer in time").flatten().and_then(|(status, body)| {
-                    record.status = Some(status.as_u16());
+            let heard = answer.context("the gateway did not answer in time").flatten().and_then(
+                |(status, body, asked)| {
+                    (record.status, backoff.asked) = (Some(status.as_u16()), asked);
                     self.receive(&op.ask.what, status, &body, &mut record)
-                });
+                },
+            );
             let (result, height) = heard.unwrap_or_else(|why| {
                 record.call.why = Some(format!("{why:#}"));
                 (Ending::Unknown, None)
@@ -115,7 +119,8 @@ impl Caller {
         let (request, mut backoff) = (Request::get(path), Backoff::until(Instant::now() + self.patience));
         loop {
             let read = async {
-                let (status, body) = timeout_at(backoff.deadline, broker.call(&request)).await??;
+                let (status, body, asked) = timeout_at(backoff.deadline, broker.call(&request)).await??;
+                backoff.asked = asked;
                 ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
                 Ok(serde_json::from_slice(&body)?)
             };

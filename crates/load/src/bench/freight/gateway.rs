@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use http_body_util::BodyExt;
 use hyper::body::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Method, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -57,8 +58,9 @@ pub struct Broker {
 }
 
 impl Broker {
-    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one.
-    pub async fn call(&self, request: &Request<'_>) -> Result<(StatusCode, Bytes)> {
+    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one. Returns the status, the
+    /// body, and any `Retry-After`.
+    pub async fn call(&self, request: &Request<'_>) -> Result<(StatusCode, Bytes, Option<Duration>)> {
         let gateway = &self.gateways[self.calls.fetch_add(1, Relaxed) % self.gateways.len()];
         let _connection = gateway.connections.acquire().await?;
         let mut head = hyper::Request::builder()
@@ -70,7 +72,10 @@ impl Broker {
             head = head.header("idempotency-key", key);
         }
         let answer = gateway.client.request(head.body(request.body.clone())?).await?;
-        Ok((answer.status(), answer.into_body().collect().await?.to_bytes()))
+        let seconds =
+            answer.headers().get(RETRY_AFTER).and_then(|text| text.to_str().ok()?.parse::<u32>().ok());
+        let retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()));
+        Ok((answer.status(), answer.into_body().collect().await?.to_bytes(), retry_after))
     }
 }
 

@@ -82,6 +82,7 @@ impl Costs {
             Message::Receipts { .. }
             | Message::Rejection(_)
             | Message::Allowance(..)
+            | Message::LoadReport(_)
             | Message::WantAllowance(_) => ("clients", self.scale, bytes, 10.0),
             _ => ("other", 1.0, 0, 40.0),
         };

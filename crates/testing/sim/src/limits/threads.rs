@@ -65,7 +65,11 @@ pub struct Threads {
 /// Votes go before bulk, and bulk before clients.
 pub fn rank(message: &Message) -> usize {
     match message {
-        Message::Ask { .. } | Message::Submit { .. } | Message::Relay(_) | Message::WantAllowance(_) => 3,
+        Message::Ask { .. }
+        | Message::Submit { .. }
+        | Message::Relay(_)
+        | Message::WantAllowance(_)
+        | Message::LoadReport(_) => 3,
         Message::Seat(_) if !message.is_bulk() => 1,
         _ => 2,
     }
