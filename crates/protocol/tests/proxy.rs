@@ -9,7 +9,9 @@ use harborline_protocol::wire::keeper::Feed;
 use harborline_protocol::wire::{Advance, Message, Rejection, Submission};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
+use proofs::caller::Caller;
 use proofs::codec::List;
+use proofs::pass::Pass;
 use proofs::pool::MemberId;
 use proofs::settings::Settings;
 use proofs::transaction::SignedTransaction;
@@ -67,9 +69,13 @@ impl Proxy {
 
     /// Returns the batcher that it is passed to, if any.
     fn submit(&mut self, from: PeerKey, signed: &SignedTransaction) -> Option<PeerKey> {
+        self.submit_as(Origin::of(from), signed)
+    }
+
+    fn submit_as(&mut self, from: Origin, signed: &SignedTransaction) -> Option<PeerKey> {
         let transactions =
             List::first_of([Submission { transaction: signed.transaction().clone(), insist: false }]);
-        let said = self.receive(from, Message::Submit { known: Height(0), transactions });
+        let said = self.take(Input::Received(from, Message::Submit { known: Height(0), transactions }));
         said.iter().find(|(_, message)| matches!(message, Message::Submit { .. })).map(|(to, _)| *to)
     }
 
@@ -141,6 +147,24 @@ fn a_batcher_that_swallows_is_left_but_no_client_can_drive_a_proxy_from_one_that
         assert!(matches!(said[..], [(to, Message::Rejection(_))] if to == CLIENTS[0]));
         assert_eq!(proxy.batcher() == first, refuses);
     }
+}
+
+#[test]
+fn a_batcher_that_says_busy_to_most_brokers_is_left() {
+    let mut proxy = Proxy::start();
+    let batchers = [0, 0, 1, 2].map(|broker| {
+        let (id, link) = (proxy.log.genesis.id(), PeerKey([broker as u8; 32]));
+        let pass = Pass::sign(id, &secret(&format!("b{broker}.0")), link);
+        let caller = Caller::stranger(link).with_pass(id, &pass).unwrap();
+        let origin =
+            Origin { caller: caller.as_enrolled(proxy.log.genesis.registry()).unwrap(), ..Origin::of(link) };
+        let signed = proxy.log.sign(broker, "dock/a=1");
+        let batcher = proxy.submit_as(origin, &signed).unwrap();
+        let busy = (signed.id(), Rejection::Busy { retry_after_ms: 200 });
+        proxy.receive(batcher, Message::Rejection(List::first_of([busy])));
+        batcher
+    });
+    assert_eq!(batchers.map(|each| each == batchers[0]), [true, true, true, false]);
 }
 
 #[test]

@@ -54,9 +54,15 @@ pub struct Forwarding {
     buckets: Mutex<BTreeMap<Option<Shard>, Instant>>,
     /// The member that last brought a good answer. A bad one may be the keeper's fault, so no member is blamed for it.
     preferred: Mutex<Option<PeerKey>>,
+    winner: Mutex<Option<PeerKey>>,
 }
 
 impl Forwarding {
+    /// The member that has, since the last call, answered a read which another was asked first.
+    pub fn take_winner(&self) -> Option<PeerKey> {
+        self.winner.lock().take()
+    }
+
     /// Counts a read of `shard`, and says whether there are enough to pay for a link.
     fn is_busy(&self, shard: Shard) -> bool {
         let (buckets, now) = (&mut *self.buckets.lock(), Instant::now());
@@ -75,6 +81,7 @@ impl Forwarding {
     ) -> Result<T, Error> {
         let preferred = *self.preferred.lock();
         members.sort_by_key(|member| Some(member.key) != preferred);
+        let first = members.first().map(|member| member.key);
         let (mut untried, mut running) = (members.into_iter().zip(0..RANKS as u8), FuturesUnordered::new());
         let give_up_at = Instant::now() + patience.min(SILENCE_MAX);
         while Instant::now() < give_up_at {
@@ -97,6 +104,9 @@ impl Forwarding {
                     member.answer_time.lock().note(Instant::now(), asked.elapsed());
                     retries.lock().note_success();
                     *self.preferred.lock() = Some(member.key);
+                    if Some(member.key) != first {
+                        *self.winner.lock() = Some(member.key);
+                    }
                     return Ok(answer);
                 }
                 Some((_, _, Err(Trouble::Cannot(Cannot::TooLarge)))) => break,

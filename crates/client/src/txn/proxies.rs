@@ -202,6 +202,11 @@ impl Proxies {
         }
     }
 
+    /// Puts `proxy` first among those that have not failed.
+    pub fn prefer(&self, proxy: &PeerKey) {
+        self.0.lock().slots.sort_by_key(|slot| slot.remote.key != *proxy);
+    }
+
     /// `proxy` has sent receipts. It can have them for what another got into the log, so that is no full pardon.
     pub fn note_answer(&self, proxy: &PeerKey) {
         for slot in self.0.lock().slots.iter_mut().filter(|slot| slot.remote.key == *proxy) {

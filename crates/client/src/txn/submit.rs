@@ -88,6 +88,8 @@ impl Core {
     pub fn tend_proxies(&self) {
         let pool = self.newest_pool();
         let next = self.trust.read().pool(pool.epoch().next()).cloned();
+        // A booking reads first, so a proxy that is silent or slow is found out before a transaction depends on it.
+        self.forwarding.take_winner().inspect(|quicker| self.proxies.prefer(quicker));
         let Tasks { greet, close } = self.proxies.tend(&self.remotes, &pool, next.as_deref());
         close.iter().for_each(|key| self.transport.forget(key));
         if let Some(member) = greet {

@@ -20,6 +20,7 @@ mod ingress;
 mod intake;
 mod outcomes;
 mod proxy;
+mod record;
 
 pub(crate) use self::builder::{Builder, CheckedParts};
 pub(crate) use self::cap::Cap;

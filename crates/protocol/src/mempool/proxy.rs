@@ -3,7 +3,7 @@
 //! So clients spread over the whole pool, while only a few dozen members follow every round, get every block's outcomes
 //! and talk to the leader. A proxy is an ordinary client of its batcher, and checks each receipt before passing it on.
 //!
-//! A proxy never sends anything twice by itself, so it multiplies no load. It leaves a batcher only for what no client can
+//! A proxy never sends anything twice by itself, so it multiplies no load. It leaves a batcher only for what no one broker can
 //! make an honest batcher do. Otherwise a flood could steer every proxy to an accomplice.
 
 use std::collections::BTreeMap;
@@ -22,6 +22,7 @@ use super::backlog::MISSES_MAX;
 use super::clients::{Client, Waiting};
 use super::delays::Delays;
 use super::ingress::carrying_weight;
+use super::record::Record;
 use super::{BEHIND_BLOCKS_MAX, Host, PART_WEIGHT, QUEUE_WEIGHT};
 use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Chain, Context};
@@ -71,7 +72,7 @@ pub struct Proxy {
     /// The same transactions as in `room`.
     forwarded: BTreeMap<TransactionId, Forwarded>,
     waiting: Waiting,
-    batchers: BTreeMap<Epoch, PeerKey>,
+    batchers: BTreeMap<Epoch, (PeerKey, Record)>,
     /// The next message for each batcher, and its bytes.
     unsent: BTreeMap<PeerKey, (Vec<Submission>, usize)>,
     /// Receipts that await their block. They are unchecked, so no batcher's may displace those of one that has fewer.
@@ -163,7 +164,10 @@ impl Proxy {
                 // A repeat goes to any batcher, since our own may be refusing this one client.
                 holders.push(match is_repeat {
                     true => draw_batcher(cx, &pool),
-                    false => *self.batchers.entry(pool.epoch()).or_insert_with(|| draw_batcher(cx, &pool)),
+                    false => {
+                        let drawn = || (draw_batcher(cx, &pool), Record::default());
+                        self.batchers.entry(pool.epoch()).or_insert_with(drawn).0
+                    }
                 });
             }
         }
@@ -192,7 +196,18 @@ impl Proxy {
     }
 
     fn leave(&mut self, batcher: &PeerKey) {
-        self.batchers.retain(|_, each| each != batcher);
+        self.batchers.retain(|_, (each, _)| each != batcher);
+    }
+
+    /// Counts a transaction of `sender`'s for or against `batcher`, if that is ours in this `epoch`.
+    fn judge(&mut self, epoch: Epoch, batcher: &PeerKey, ((), (class, broker), _): Sender, is_served: bool) {
+        let Some((_, record)) = self.batchers.get_mut(&epoch).filter(|(ours, _)| ours == batcher) else {
+            return;
+        };
+        record.note(broker.filter(|_| class <= Class::Enrolled), is_served);
+        if record.fails_most() {
+            self.leave(batcher);
+        }
     }
 
     fn forget(&mut self, id: &TransactionId) -> Option<Forwarded> {
@@ -230,7 +245,8 @@ impl Proxy {
             return self.handle_refusals(cx, from, decided.map(|id| (id, Rejection::NotGathering)));
         };
         for id in decided.clone() {
-            if let Some(Forwarded { sender: ((), broker, key), since, .. }) = self.forget(&id) {
+            if let Some(Forwarded { sender: sender @ ((), broker, key), since, .. }) = self.forget(&id) {
+                self.judge(header.epoch, &from, sender, true);
                 self.delays.note(
                     header.height,
                     (broker, key),
@@ -265,6 +281,8 @@ impl Proxy {
                 Invalid(_) | Doomed { .. } => (NotGathering, true),
             };
             passed_on.extend(forwarded.holders.is_empty().then_some((id, why)));
+            let sender = forwarded.sender;
+            self.judge(cx.chain.epoch(), &from, sender, false);
             if is_at_fault {
                 self.leave(&from);
             }
@@ -291,8 +309,14 @@ impl Proxy {
                 false => _ = self.early.push(sender, (sealed, proof), weight),
             }
         }
-        if std::mem::replace(&mut self.swept, tip) == tip {
+        let swept = std::mem::replace(&mut self.swept, tip);
+        if swept == tip {
             return;
+        }
+        let late =
+            self.forwarded.values().filter(|each| (swept..tip).contains(&each.since.plus(PROMPT_BLOCKS)));
+        for (holders, sender) in Vec::from_iter(late.map(|each| (each.holders.clone(), each.sender))) {
+            holders.iter().for_each(|holder| self.judge(cx.chain.epoch(), holder, sender, false));
         }
         self.delays.advance(tip);
         self.batchers.retain(|epoch, _| *epoch >= cx.chain.epoch());
