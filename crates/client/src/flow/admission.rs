@@ -78,7 +78,9 @@ impl<L: Ord + Copy> Admission<L> {
             Some((controller.wait(lane, waker), woken))
         });
         let mut permit = Permit { admission: self, lane, waiting };
-        servers.refresh();
+        if permit.waiting.is_some() {
+            servers.refresh();
+        }
         while let Some((_, woken)) = &mut permit.waiting {
             match timeout_at(due.min(Instant::now() + POLL), &mut *woken).await {
                 Ok(Ok(())) => permit.waiting = None,

@@ -1,6 +1,6 @@
 //! What each server admits of this client, and what that comes to for the servers that could all do one job.
 //!
-//! An allowance binds only the server that gave it. So windows add up, a minority limits nothing, and a working server that
+//! An allowance binds only the server that gave it. So windows add up, a minority of those that answer limits nothing, and a working server that
 //! sets no limit counts for more than it has been given.
 
 use std::time::Duration;
@@ -9,35 +9,42 @@ use protocol::gate::ALLOWANCE_LIFE;
 use protocol::wire::Allowance;
 use tokio::time::Instant;
 
-use super::controller::{Limit, REFUSAL_WAIT};
+use super::controller::Limit;
 use super::fading::Fading;
 
-/// While operations come, an allowance of this age is asked for again.
+/// While operations wait, an allowance of this age is asked for again.
 const REFRESH: Duration = Duration::from_millis(1400);
 /// A server that sets no limit while most do may be swallowing its work. It counts for twice the operations that it has
-/// completed within about [`REFRESH`], and for this many more: if it has been failing, and if it has been working.
-const UNEARNED_WINDOWS: [f64; 2] = [1.0, 64.0];
+/// completed within about [`REFRESH`], and for this many more: if it fails or has not lately said that it sets none,
+/// and otherwise.
+const UNEARNED_WINDOWS: [f64; 2] = [1.0, 8.0];
 
 #[derive(Clone, Copy, Default)]
 pub struct Grant {
     heard: Option<(Allowance, Instant)>,
     asked_at: Option<Instant>,
-    /// When it was first asked for an allowance that has not come.
-    unanswered_since: Option<Instant>,
+    /// When the server last sent an allowance or completed an operation. Either would have brought any new limit.
+    answered_at: Option<Instant>,
     completed: Fading,
 }
 
 impl Grant {
     pub fn receive(&mut self, now: Instant, allowance: Allowance) {
-        (self.heard, self.unanswered_since) = (Some((allowance, now)), None);
+        (self.heard, self.answered_at) = (Some((allowance, now)), Some(now));
     }
 
     pub fn note_success(&mut self, now: Instant) {
         self.completed.add(now, REFRESH, 1.0);
+        self.answered_at = Some(now);
     }
 
     pub fn window(&self, now: Instant) -> Option<f64> {
         self.heard.filter(|(_, at)| now - *at < ALLOWANCE_LIFE)?.0.window()
+    }
+
+    /// Whether the server is known to set no limit. In an overload its word may be seconds away.
+    fn is_open(&self, now: Instant) -> bool {
+        self.window(now).is_none() && self.answered_at.is_some_and(|at| now - at < 4 * REFRESH)
     }
 
     /// By how many eighths of its window the server would be overdrawn, were it given one more than it has `in_hand`.
@@ -47,27 +54,33 @@ impl Grant {
 
     /// Says whether the server should be asked for its allowance, and takes it that the server then is.
     pub fn take_refresh(&mut self, now: Instant) -> bool {
-        let last = self.asked_at.max(self.heard.map(|(_, at)| at));
-        let is_due = last.is_none_or(|at| now - at >= REFRESH);
-        if is_due {
-            self.asked_at = Some(now);
-            self.unanswered_since.get_or_insert(now);
-        }
+        let is_due = self.updated_at().is_none_or(|at| now - at >= REFRESH);
+        self.asked_at = if is_due { Some(now) } else { self.asked_at };
         is_due
+    }
+
+    /// When the allowance last came, or was asked for.
+    pub fn updated_at(&self) -> Option<Instant> {
+        self.asked_at.max(self.heard.map(|(_, at)| at))
+    }
+
+    pub fn was_asked_lately(&self, now: Instant) -> bool {
+        self.asked_at.is_some_and(|at| now - at < REFRESH)
     }
 }
 
 /// What `servers` admit together. Each comes with whether it has been working.
 pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
     let windows = || servers.iter().filter_map(|(grant, _)| grant.window(now));
-    if 2 * windows().count() <= servers.len() {
+    if windows().count() <= servers.iter().filter(|(grant, _)| grant.is_open(now)).count() {
         return Limit::NONE;
     }
-    let [failing, working] = UNEARNED_WINDOWS;
-    let failing = failing.min(windows().fold(0.0, f64::max));
+    let [mut failing, working] = UNEARNED_WINDOWS;
+    if 2 * windows().count() > servers.len() {
+        failing = failing.min(windows().fold(0.0, f64::max));
+    }
     let window = |(grant, works): &(Grant, bool)| {
-        let answers = grant.unanswered_since.is_none_or(|since| now - since < 2 * REFUSAL_WAIT);
-        let unearned = if *works && answers { working } else { failing };
+        let unearned = if *works && grant.is_open(now) { working } else { failing };
         grant.window(now).unwrap_or_else(|| unearned + 2.0 * grant.completed.at(now, REFRESH))
     };
     Limit { window: servers.iter().map(window).sum(), sheds: true }
@@ -87,9 +100,11 @@ mod tests {
     fn liars_that_admit_nothing_take_away_only_their_own_part() {
         let now = Instant::now();
         let (liar, mut open) = (shedding(now, 0.0), (Grant::default(), true));
+        assert_eq!(combine(now, &[liar, open, open]).window, 2.0);
+        open.0.receive(now, Allowance::Unlimited);
         assert_eq!(combine(now, &[liar, open, open]), Limit::NONE);
         (0..50).for_each(|_| open.0.note_success(now));
-        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 164.0, sheds: true });
+        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 108.0, sheds: true });
         assert_eq!(combine(now, &[liar, liar, shedding(now, 7.0)]), Limit { window: 7.0, sheds: true });
     }
 
@@ -102,10 +117,9 @@ mod tests {
 
     #[test]
     fn a_server_that_does_not_say_what_it_admits_does_not_lift_the_others_limits() {
-        let (now, mut silent) = (Instant::now(), Grant::default());
-        assert!(silent.take_refresh(now));
+        let (now, silent) = (Instant::now(), Grant::default());
         let servers = [shedding(now, 0.25), shedding(now, 0.25), (silent, true)];
-        assert_eq!(combine(now + 2 * REFUSAL_WAIT, &servers).window, 0.75);
+        assert_eq!(combine(now, &servers).window, 0.75);
     }
 
     #[test]

@@ -41,7 +41,11 @@ struct ModelClient {
     in_hand: Mutex<usize>,
 }
 
-impl Servers for (&Model, u8) {
+fn link_of(client: u16) -> PeerKey {
+    PeerKey(std::array::from_fn(|at| client.to_be_bytes()[at % 2]))
+}
+
+impl Servers for (&Model, u16) {
     fn limit(&self) -> Limit {
         let ((model, client), now) = (*self, Instant::now());
         Limit::of_stall(model.silence())
@@ -58,7 +62,7 @@ impl Servers for (&Model, u8) {
 }
 
 impl Model {
-    fn new(clients: u8, capacity: u32, stall: Range<u64>, weight: fn(&u8) -> u32) -> Arc<Self> {
+    fn new(clients: u16, capacity: u32, stall: Range<u64>, weight: fn(&u8) -> u32) -> Arc<Self> {
         let start = Instant::now();
         let client =
             |_| ModelClient { admission: Admission::new(weight), grant: Mutex::default(), in_hand: 0.into() };
@@ -74,7 +78,7 @@ impl Model {
         model
     }
 
-    fn client(&self, client: u8) -> &ModelClient {
+    fn client(&self, client: u16) -> &ModelClient {
         &self.clients[usize::from(client)]
     }
 
@@ -86,8 +90,8 @@ impl Model {
         if self.stall.contains(&at) { self.stall.end } else { at }
     }
 
-    fn tell(&self, client: u8, allowance: impl FnOnce(&mut Gate, Tick, PeerKey) -> Option<Allowance>) {
-        let allowance = allowance(&mut self.gate.lock(), Tick(self.start.elapsed()), PeerKey([client; 32]));
+    fn tell(&self, client: u16, allowance: impl FnOnce(&mut Gate, Tick, PeerKey) -> Option<Allowance>) {
+        let allowance = allowance(&mut self.gate.lock(), Tick(self.start.elapsed()), link_of(client));
         if let Some(allowance) = allowance {
             self.client(client).grant.lock().receive(Instant::now(), allowance);
             self.client(client).admission.set_limit((self, client).limit());
@@ -95,30 +99,30 @@ impl Model {
     }
 
     /// Like a member, the server knows only how old its oldest work is, and leaves out the stall.
-    fn receive(&self, client: u8, operations: usize) {
+    fn receive(&self, client: u16, operations: usize) {
         let (now, mut queue) = (Instant::now(), self.queue.lock());
         while queue.pop_front_if(|(_, turn)| *turn <= now).is_some() {}
         let wait = now - self.working(queue.front().map_or(now, |(came, _)| *came));
         drop(queue);
         self.gate.lock().set_silence(self.silence(), SECOND / 5);
         let report = LoadReport { read_lag_ms: 0, is_refusing: self.client(client).admission.is_refusing() };
-        self.gate.lock().report(Tick(self.start.elapsed()), &PeerKey([client; 32]), report);
+        self.gate.lock().report(Tick(self.start.elapsed()), &link_of(client), report);
         let payer = |link| (Class::Enrolled, Some(BrokerId(client.into())), link);
         self.tell(client, |gate, now, link| gate.receive(now, (link, payer(link)), operations, wait));
     }
 
-    async fn enter(&self, client: u8, lane: u8) -> Option<Permit<'_, u8>> {
+    async fn enter(&self, client: u16, lane: u8) -> Option<Permit<'_, u8>> {
         self.client(client).admission.enter(lane, Duration::ZERO, (self, client)).await.ok()
     }
 
-    fn has_room(&self, client: u8) -> bool {
+    fn has_room(&self, client: u16) -> bool {
         let (ModelClient { grant, in_hand, .. }, now) = (self.client(client), Instant::now());
         !self.stall.contains(&now)
             && grant.lock().window(now).is_none_or(|window| (*in_hand.lock() as f64) < window)
     }
 
     /// Has the server do one operation, which takes `unloaded` besides its wait.
-    async fn serve(&self, client: u8, unloaded: Duration) {
+    async fn serve(&self, client: u16, unloaded: Duration) {
         self.receive(client, 1);
         let turn = self.working(Instant::now().max(*self.free_at.lock()));
         *self.free_at.lock() = turn + SECOND / self.capacity;
@@ -157,7 +161,7 @@ async fn offer_to(
 /// Like a batcher, the server rejects what two payloads would not clear. A payload takes as long as the cap
 /// aims for, if an empty round is a third of `unloaded`.
 async fn offer_from(
-    clients: u8,
+    clients: u16,
     unloaded: impl Fn(Duration) -> Duration,
     capacity: u32,
     spells: &[(u32, u32)],
@@ -169,7 +173,7 @@ async fn offer_from(
         for number in 0..ms * rate / 1000 {
             due += SECOND / rate;
             sleep_until(model.start + due).await;
-            let client = ((number + number / 100) % u32::from(clients)) as u8;
+            let client = ((number + number / 100) % u32::from(clients)) as u16;
             let (model, unloaded, broker) = (model.clone(), unloaded(due), u8::from(number % 20 == 0));
             let mut served = Served { broker, due, ended: None, refused_after: None, rejected: 0 };
             all.spawn(async move {
@@ -218,6 +222,27 @@ async fn overload_from_one_client_or_a_hundred_wastes_little_and_does_not_pile_u
             due_in(65..70).all(|each| each.ended.is_some()) && slowest(65..70) < Some(UNLOADED * 11 / 10)
         );
     }
+}
+
+/// Each client's share is a sixth of an operation.
+#[tokio::test(start_paused = true)]
+async fn overload_from_more_clients_than_there_is_room_for_is_refused_and_the_rest_is_prompt() {
+    let all = offer_from(3000, |_| UNLOADED, CAPACITY, &[(60_000, 3 * CAPACITY)], 0..0).await;
+    let done = all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
+    let later = all.iter().filter(|each| each.due > 15 * SECOND);
+    let slowest = later.filter_map(|each| Some(each.ended? - each.due)).max();
+    if std::env::var("SHOW").is_ok() {
+        for s in 0..60 {
+            let w = Vec::from_iter(
+                all.iter()
+                    .filter(|e| e.ended.is_some_and(|at| at.as_secs() == s))
+                    .map(|e| (e.ended.unwrap() - e.due).as_millis() as usize),
+            );
+            print!("{}/{} ", w.len(), w.iter().sum::<usize>() / w.len().max(1));
+        }
+    }
+    assert!(done > CAPACITY * 60 * 9 / 10 && slowest < Some(2 * SECOND), "{done} within {slowest:?}");
+    assert!(all.iter().all(|each| each.refused_after < Some(SECOND)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -307,7 +332,7 @@ async fn a_hundred_clients_do_not_bury_the_keepers() {
         (Model::new(100, 2000, 0..0, |_| 1), Duration::from_micros(500), JoinSet::new());
     for number in 0..120_000 {
         sleep_until(model.start + gap * number / 3).await;
-        let (model, client) = (model.clone(), (number % 100) as u8);
+        let (model, client) = (model.clone(), (number % 100) as u16);
         all.spawn(async move {
             let (_permit, asked) = (model.enter(client, 0).await?, Instant::now());
             model.serve(client, gap).await;

@@ -14,7 +14,7 @@ use crate::Error;
 use crate::client::Core;
 use crate::flow::admission::{Admission, Permit, Servers};
 use crate::flow::controller::{Limit, RETRY_AFTER_MIN};
-use crate::flow::grant::{Grant, combine};
+use crate::flow::grant::combine;
 use crate::flow::lag::ReadLag;
 use crate::rpc::meter::note_refusal;
 use crate::rpc::remote::Remote;
@@ -80,6 +80,25 @@ impl Group<'_> {
         self.1.is_none().then(|| Limit::of_stall(self.0.stalled_for()))?
     }
 
+    /// A proxy that has had no work of ours does not know to tell us of a limit. Such a keeper is not worth a new link.
+    fn worth_asking(&self) -> Vec<Arc<Remote>> {
+        let limits = |server: &Arc<Remote>| server.grant(self.service()).window(Instant::now()).is_some();
+        let mut servers = Vec::from_iter(self.servers().into_iter().map(|(server, _)| server));
+        let is_limited = servers.iter().any(limits) && self.stall_limit().is_none();
+        servers.retain(|server| is_limited && (self.1.is_none() || limits(server)));
+        servers
+    }
+
+    /// Asks `server` for its allowance, unless that is recent.
+    fn ask(&self, server: &Remote) {
+        if server.grant(self.service()).take_refresh(Instant::now()) {
+            if self.1.is_none() {
+                self.0.report_load(server);
+            }
+            self.0.transport.send(&server.contact(), Message::WantAllowance(self.1));
+        }
+    }
+
     /// Each with whether it has been working. There is no need for any while no server sets a limit.
     fn servers(&self) -> Vec<(Arc<Remote>, bool)> {
         let Self(core, shard) = *self;
@@ -106,23 +125,14 @@ impl Servers for Group<'_> {
         self.1.map_or(limit, |_| Limit { window: limit.window.min(free as f64), ..limit })
     }
 
+    /// Most allowances come with answers. A question costs about a tenth of a booking, so only the oldest is asked for.
     fn refresh(&self) {
-        let (Self(core, shard), now, servers) = (self, Instant::now(), self.servers());
-        let is_limited = servers.iter().any(|(server, _)| server.grant(self.service()).window(now).is_some());
-        if !is_limited || self.stall_limit().is_some() {
-            return;
-        }
-        for (server, _) in servers {
-            // A proxy that has had no work of ours does not know to tell us. Such a keeper is not worth a new link.
-            let is_due = |grant: &mut Grant| {
-                (shard.is_none() || grant.window(now).is_some()) && grant.take_refresh(now)
-            };
-            if is_due(&mut server.grant(self.service())) {
-                if shard.is_none() {
-                    core.report_load(&server);
-                }
-                core.transport.send(&server.contact(), Message::WantAllowance(*shard));
-            }
+        let (servers, service) = (self.worth_asking(), self.service());
+        if !servers.iter().any(|server| server.grant(service).was_asked_lately(Instant::now())) {
+            servers
+                .iter()
+                .min_by_key(|server| server.grant(service).updated_at())
+                .inspect(|oldest| self.ask(oldest));
         }
     }
 
@@ -175,16 +185,17 @@ impl Core {
     }
 
     pub fn handle_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {
-        let is_new_limit =
-            from.grant(service).window(Instant::now()).is_none() && allowance.window().is_some();
+        let is_new_kind =
+            from.grant(service).window(Instant::now()).is_some() != allowance.window().is_some();
         from.grant(service).receive(Instant::now(), allowance);
         if allowance != Allowance::Unlimited {
             *self.allowances.limited_at.lock() = Some(Instant::now());
         }
         if service == Service::Writes {
             self.review_writes();
-            if is_new_limit {
-                Group(self, None).refresh();
+            if is_new_kind {
+                let proxies = Group(self, None);
+                proxies.worth_asking().iter().for_each(|proxy| proxies.ask(proxy));
             }
         }
     }

@@ -6,7 +6,7 @@
 //!   waits longer than theirs gets a window of its own.
 //! - A wait is the longest of three, so that it shows whichever stage is the bottleneck: this server's queues, the lag that
 //!   the client reports of its reads, and rounds that load has lengthened.
-//! - A limit is set once a backlog has outlasted a burst, unless a stall or another's flood explains the backlog.
+//! - A backlog that a stall or another's flood explains sets no limit.
 //!
 //! The gate refuses nothing itself. A client that ignores its allowance meets the bounds of the fair queues.
 //! See journal/decisions/admission.md.
@@ -41,6 +41,8 @@ const READ_LAG_PART: f64 = 0.5;
 const RATE_SPAN: f64 = 4.0;
 /// A link's own window is only for links that bring much of the load.
 const LINK_WINDOW_MIN: f64 = 1.0;
+/// Until a backlog is known to be an overload, a link may have this many seconds of its usual work under way.
+const SURGE_SECONDS: f64 = 3.0;
 const BROKER_WINDOW_MIN: f64 = 0.01;
 /// One or two brokers are never "most brokers".
 const BROKERS_MIN: usize = 3;
@@ -275,9 +277,11 @@ impl Link {
     }
 
     fn allowance(&self, common: Throttle) -> Allowance {
+        let is_late = [self.own, common].iter().any(|throttle| matches!(throttle, Throttle::Late(_)));
+        let surge = is_late.then(|| (self.rate * SURGE_SECONDS).max(LINK_WINDOW_MIN));
         let common = common.window().filter(|_| self.has_waited != Some(false));
         let part = common.map(|all| all / f64::from(1 + self.siblings));
-        let window = [self.own.window(), part].into_iter().flatten().reduce(f64::min);
+        let window = [self.own.window(), part, surge].into_iter().flatten().reduce(f64::min);
         window.map_or(Allowance::Unlimited, |window| Allowance::Shedding(Window::of(window)))
     }
 }

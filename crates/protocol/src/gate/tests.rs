@@ -31,10 +31,10 @@ fn brokers(count: u8, wait: Duration) -> Vec<Received> {
 }
 
 #[test]
-fn a_backlog_is_shed_once_it_outlasts_a_burst_and_the_limit_is_lifted_after_it() {
+fn a_backlog_keeps_out_a_surge_and_then_more_and_the_limit_is_lifted_after_it() {
     let mut run = Run::default();
     assert_eq!(run.spend(ms(10_000), &brokers(5, ms(50)))[0], Allowance::Unlimited);
-    assert_eq!(run.spend(ms(600), &brokers(5, LATE))[0], Allowance::Unlimited);
+    assert!((25.0..35.0).contains(&run.spend(ms(600), &brokers(5, LATE))[0].window().unwrap()));
     let [first, shed] = [600, 1400].map(|time| run.spend(ms(time), &brokers(5, LATE))[0]);
     assert!(shed.window().unwrap() < first.window().unwrap());
     assert!(run.spend(ms(2000), &brokers(5, ms(0)))[0].window() > shed.window());

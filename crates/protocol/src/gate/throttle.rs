@@ -22,7 +22,7 @@ const SLACK_SECONDS: f64 = 4.0;
 pub enum Throttle {
     #[default]
     Open,
-    /// Work has waited too long since this time, which may still be a burst.
+    /// Work has waited too long since this time, which may still be a burst. Only a surge is kept out.
     Late(Tick),
     Limited {
         window: f64,
@@ -75,11 +75,10 @@ impl Throttle {
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
         match self {
             Self::Open if unexcused_wait > TARGET_WAIT => Self::Late(interval.end),
-            Self::Late(_) if unexcused_wait <= BACKLOG_WAIT || interval.length > SAMPLE_LIFE => Self::Open,
+            Self::Late(since) if interval.end.since(since) < BURST => self,
+            Self::Late(_) if unexcused_wait <= BACKLOG_WAIT => Self::Open,
             // An operation takes about a second.
-            Self::Late(since) if interval.end.since(since) >= BURST => {
-                Self::Limited { window: rate.max(least), calm: Duration::ZERO }
-            }
+            Self::Late(_) => Self::Limited { window: rate.max(least), calm: Duration::ZERO },
             Self::Limited { window, .. } if wait > TARGET_WAIT => {
                 // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
                 let floor = (rate * FLOOR_SECONDS).max(least).min(window);
