@@ -39,7 +39,10 @@ pub struct Canvass {
 impl Core {
     /// The members that this client keeps links to, best first.
     pub fn warm_members(&self) -> Vec<Arc<Remote>> {
-        let (members, mut passed) = (self.members(), Vec::new());
+        let members = self.members();
+        // In a stall every proxy is blamed, and would otherwise rank after members that need a new link.
+        let others = members.all().iter().skip(WARM_MEMBERS).map(|member| member.key);
+        let mut passed = Vec::from_iter(others.filter(|key| !self.transport.is_up(key)));
         let next = || members.pick(&passed).inspect(|member| passed.push(member.key));
         std::iter::from_fn(next).take(WARM_MEMBERS).collect()
     }
@@ -55,8 +58,7 @@ impl Core {
     ///
     /// All the warm members may be behind. A host finds that out by itself, and any other client asks one more in turn.
     async fn canvass(&self) {
-        let is_fresh = || self.age(&self.tip()) <= FRESH;
-        if is_fresh() {
+        if self.age(&self.tip()) <= FRESH {
             return;
         }
         let mut last = self.canvassed.lock().await;
@@ -75,9 +77,15 @@ impl Core {
         let is_cold = |member: &&Arc<Remote>| asked.iter().all(|warm| warm.key != member.key);
         let cold = Vec::from_iter(members.all().iter().filter(is_cold));
         asked.extend(cold.get(count % cold.len().max(1)).filter(|_| !is_with_host).map(|&one| one.clone()));
-        let mut tips = FuturesUnordered::from_iter(asked.iter().map(|member| self.tip_of(member)));
-        _ = timeout(CANVASS_TIME_MAX, async { while !is_fresh() && tips.next().await.is_some() {} }).await;
+        self.ask_for_tips(&asked).await;
         *last = Some(Canvass { ended: Instant::now(), height: self.height(), gap, count });
+    }
+
+    async fn ask_for_tips(&self, members: &[Arc<Remote>]) {
+        let height = self.height();
+        let has_moved = || self.height() > height && self.age(&self.tip()) <= FRESH;
+        let mut tips = FuturesUnordered::from_iter(members.iter().map(|member| self.tip_of(member)));
+        _ = timeout(CANVASS_TIME_MAX, async { while !has_moved() && tips.next().await.is_some() {} }).await;
     }
 
     /// Whether the members left `header` behind a good while ago.
@@ -94,9 +102,15 @@ impl Core {
         let (mut gap, mut polled) = (Duration::ZERO, None::<(Height, Instant)>);
         loop {
             self.tip_doubted.notified().await;
-            let [gap_min, gap_max] = if self.follow_host() { HOSTED_POLL_GAPS } else { POLL_GAPS };
+            let is_with_host = self.follow_host();
+            let [gap_min, gap_max] = if is_with_host { HOSTED_POLL_GAPS } else { POLL_GAPS };
             if polled.is_none_or(|(height, at)| height < self.height() || at.elapsed() >= gap / 2) {
-                _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
+                if is_with_host && polled.is_some_and(|(height, _)| height == self.height()) {
+                    // The host looks further afield for both.
+                    self.ask_for_tips(&self.warm_members()).await;
+                } else {
+                    _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
+                }
                 let tip = self.tip();
                 let is_still =
                     polled.is_some_and(|(height, _)| height == tip.height) && self.age(&tip) > FRESH;

@@ -84,10 +84,12 @@ impl Forwarding {
         let first = members.first().map(|member| member.key);
         let (mut untried, mut running) = (members.into_iter().zip(0..RANKS as u8), FuturesUnordered::new());
         let give_up_at = Instant::now() + patience.min(SILENCE_MAX);
+        // A hedge over a warm link, though unearned, costs far less than the new links that would follow.
+        let held_until = Instant::now() + SILENCE_MAX / 2;
         while Instant::now() < give_up_at {
             let asked = Instant::now();
             let is_hedge = !running.is_empty() && untried.len() > 0;
-            let is_held = is_hedge && !retries.lock().spend(asked, Retry::Query);
+            let is_held = is_hedge && asked < held_until && !retries.lock().spend(asked, Retry::Query);
             let wake = match if is_held { None } else { untried.next() } {
                 None if is_held => give_up_at.min(asked + HEDGE_GAP_MAX / 2),
                 Some((member, rank)) => {
