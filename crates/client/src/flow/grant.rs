@@ -1,7 +1,7 @@
 //! What each server admits of this client, and what that comes to for the servers that could all do one job.
 //!
-//! An allowance binds only the server that gave it. So windows add up, a minority limits nothing, and nothing is refused while a
-//! working server sets no limit.
+//! An allowance binds only the server that gave it. So windows add up, a minority of those that answer limits nothing, and a working server that
+//! sets no limit counts for more than it has been given.
 
 use std::time::Duration;
 
@@ -9,37 +9,42 @@ use protocol::gate::ALLOWANCE_LIFE;
 use protocol::wire::Allowance;
 use tokio::time::Instant;
 
-use super::controller::{Limit, REFUSAL_WAIT};
+use super::controller::Limit;
+use super::fading::Fading;
 
 /// While operations wait, an allowance of this age is asked for again.
 const REFRESH: Duration = Duration::from_millis(1400);
-/// A server that sets no limit while most do may be swallowing its work. It counts for this many operations, and for twice
-/// those that it has completed within about [`REFRESH`].
-const UNEARNED_WINDOW: f64 = 1.0;
+/// A server that sets no limit while most do may be swallowing its work. It counts for twice the operations that it has
+/// completed within about [`REFRESH`], and for this many more: if it fails or has not lately said that it sets none,
+/// and otherwise.
+const UNEARNED_WINDOWS: [f64; 2] = [1.0, 8.0];
 
 #[derive(Clone, Copy, Default)]
 pub struct Grant {
     heard: Option<(Allowance, Instant)>,
     asked_at: Option<Instant>,
-    /// A fading count of the operations that the server has completed, as of some time.
-    completed: Option<(f64, Instant)>,
+    /// When the server last sent an allowance or completed an operation. Either would have brought any new limit.
+    answered_at: Option<Instant>,
+    completed: Fading,
 }
 
 impl Grant {
     pub fn receive(&mut self, now: Instant, allowance: Allowance) {
-        self.heard = Some((allowance, now));
+        (self.heard, self.answered_at) = (Some((allowance, now)), Some(now));
     }
 
     pub fn note_success(&mut self, now: Instant) {
-        self.completed = Some((self.completed(now) + 1.0, now));
-    }
-
-    fn completed(&self, now: Instant) -> f64 {
-        self.completed.map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f64(REFRESH)).exp())
+        self.completed.add(now, REFRESH, 1.0);
+        self.answered_at = Some(now);
     }
 
     pub fn window(&self, now: Instant) -> Option<f64> {
         self.heard.filter(|(_, at)| now - *at < ALLOWANCE_LIFE)?.0.window()
+    }
+
+    /// Whether the server is known to set no limit. In an overload its word may be seconds away.
+    fn is_open(&self, now: Instant) -> bool {
+        self.window(now).is_none() && self.answered_at.is_some_and(|at| now - at < 4 * REFRESH)
     }
 
     /// By how many eighths of its window the server would be overdrawn, were it given one more than it has `in_hand`.
@@ -49,33 +54,36 @@ impl Grant {
 
     /// Says whether the server should be asked for its allowance, and takes it that the server then is.
     pub fn take_refresh(&mut self, now: Instant) -> bool {
-        let last = self.asked_at.max(self.heard.map(|(_, at)| at));
-        let is_due = last.is_none_or(|at| now - at >= REFRESH);
+        let is_due = self.updated_at().is_none_or(|at| now - at >= REFRESH);
         self.asked_at = if is_due { Some(now) } else { self.asked_at };
         is_due
     }
 
-    /// The allowance, if it is a limit that is recent enough to refuse an operation on.
-    fn recent_limit(&self, now: Instant) -> Option<Allowance> {
-        let (allowance, at) = self.heard?;
-        (allowance != Allowance::Unlimited && now - at < REFRESH + 2 * REFUSAL_WAIT).then_some(allowance)
+    /// When the allowance last came, or was asked for.
+    pub fn updated_at(&self) -> Option<Instant> {
+        self.asked_at.max(self.heard.map(|(_, at)| at))
+    }
+
+    pub fn was_asked_lately(&self, now: Instant) -> bool {
+        self.asked_at.is_some_and(|at| now - at < REFRESH)
     }
 }
 
 /// What `servers` admit together. Each comes with whether it has been working.
 pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
-    let is_most = |test: &dyn Fn(&Grant) -> bool| {
-        2 * servers.iter().filter(|(grant, _)| test(grant)).count() > servers.len()
-    };
-    if !is_most(&|grant| grant.window(now).is_some()) {
+    let windows = || servers.iter().filter_map(|(grant, _)| grant.window(now));
+    if windows().count() <= servers.iter().filter(|(grant, _)| grant.is_open(now)).count() {
         return Limit::NONE;
     }
-    let window = |(grant, _): &(Grant, bool)| {
-        grant.window(now).unwrap_or_else(|| UNEARNED_WINDOW + 2.0 * grant.completed(now))
+    let [mut failing, working] = UNEARNED_WINDOWS;
+    if 2 * windows().count() > servers.len() {
+        failing = failing.min(windows().fold(0.0, f64::max));
+    }
+    let window = |(grant, works): &(Grant, bool)| {
+        let unearned = if *works && grant.is_open(now) { working } else { failing };
+        grant.window(now).unwrap_or_else(|| unearned + 2.0 * grant.completed.at(now, REFRESH))
     };
-    let are_all_full = servers.iter().all(|(grant, works)| !works || grant.recent_limit(now).is_some());
-    let sheds = |grant: &Grant| matches!(grant.recent_limit(now), Some(Allowance::Shedding(_)));
-    Limit { window: servers.iter().map(window).sum(), sheds: are_all_full && is_most(&sheds) }
+    Limit { window: servers.iter().map(window).sum(), sheds: true }
 }
 
 #[cfg(test)]
@@ -92,9 +100,11 @@ mod tests {
     fn liars_that_admit_nothing_take_away_only_their_own_part() {
         let now = Instant::now();
         let (liar, mut open) = (shedding(now, 0.0), (Grant::default(), true));
+        assert_eq!(combine(now, &[liar, open, open]).window, 2.0);
+        open.0.receive(now, Allowance::Unlimited);
         assert_eq!(combine(now, &[liar, open, open]), Limit::NONE);
         (0..50).for_each(|_| open.0.note_success(now));
-        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 101.0, sheds: false });
+        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 108.0, sheds: true });
         assert_eq!(combine(now, &[liar, liar, shedding(now, 7.0)]), Limit { window: 7.0, sheds: true });
     }
 
@@ -106,11 +116,18 @@ mod tests {
     }
 
     #[test]
-    fn an_old_allowance_is_asked_for_again_and_refuses_nothing() {
+    fn a_server_that_does_not_say_what_it_admits_does_not_lift_the_others_limits() {
+        let (now, silent) = (Instant::now(), Grant::default());
+        let servers = [shedding(now, 0.25), shedding(now, 0.25), (silent, true)];
+        assert_eq!(combine(now, &servers).window, 0.75);
+    }
+
+    #[test]
+    fn an_old_allowance_is_asked_for_again_and_in_the_end_forgotten() {
         let now = Instant::now();
         let (mut server, later) = (shedding(now, 1.0), now + 3 * REFRESH);
         assert_eq!([now, later, later].map(|at| server.0.take_refresh(at)), [false, true, false]);
-        assert_eq!(combine(later, &[server]), Limit { window: 1.0, sheds: false });
+        assert_eq!(combine(later, &[server]), Limit { window: 1.0, sheds: true });
         assert_eq!(combine(now + ALLOWANCE_LIFE, &[server]), Limit::NONE);
     }
 }
