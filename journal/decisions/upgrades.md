@@ -49,6 +49,37 @@ Both programs decide that move alike. They first differ when a closing block fin
 The cost is two moves for each peer, once. A direct address gets three zeros before its port. A relay's port must not: a caller has one endpoint for each spelling of a relay, all
 under one key, and by reading the second would displace the first. So an address behind relays gets a last comma, and callers skip the empty name.
 
+## Forcing and postponing
+
+Nine-tenths gives one founder of four a veto. A resolution now waives it. Two-thirds of the draw's stake was the first guess at what must still hold, and is too little:
+two ready brokers of three have that, the floor keeps the third in up to 67 seats, and its old program casts no vote. A forced switch therefore uses the test that a retirement uses,
+on the line as it would be after the switch.
+
+Version 1 cannot carry either resolution, for the reason that it cannot carry `Ready`. A namespace with a special name could have stood for one. It was not needed: two-thirds can
+set the holdout's stake to 0 and give it back later, and over a tenth can wait by not getting ready.
+
+## Showing who is not ready
+
+Only the pool holds the registry, and of 20,000 peers most are not in it.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| A member's unproved count | A liar chooses what operators see | no |
+| A proof of every peer's row | Megabytes for each look | only for `peers --all` |
+| The count in the registry's head | Up to 170 bytes on every registry proof, for as long as one liar says that it is ready | no |
+| The closing block's count, in a column of its own | It is up to an epoch old | chosen. Members count afresh |
+
+The closing block made that count already, and only during an upgrade. Version 1's registry cannot record it.
+
+## Rehearsing the next upgrade
+
+A second build of the workspace, as the next release, would cost CI minutes. The tests' build instead plays that release when an environment variable says so.
+That needs both a feature that only the fixtures turn on and debug assertions, so not even `cargo build --release --workspace` has it.
+It freezes a folder from its switch on, and gives every message among seats a tag that this release cannot decode.
+
+Writing it found that links agreed on a version and then threw it away, so no release could have changed a message without a stop. `Links::version_with` now tells.
+Both releases are one executable, so the rehearsal cannot show that a real next release reads this one's files. A stored fixture must, as for version 1.
+
 ## Measured
 
 Four real peers with 12-block epochs, on four shared cores, under 12 writers:

@@ -74,14 +74,24 @@ fn no_crate_names_a_library_that_it_does_not_use() {
     }
 }
 
-#[test]
-fn only_tests_are_built_with_the_simulations_shortcut_past_signature_checks() {
-    let has_memo = |package| {
+/// Whether the program, the Python package and the simulation are built with this feature of `proofs`.
+fn built_with(feature: &str) -> [bool; 3] {
+    ["harborline", "harborline-python", "harborline-sim"].map(|package| {
         let arguments = ["tree", "--locked", "--edges=normal", "--format={p} {f}", "--package", package];
         let ran = Command::new(env!("CARGO")).args(arguments).output().unwrap();
         assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
         let tree = String::from_utf8(ran.stdout).unwrap();
-        tree.lines().find(|line| line.contains("harborline-proofs")).unwrap().contains(") memo")
-    };
-    assert_eq!(["harborline", "harborline-python", "harborline-sim"].map(has_memo), [false, false, true]);
+        let proofs = tree.lines().find(|line| line.contains("harborline-proofs")).unwrap();
+        proofs.split([' ', ',']).any(|word| word == feature)
+    })
+}
+
+#[test]
+fn only_tests_are_built_with_the_simulations_shortcut_past_signature_checks() {
+    assert_eq!(built_with("memo"), [false, false, true]);
+}
+
+#[test]
+fn only_tests_are_built_with_the_next_release() {
+    assert_eq!(built_with("next-release"), [false, false, true]);
 }

@@ -3,6 +3,7 @@
 import { SPAN_MS, chart } from "./chart.js";
 import { $, count, fill, h, number } from "./dom.js";
 import { get } from "./gateway.js";
+import { showGovernance } from "./governance.js";
 import { drawHealth } from "./health.js";
 import { QUORUM, seatDots } from "./seats.js";
 
@@ -20,6 +21,7 @@ export async function showOperator(status, signal) {
   const health = await get("/v1/health", AbortSignal.any([signal, AbortSignal.timeout(5000)])).catch((error) => error.body?.shards && error.body);
   if (!health) return;
   drawHealth(status, health);
+  showGovernance(status, signal);
   const now = Date.now();
   // A peer that is catching up hears of every block late, which says nothing of the federation.
   if (status.serving) latencies.set(health.block_time, health.certified_after_ms);

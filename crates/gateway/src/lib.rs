@@ -14,6 +14,7 @@ mod delivery;
 mod door;
 pub mod drain;
 pub mod freight;
+pub mod governance;
 mod grant;
 mod guard;
 pub mod health;
@@ -250,6 +251,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
     OpenApiRouter::with_openapi(<Preface as utoipa::OpenApi>::openapi())
         .routes(routes!(reads::status))
         .routes(routes!(health::health))
+        .routes(routes!(governance::governance))
         .routes(routes!(reads::key))
         .routes(routes!(reads::folder))
         .routes(routes!(reads::block))

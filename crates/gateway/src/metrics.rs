@@ -11,12 +11,14 @@ use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 
 use super::Shared;
+use super::governance::Upgrade;
+use super::shapes::Status;
 
 /// In seconds. A read takes milliseconds, a booking a block or two, and a write that is undecided half a minute.
 const BUCKETS: [f64; 12] = [0.005, 0.025, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 15.0, 60.0];
@@ -92,7 +94,37 @@ pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     own.healthy.set(super::health::fault(&status).is_none().into());
     text += &in_prometheus_text(&own.registry);
     text += &in_prometheus_text(&traffic_of(gateway.client.get()));
+    let upgrade = gateway.upgrade_for_metrics().await;
+    text += &in_prometheus_text(&versions_of(&status, upgrade));
+    text.extend(proofs::next_release::metrics());
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+/// A gauge whose value this peer does not know is left out.
+fn versions_of(status: &Status, upgrade: Option<Upgrade>) -> Registry {
+    let (switch, count) = upgrade.map_or((None, None), |upgrade| (upgrade.switch_height, upgrade.readiness));
+    let (percent, unready) =
+        count.map(|count| (count.ready_percent.into(), count.not_ready_count.into())).unzip();
+    let mut registry = Registry::with_prefix("harborline");
+    for (name, help, value) in [
+        ("protocol", "The protocol version that the log runs", Some(status.protocol.into())),
+        ("newest_protocol", "The newest version that this program runs", Some(status.newest_protocol.into())),
+        (
+            "ready_for_protocol",
+            "The version that this peer is ready for",
+            status.ready_for_protocol.map(i64::from),
+        ),
+        ("upgrade_ready_percent", "The share of the present stake that is ready to switch", percent),
+        ("upgrade_not_ready_brokers", "Brokers with a present voter that is not ready", unready),
+        (
+            "upgrade_switch_height",
+            "The first height under the next version",
+            switch.map(|height| height as i64),
+        ),
+    ] {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    registry
 }
 
 /// The gateway's client has links of its own, which the peer's counters leave out.

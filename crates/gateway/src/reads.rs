@@ -152,6 +152,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
         protocol: node.tip.protocol.0,
+        newest_protocol: proofs::Protocol::known().0,
         budget_left_bytes: node.seat.budget_left,
         ready_for_protocol: node.enrolled.as_ref().map(|own| own.entry.readiness().0),
         // A disk that was rolled back has every shard, as of some old block.

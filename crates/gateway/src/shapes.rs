@@ -50,6 +50,10 @@ pub struct Status {
     #[serde(default = "first_protocol")]
     #[schema(required)]
     pub protocol: u8,
+    /// The newest protocol version that this peer's program runs.
+    #[serde(default = "first_protocol")]
+    #[schema(required)]
+    pub newest_protocol: u8,
     /// The newest protocol version that the log has this peer as ready for. Null until the peer has read its entry.
     pub ready_for_protocol: Option<u8>,
     /// The weight left in this broker's budget. Null under protocol version 1, and unless this peer is in the pool.

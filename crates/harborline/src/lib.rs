@@ -89,6 +89,7 @@ pub fn main() -> ExitCode {
     // A member of the pool has a link to every other, and most systems start a process with too few files for that.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    proofs::next_release::play_if(|name| std::env::var_os(name).is_some());
     run(Command::parse()).unwrap_or_else(|error| fail(&error))
 }
 

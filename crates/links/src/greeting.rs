@@ -17,7 +17,7 @@ pub struct Greeting {
 
 impl Greeting {
     pub fn new(federation: &FederationId) -> Self {
-        Self { versions: version::LINKS, federation: codec::encode(federation) }
+        Self { versions: version::links(), federation: codec::encode(federation) }
     }
 
     pub fn bytes(&self) -> Vec<u8> {

@@ -227,6 +227,12 @@ impl Links {
         self.shared.table.lock().is_up(key)
     }
 
+    /// The link version that `key`'s connection speaks, once both ends have greeted. Until then, send only the oldest
+    /// version's messages.
+    pub fn version_with(&self, key: &PeerKey) -> Option<u16> {
+        self.shared.table.lock().version_with(key)
+    }
+
     pub fn counters(&self) -> Counters {
         self.shared.table.lock().counters
     }

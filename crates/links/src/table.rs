@@ -5,8 +5,8 @@
 //! dialled. The other is retired: it finishes what it has begun and reads to its end, so nothing is lost.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -56,6 +56,8 @@ pub struct Line {
     pub opened: Instant,
     /// Whether the other end's greeting has come.
     greeted: AtomicBool,
+    /// The link version that the greetings agreed on.
+    pub version: OnceLock<u16>,
     /// The edition of the credentials that it last carried.
     shown: AtomicU64,
     /// Wakes its writer.
@@ -83,9 +85,22 @@ impl Line {
     }
 
     fn new(from: Group) -> Self {
-        let (dialled, shown, wake, doubted, cut, unread, unwritten) = Default::default();
+        let (dialled, version, shown, wake, doubted, cut, unread, unwritten) = Default::default();
         let (relayed, opened, greeted) = (from == Group::Network(None), Instant::now(), true.into());
-        Self { dialled, relayed, from, opened, greeted, shown, wake, doubted, cut, unread, unwritten }
+        Self {
+            dialled,
+            relayed,
+            from,
+            opened,
+            greeted,
+            version,
+            shown,
+            wake,
+            doubted,
+            cut,
+            unread,
+            unwritten,
+        }
     }
 
     pub fn is_greeted(&self) -> bool {
@@ -322,6 +337,10 @@ impl Table {
 
     pub fn is_up(&self, key: &PeerKey) -> bool {
         self.links.get(key).is_some_and(|link| link.current.as_ref().is_some_and(|line| line.is_greeted()))
+    }
+
+    pub fn version_with(&self, key: &PeerKey) -> Option<u16> {
+        self.links.get(key)?.current.as_ref()?.version.get().copied()
     }
 
     pub fn has_refused(&self, key: &PeerKey) -> bool {

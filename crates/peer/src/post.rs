@@ -170,7 +170,7 @@ impl Post {
     fn receive(&self, from: PeerKey, arrived: Instant, messages: &[Bytes]) -> Vec<Read> {
         let (is_known, mut reads) = (self.links.knows(&from), Vec::new());
         for bytes in messages {
-            let Ok((message, cost)) = Message::decode(bytes) else {
+            let Ok((message, cost)) = Message::decode(proofs::next_release::decode(bytes)) else {
                 self.metrics.malformed_messages.add(1);
                 continue;
             };
@@ -321,7 +321,13 @@ impl Post {
                 Message::Ask { query, .. } if query.needs_enrolment() => Links::send_with_credentials,
                 _ => Links::send,
             };
-            let count = others.map(|peer| send(&self.links, peer, lane, bytes.clone())).count();
+            let for_link = |peer| {
+                proofs::next_release::encode(bytes.clone(), || {
+                    matches!(message, Message::Seat(_))
+                        && self.links.version_with(peer) > Some(*proofs::version::LINKS.end())
+                })
+            };
+            let count = others.map(|peer| send(&self.links, peer, lane, for_link(peer))).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());
         }
         if to.contains(&own) {

@@ -29,6 +29,8 @@ pub mod legacy;
 pub mod log;
 #[cfg_attr(not(feature = "memo"), path = "no_memo.rs")]
 pub mod memo;
+#[cfg_attr(not(all(feature = "next-release", debug_assertions)), path = "no_next_release.rs")]
+pub mod next_release;
 mod numbers;
 pub mod outcome;
 pub mod pass;

@@ -19,8 +19,13 @@ impl Protocol {
     /// The rules of release 882db9df.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
-    /// The newest that this program runs. New federations start on it.
+    /// This release's version. New federations start on it.
     pub const NEWEST: Self = Self::V2;
+
+    /// The newest that this process runs: [`Self::NEWEST`], unless a test has it play the next release.
+    pub fn known() -> Self {
+        Self(Self::NEWEST.0 + u8::from(crate::next_release::is_played()))
+    }
 
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
@@ -32,7 +37,7 @@ impl Protocol {
 #[error(
     "the log runs protocol version {protocol} from height {since}, and this program knows only versions up to {}. \
      Install a newer release",
-    Protocol::NEWEST
+    Protocol::known()
 )]
 pub struct Outdated {
     pub protocol: Protocol,
@@ -46,7 +51,7 @@ impl Outdated {
 
     /// Fails unless this program knows `protocol`, which a log runs from height `since`.
     pub(crate) fn unless_known(protocol: Protocol, since: crate::Height) -> Result<(), Self> {
-        if protocol <= Protocol::NEWEST { Ok(()) } else { Err(Self { protocol, since }) }
+        if protocol <= Protocol::known() { Ok(()) } else { Err(Self { protocol, since }) }
     }
 }
 
@@ -83,6 +88,11 @@ pub const EXPORT: &[u8; 21] = b"harborline snapshot\0\x03";
 /// What release 882db9df wrote. It lacks the brokers' accounts and the log's generation.
 pub const EXPORT_V1: &[u8; 21] = b"harborline snapshot\0\x02";
 pub const RECOVERY: &[u8] = b"harborline recovery\0\x04";
+
+/// The link versions that this process speaks: [`LINKS`], unless a test has it play the next release.
+pub fn links() -> RangeInclusive<u16> {
+    *LINKS.start()..=LINKS.end() + u16::from(crate::next_release::is_played())
+}
 
 /// Starts a struct that has fields which version 1 lacks. It is no reachable height, epoch or count, and no name's length.
 pub const EXTENDED: [u8; 8] = [0xa5, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xa5];

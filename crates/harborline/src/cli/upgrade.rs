@@ -41,21 +41,21 @@ pub fn run(Command::Ready { dir }: Command) -> Result<()> {
     say!(
         "{peers} ready for protocol version {}. A peer that is down tells the log when it starts. A log that runs an \
          older version switches once nine-tenths of the present stake is ready, which `harborline status` shows.",
-        Protocol::NEWEST
+        Protocol::known()
     );
     Ok(())
 }
 
 /// The name has the version, so that consent to one upgrade is not taken for consent to the next.
 fn consent(home: &Home) -> PathBuf {
-    home.dir().join(format!("ready-for-protocol-{}", Protocol::NEWEST))
+    home.dir().join(format!("ready-for-protocol-{}", Protocol::known()))
 }
 
 /// Runs until the log has switched. It repeats itself, since a peer that stops for a full disk starts afresh.
 pub async fn pass_on_consent(home: Home, peer: Peer) {
-    while peer.status().node.tip.protocol < Protocol::NEWEST {
+    while peer.status().node.tip.protocol < Protocol::known() {
         if consent(&home).exists() {
-            peer.say_ready(Protocol::NEWEST);
+            peer.say_ready(Protocol::known());
         }
         tokio::time::sleep(LOOK_GAP).await;
     }
@@ -63,11 +63,11 @@ pub async fn pass_on_consent(home: Home, peer: Peer) {
 
 /// What `status` says of a log that runs `protocol`, and that has this peer as `ready_for` some version.
 pub fn in_words(protocol: Protocol, ready_for: Option<Protocol>) -> String {
-    let newest = Protocol::NEWEST;
+    let newest = Protocol::known();
     let next_step = if protocol >= newest {
         String::new()
     } else if ready_for >= Some(newest) {
-        format!(" This peer is ready for version {newest}, which needs nine-tenths of the present stake.")
+        format!(" This peer is ready for version {newest}.")
     } else {
         format!(" To move to version {newest}, run `harborline upgrade ready` for each peer.")
     };

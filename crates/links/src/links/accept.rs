@@ -155,7 +155,7 @@ impl Shared {
         if key == self.own {
             return Err(Fault::Misbehaved("it has this peer's own key"));
         }
-        if let Err(fault) = self.greeting.expect(&mut stream).await {
+        if let Err(fault) = self.greeting.expect(&mut stream).await.map(|agreed| line.version.set(agreed)) {
             // From this the caller learns why. Closing with its first messages unread would reset the connection.
             self.greeting.say(&mut stream).await?;
             stream.shutdown().await?;

@@ -179,7 +179,7 @@ impl Connection {
     /// Reads until the other end says goodbye.
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<(), Fault> {
         if !self.line.is_greeted() {
-            Box::pin(in_time(self.shared.greeting.expect(&mut reader))).await?;
+            _ = self.line.version.set(Box::pin(in_time(self.shared.greeting.expect(&mut reader))).await?);
             self.shared.table.lock().greeted(self.key, &self.line);
         }
         let mut incoming = Incoming::default();

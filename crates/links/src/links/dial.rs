@@ -65,11 +65,12 @@ impl Shared {
         // Two peers may call each other at once, and can agree on one connection only if the callee attaches first.
         // No one calls a client, so its first messages go with its greeting, a round trip sooner.
         let is_greeted = !self.is_client || self.table.lock().has_refused(&key);
+        let line = Line::dialled(!relays.is_empty(), is_greeted);
         if is_greeted {
             self.greeting.say(&mut stream).await?;
-            self.greeting.expect(&mut stream).await?;
+            _ = line.version.set(self.greeting.expect(&mut stream).await?);
         }
-        self.carry(key, stream, Line::dialled(!relays.is_empty(), is_greeted));
+        self.carry(key, stream, line);
         Ok(())
     }
 }

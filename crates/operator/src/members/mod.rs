@@ -19,4 +19,4 @@ use std::time::Duration;
 
 /// How long `peers` waits for the log to prove its list fresh.
 pub const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
-const ASKED_AT_ONCE: usize = 16;
+pub const ASKED_AT_ONCE: usize = 16;

@@ -131,6 +131,10 @@ pub enum GovernanceOp {
     /// Ends all writes for good, so that an export has every one.
     Close,
     Budget(Budget),
+    /// Switches to this protocol version as soon as the voters that are ready can carry the log.
+    ForceSwitch(Protocol),
+    /// Fixes no switch to this version before that time. This and [`Self::ForceSwitch`] each replace any earlier one of either.
+    PostponeSwitch(Protocol, Time),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -189,6 +193,8 @@ pub enum Refusal {
     Closed,
     #[error("a budget's floor must be at least {} MiB a day", Budget::FLOOR_MIB_MIN)]
     BudgetTooSmall,
+    #[error("the switch to that protocol version is fixed or made already")]
+    SwitchFixed,
 }
 
 impl Card {
@@ -284,6 +290,7 @@ impl Action {
             | GovernanceOp::Stake(..)
             | GovernanceOp::Declare(_) => Protocol::V1,
             GovernanceOp::Close | GovernanceOp::Budget(_) => Protocol::V2,
+            GovernanceOp::ForceSwitch(_) | GovernanceOp::PostponeSwitch(..) => Protocol::V2,
         };
         match self {
             Self::BrokerOp { order, .. } => match order {

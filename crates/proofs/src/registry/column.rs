@@ -42,6 +42,12 @@ impl<T> Default for Column<T> {
     }
 }
 
+impl<T: Clone + BorshSerialize> PartialEq for Column<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.len == other.len && Self::hash(&self.top) == Self::hash(&other.top)
+    }
+}
+
 fn link<T>(kind: Kind<T>) -> Link<T> {
     match kind {
         Kind::Fork([None, None]) => None,

@@ -25,7 +25,7 @@ pub struct Draft<'a> {
     pub(crate) registry: Registry,
     pub(crate) settings: Settings,
     pub(crate) height: Height,
-    time: Time,
+    pub(super) time: Time,
     /// The peers that have become present in this block.
     pub(super) arrivals: Vec<PeerId>,
     /// The brokers whose orders in this block have left them with no voter present.
@@ -365,6 +365,8 @@ impl Draft<'_> {
                 rows.head.v2.budget = *budget;
             }
             GovernanceOp::Close => rows.head.v2.closed_at = Some(self.height),
+            GovernanceOp::ForceSwitch(protocol) => self.steer_switch(*protocol, None)?,
+            GovernanceOp::PostponeSwitch(protocol, until) => self.steer_switch(*protocol, Some(*until))?,
             GovernanceOp::Declare(namespace) => {
                 let is_new = rows.head.namespaces.iter().all(|other| other.name != namespace.name);
                 unless(is_new && is_plain(&namespace.name), Refusal::Taken)?;

@@ -49,6 +49,7 @@ impl EnrolmentProof {
         (rows.peers, rows.checkpoints) = (rows.peers.showing(first), rows.checkpoints.hidden());
         (rows.brokers, rows.accounts) = (rows.brokers.showing([]), rows.accounts.showing([]));
         (rows.keepers, rows.vaults) = (rows.keepers.showing([]), rows.vaults.showing([]));
+        rows.governance.readiness = rows.governance.readiness.showing([]);
         Self { height, rows }
     }
 

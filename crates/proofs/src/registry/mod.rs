@@ -23,6 +23,7 @@ mod parts;
 mod places;
 mod predecessor;
 mod presence;
+mod readiness;
 mod recover;
 mod registry_proof;
 mod rotation;
@@ -55,17 +56,19 @@ pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;
 pub use self::predecessor::{Beginning, Handed, LAST_BLOCKS_MAX, PreRecoveryEpochs, Predecessor};
 pub use self::presence::{Attendance, Presence, Stake};
+pub use self::readiness::{Readiness, ReadyVoters};
 pub use self::recover::Dropped;
 pub use self::registry_proof::{RegistryProof, Topic};
 use self::rows::Keepers;
 pub use self::rows::is_plain;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
+pub use self::upgrade::Switch;
 use self::upgrade::Upgrade;
 pub use self::vault::{
     Assignment, AssignmentId, Health, PreRecovery, Rebuildable, Renewal, Report, Vault, VaultDuty, panel,
 };
 use crate::codec::List;
-use crate::version::extended;
+use crate::version::{extended, is_default};
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Protocol, Shard, Shards, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,7 +118,7 @@ struct HeadV2 {
 
 extended!(HeadV2 { upgrade, closed_at } + { budget });
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 struct Rows {
     head: Head,
     brokers: Column<Broker>,
@@ -124,11 +127,23 @@ struct Rows {
     keepers: Column<Keepers>,
     checkpoints: Checkpoints,
     vaults: Column<Vault>,
+    governance: Governance,
+}
+
+extended! {
+    Rows { head, brokers, accounts, peers, keepers, checkpoints, vaults } + { governance }, marked EXTENDED_OUTER
+}
+
+/// The columns that protocol version 2 adds.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Governance {
+    /// During an upgrade, one row: the last closing block's count, for peers that hold no registry.
+    readiness: Column<(Height, Readiness)>,
 }
 
 impl Rows {
     fn root(&self) -> Hash {
-        let Self { head, brokers, accounts, peers, keepers, checkpoints, vaults } = self;
+        let Self { head, brokers, accounts, peers, keepers, checkpoints, vaults, governance } = self;
         let columns = [
             brokers.root(),
             accounts.root(),
@@ -137,7 +152,10 @@ impl Rows {
             checkpoints.root(),
             vaults.root(),
         ];
-        Hash::of("registry", &(head, columns))
+        match is_default(governance) {
+            true => Hash::of("registry", &(head, columns)),
+            false => Hash::of("governed registry", &(head, columns, governance.readiness.root())),
+        }
     }
 }
 
@@ -209,13 +227,14 @@ impl Registry {
 
     /// Whether no row is hidden. This looks at them all.
     pub fn is_whole(&self) -> bool {
-        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults } = &self.rows;
+        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults, governance } = &self.rows;
         brokers.is_whole()
             && accounts.is_whole()
             && peers.is_whole()
             && keepers.is_whole()
             && checkpoints.is_whole()
             && vaults.is_whole()
+            && governance.readiness.is_whole()
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -295,6 +314,7 @@ impl Registry {
     /// Whether no one may write `key` any more, whatever its [`Right`], since version 1 kept freight there.
     pub fn has_frozen(&self, key: &[u8]) -> bool {
         crate::claims::is_frozen(key) && self.protocol() >= crate::Protocol::V2
+            || crate::next_release::freezes(key) && self.protocol() > Protocol::NEWEST
     }
 
     /// How `key` is shared, unless it is a broker's own or in no namespace.

@@ -6,12 +6,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cosigned::Checkpoints;
-use super::{Registry, RegistryProof, Rows};
+use super::{Governance, Registry, RegistryProof, Rows};
 use crate::Hash;
 
 /// Of each column's rows.
 const PART_BYTES: usize = 2 << 20;
-const COLUMNS: usize = 7;
+const COLUMNS: usize = 8;
 
 /// The first row of each column that is still hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,8 +26,8 @@ macro_rules! by_column {
                 let ($ours, $theirs) = (&$rows.$path, &$other.$path);
                 $make
             }};
-            (checkpoints $path:tt) => {{
-                let ($ours, $theirs) = (&$rows.checkpoints.$path, &$other.checkpoints.$path);
+            ($group:tt $path:tt) => {{
+                let ($ours, $theirs) = (&$rows.$group.$path, &$other.$group.$path);
                 $make
             }};
         }
@@ -39,6 +39,7 @@ macro_rules! by_column {
             keepers: column!(keepers),
             checkpoints: Checkpoints { kept: column!(checkpoints kept), amendments: column!(checkpoints amendments) },
             vaults: column!(vaults),
+            governance: Governance { readiness: column!(governance readiness) },
         }
     }};
 }
@@ -71,7 +72,7 @@ impl RegistryProof {
     }
 
     pub fn gap(&self) -> Option<Gap> {
-        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults } = &self.0;
+        let Rows { head: _, brokers, accounts, peers, keepers, checkpoints, vaults, governance } = &self.0;
         let firsts = [
             brokers.first_hidden(),
             accounts.first_hidden(),
@@ -80,6 +81,7 @@ impl RegistryProof {
             checkpoints.kept.first_hidden(),
             checkpoints.amendments.first_hidden(),
             vaults.first_hidden(),
+            governance.readiness.first_hidden(),
         ];
         firsts.iter().any(Option::is_some).then(|| Gap(firsts.map(|first| first.unwrap_or(u32::MAX))))
     }

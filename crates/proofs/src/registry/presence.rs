@@ -101,6 +101,14 @@ fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>) -> (Vec<Stake<'a>>, Atte
     (line, attendance)
 }
 
+/// Whether every draw from `line` gives a quorum of the seats to brokers that are present.
+pub(super) fn has_quorum(line: &[Stake]) -> bool {
+    let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
+    // The seat at either end of a broker's part of the line may fall to it, and one round with no quorum stops the log.
+    let most_seats = |each: &Stake| (u64::from(each.stake) * SEATS as u64).div_ceil(drawn) + 1;
+    line.iter().filter(|each| !each.is_present()).map(most_seats).sum::<u64>() <= (SEATS - QUORUM) as u64
+}
+
 impl Draft<'_> {
     /// Refuses if `peer` is its broker's last voter, and without that broker a draw could give the absent more seats
     /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
@@ -134,16 +142,7 @@ impl Draft<'_> {
             (last != Presence::Never).then_some(Stake { broker, stake, voters: Vec::new(), last })
         };
         let (line, _) = line_up(stakes.iter().filter_map(after));
-        let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
-        // The seat at either end of a broker's part of the line may fall to it, and one round with no quorum stops the log.
-        let most_seats = |each: &Stake| (u64::from(each.stake) * SEATS as u64).div_ceil(drawn) + 1;
-        if line.iter().filter(|each| !each.is_present()).map(most_seats).sum::<u64>()
-            > (SEATS - QUORUM) as u64
-        {
-            Err(Refusal::LastVoter)
-        } else {
-            Ok(())
-        }
+        if has_quorum(&line) { Ok(()) } else { Err(Refusal::LastVoter) }
     }
 
     /// An order of `broker`'s has been obeyed.

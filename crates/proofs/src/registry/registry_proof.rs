@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Registry, Rows};
+use super::{Governance, Registry, Rows};
 use crate::{BadProof, BrokerId, Header, PeerId, PeerKey, Shard, Writer};
 
 /// What a registry proof is about. Every one also shows the namespaces, and the next resolution's number.
@@ -26,6 +26,12 @@ pub enum Topic {
     Accounts,
     /// A broker and its account, without its peers.
     Account(BrokerId),
+    /// The last count of readiness for an upgrade.
+    Governance,
+}
+
+impl Topic {
+    pub const GOVERNANCE: Self = Self::Governance;
 }
 
 /// A claim about some rows.
@@ -40,6 +46,7 @@ struct Wanted {
     peers: BTreeSet<PeerId>,
     shards: Vec<Shard>,
     vault: Option<u32>,
+    readiness: Option<u32>,
 }
 
 impl Registry {
@@ -71,6 +78,7 @@ impl Registry {
                     .peers
                     .extend(vault.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied())));
             }
+            Topic::Governance => wanted.readiness = Some(0),
             Topic::Brokers | Topic::Accounts => {
                 wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32));
                 wanted.accounts.extend(wanted.brokers.iter().filter(|_| topic == Topic::Accounts));
@@ -90,6 +98,7 @@ impl Registry {
             keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
             checkpoints: rows.checkpoints.hidden(),
             vaults: rows.vaults.showing(wanted.vault),
+            governance: Governance { readiness: rows.governance.readiness.showing(wanted.readiness) },
         })
     }
 
@@ -115,6 +124,7 @@ impl RegistryProof {
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
             && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
+            && wanted.readiness.is_none_or(|row| !rows.governance.readiness.hides(row))
             && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));
         BadProof::unless(is_all_there, "a row that was asked for is left out").map(|()| registry)
     }

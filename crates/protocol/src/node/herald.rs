@@ -71,7 +71,7 @@ impl Herald {
         self.presence.say(cx, place, presence);
 
         // Once the log has switched there is no way back, and so nothing left for the operator to decide.
-        let ready = self.allowed.max(cx.chain.tip().protocol).min(Protocol::NEWEST);
+        let ready = self.allowed.max(cx.chain.tip().protocol).min(Protocol::known());
         let is_due = |action: &Action| entry.ready < ready && action.protocol() <= cx.chain.tip().protocol;
         let readiness = Some(Action::Ready(ready)).filter(is_due);
         self.readiness.say(cx, place, readiness);

@@ -4,8 +4,8 @@ use fixtures::{Log, card, found_on, secret, settings};
 use harborline_protocol::ledger::Payload;
 use proofs::codec::encode;
 use proofs::genesis::Founding;
-use proofs::registry::{Action, BrokerOp, Dropped, Refusal};
-use proofs::{Epoch, Generation, Genesis, Height, Protocol};
+use proofs::registry::{Action, BrokerOp, Dropped, GovernanceOp, Refusal, Switch, Topic};
+use proofs::{BrokerId, Epoch, Generation, Genesis, Height, Protocol, Time};
 
 use crate::{COMMITTED, refused};
 
@@ -241,4 +241,79 @@ fn a_leaders_root_of_nonces_is_in_a_blocks_identity_only_from_version_2() {
         });
         assert_eq!(one == other, protocol == Protocol::V1);
     }
+}
+
+const V3: Protocol = Protocol(3);
+
+#[test]
+fn three_founders_of_four_force_a_switch_but_only_once_the_ready_can_carry_the_log() {
+    let mut log = Log::default();
+    let force = [GovernanceOp::ForceSwitch(V3)];
+    assert_eq!(log.submit(log.resolve(&[0, 1], &force)), refused(Refusal::TooFewApprovals));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &force)), COMMITTED);
+    ready(&mut log, 0..2);
+    run_to(&mut log, 33);
+    assert_eq!(log.tip.registry.switch(), Switch::Forced);
+    ready(&mut log, 2..3);
+    run_to(&mut log, 50);
+    assert_eq!((log.tip.header().protocol, log.tip.header().protocol_since), (V3, Height(49)));
+    assert!(!log.tip.registry.is_upgrading(), "the resolution forces no later switch");
+}
+
+/// Two of three have two-thirds of the stake, and the floor would keep the third in 67 seats.
+#[test]
+fn a_forced_switch_never_leaves_the_log_without_a_quorum() {
+    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 3], settings()));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::ForceSwitch(V3)])), COMMITTED);
+    ready(&mut log, 0..2);
+    run_to(&mut log, 40);
+    assert_eq!(log.tip.registry.switch(), Switch::Forced);
+}
+
+#[test]
+fn a_postponed_switch_waits_for_its_time_though_all_are_ready_and_a_fixed_one_cannot_be_postponed() {
+    let mut log = Log::default();
+    let postpone = |log: &mut Log, protocol, until| {
+        log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::PostponeSwitch(protocol, until)]))
+    };
+    // A block takes 200 ms.
+    let until = Time(log.tip.header().time.0 + 200 * 100);
+    assert_eq!(postpone(&mut log, Protocol::V2, until), refused(Refusal::SwitchFixed));
+    assert_eq!(postpone(&mut log, V3.next(), until), refused(Refusal::NotUpgraded));
+    assert_eq!(postpone(&mut log, V3, until), COMMITTED);
+    ready(&mut log, 0..4);
+    run_to(&mut log, 103);
+    assert!(log.tip.header().quiet > 3, "the log idles meanwhile");
+    let recovered = log.tip.registry.recovered(settings(), &log.tip.leaf, |_| true, &Dropped::default());
+    assert_eq!([log.tip.registry.switch(), recovered.unwrap().switch()], [Switch::Postponed(until); 2]);
+    run_to(&mut log, 104);
+    assert_eq!(postpone(&mut log, V3, Time(u64::MAX)), refused(Refusal::SwitchFixed));
+    run_to(&mut log, 113);
+    assert_eq!(log.tip.header().protocol_since, Height(113));
+}
+
+#[test]
+fn under_version_1_three_founders_of_four_switch_by_suspending_the_fourths_stake() {
+    let mut log = on_version_1(&[(1, 1); 4]);
+    ready(&mut log, 0..3);
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2], &[GovernanceOp::Stake(BrokerId(3), 0)])), COMMITTED);
+    run_to(&mut log, 80);
+    assert_eq!(log.tip.registry.recorded_readiness(), None, "the last release would decide another root");
+    run_to(&mut log, 81);
+    assert_eq!(log.tip.header().protocol, Protocol::V2);
+}
+
+#[test]
+fn each_closing_block_records_who_is_not_ready_for_peers_that_hold_no_registry() {
+    let mut log = Log::new(found_on(Protocol::V2, &[(4, 2), (2, 1), (1, 1), (3, 1)], settings()));
+    run_to(&mut log, 8);
+    assert!(!log.tip.registry.is_upgrading());
+    ready(&mut log, 0..2);
+    run_to(&mut log, 17);
+    let (registry, header) = (&log.tip.registry, log.tip.header());
+    let shown = registry.registry_proof(Topic::GOVERNANCE).check(header, Topic::GOVERNANCE).unwrap();
+    let (height, count) = shown.recorded_readiness().unwrap();
+    assert_eq!((*height, count), (Height(16), &registry.readiness()));
+    assert_eq!((count.percent(), &*count.unready), (40, &[3, 0, 2].map(BrokerId)[..]));
+    assert!(registry.registry_proof(Topic::Brokers).check(header, Topic::GOVERNANCE).is_err());
 }

@@ -102,7 +102,7 @@ pub fn run(command: Command) -> ExitCode {
                 status::wait_until_well(&how.whose, Duration::from_secs(seconds.into()))
             });
             how.run(|gateway| {
-                let (is_well, code) = (is_well?, status::show(gateway.get("/v1/status", &[])?, how)?);
+                let (is_well, code) = (is_well?, status::show(gateway, how)?);
                 Ok(if is_well { code } else { ExitCode::FAILURE })
             })
         }

@@ -4,8 +4,10 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use gateway::governance::Governance;
 use gateway::health::REVOKED;
 use gateway::shapes::{self, Status, Stuck};
+use operator::remote::Remote;
 use proofs::Protocol;
 
 use super::{How, Whose};
@@ -40,7 +42,18 @@ pub fn wait_until_well(whose: &Whose, patience: Duration) -> Result<bool> {
     Ok(false)
 }
 
-pub fn show(mut status: Status, how: &How) -> Result<ExitCode> {
+/// What `--json` prints.
+#[derive(serde::Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    /// Null if the peer cannot tell.
+    governance: Option<Governance>,
+}
+
+pub fn show(gateway: &Remote, how: &How) -> Result<ExitCode> {
+    let mut status: Status = gateway.get("/v1/status", &[])?;
+    let governance: Option<Governance> = gateway.get("/v1/governance", &[]).ok();
     if !status.revoked && status.stuck.is_none() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         status.revoked = runtime.block_on(operator::members::erase::is_proved_revoked(&how.whose.home()?));
@@ -62,6 +75,12 @@ pub fn show(mut status: Status, how: &How) -> Result<ExitCode> {
         *age_ms as f64 / 1000.0,
         crate::cli::upgrade::in_words(Protocol(status.protocol), status.ready_for_protocol.map(Protocol))
     );
+    if let Some(upgrade) = governance.as_ref().and_then(|governance| governance.upgrade.as_ref()) {
+        let count = upgrade.readiness.as_ref();
+        let count =
+            count.map_or("`harborline peers --all` shows who is ready.".into(), |count| count.in_words());
+        words += &format!("\n{} {count}", upgrade.outlook);
+    }
     if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), fragile_vaults, bytes, .. } =
         status.archive
     {
@@ -97,5 +116,6 @@ pub fn show(mut status: Status, how: &How) -> Result<ExitCode> {
             );
         }
     }
-    how.show(status, words).map(|code| if status.revoked { ExitCode::FAILURE } else { code })
+    how.show(&Report { status, governance }, words)
+        .map(|code| if status.revoked { ExitCode::FAILURE } else { code })
 }

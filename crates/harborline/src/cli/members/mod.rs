@@ -4,6 +4,7 @@
 //! no peer is ever given that.
 
 mod feasible;
+mod peers;
 mod pending;
 mod resolve;
 
@@ -11,11 +12,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use operator::Unfinished;
 use operator::members::code::Rights;
 use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
-use operator::members::{PROOF_TIME_MAX, code, join, retire, root, sibling};
-use operator::{Newest, Unfinished, newest};
+use operator::members::{code, join, retire, root, sibling};
 use proofs::PeerId;
 use proofs::registry::{Applicant, BrokerOp, Card, Peer, Topic};
 
@@ -93,15 +94,7 @@ pub enum Command {
     /// Take away the rights of a peer that is still in your hands, and replace no key
     #[command(after_help = "Example:\n  harborline retire old-office --root acme.root")]
     Retire(Removal),
-    /// List a broker's peers. This needs no root key
-    #[command(after_help = "Example:\n  harborline peers --broker b1")]
-    Peers {
-        /// Print a line of JSON for each
-        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
-        json: bool,
-        #[command(flatten)]
-        signer: Signer,
-    },
+    Peers(peers::Args),
     /// Make a broker's root key, and print the card that others admit it by
     #[command(after_help = "Example:\n  harborline keygen acme.root --name acme")]
     Keygen {
@@ -228,27 +221,7 @@ pub async fn run(command: Command) -> Result<()> {
             removal.order(&root, root.peer(&removal.peer).await?).await?;
             check_none_is_named(&root, &removal.peer).await?;
         }
-        Command::Peers { json, signer } => {
-            let (client, broker) = signer.look().await?;
-            let Newest { height, is_proved } = newest(&client, PROOF_TIME_MAX).await?;
-            if !is_proved {
-                warn!(
-                    "the log has not been seen to move. This list is of height {height}, and may be out of date"
-                );
-            }
-            for (id, entry) in client.known_registry(Topic::Broker(broker)).await?.peers_of(broker) {
-                let (name, present, shards) =
-                    (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
-                if json {
-                    say!(
-                        "{}",
-                        serde_json::json!({"id": id.0, "name": name, "present": present, "shards": shards, "height": height.0})
-                    );
-                } else {
-                    say!("{id}\t{name}\t{}\t{shards} shards", if present { "present" } else { "absent" });
-                }
-            }
-        }
+        Command::Peers(args) => peers::run(args).await?,
         Command::Keygen { file, name } => {
             let keys = root::Keys::create(&file)?;
             say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));

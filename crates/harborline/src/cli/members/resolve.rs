@@ -13,7 +13,11 @@ use proofs::registry::{
     Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, GovernanceOp, Name, Namespace, Refusal,
     Resolution, Sharing, Topic,
 };
-use proofs::{BrokerId, SecretKey};
+use proofs::{BrokerId, Protocol, SecretKey};
+
+const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
+const NO_STEERING_UNDER_V1: &str = "nothing was proposed: protocol version 1 has no such resolution. To switch without a \
+    broker, pass `--stake BROKER=0`, and give its stake back after the switch. To wait, do not run `harborline upgrade ready`";
 
 type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
@@ -47,6 +51,12 @@ pub enum Command {
         /// End all writes for good, so that an export has every one. Reads go on. This cannot be undone
         #[arg(long)]
         close: bool,
+        /// Switch to the next protocol version as soon as the voters that are ready can carry the log
+        #[arg(long)]
+        force_switch: bool,
+        /// Fix no switch to the next protocol version for this many days from now. 0 undoes this, and --force-switch
+        #[arg(long, value_name = "DAYS", conflicts_with = "force_switch")]
+        postpone_switch: Option<u16>,
         #[command(flatten)]
         at: At,
     },
@@ -103,6 +113,8 @@ pub async fn run(command: Command) -> Result<()> {
             steward,
             budget,
             close,
+            force_switch,
+            postpone_switch,
             at,
         } => {
             home::check_absent(&file)?;
@@ -126,9 +138,18 @@ pub async fn run(command: Command) -> Result<()> {
             }
             governance_ops.extend(budget.map(GovernanceOp::Budget));
             governance_ops.extend(close.then_some(GovernanceOp::Close));
+            if force_switch || postpone_switch.is_some() {
+                client.fresh_height().await?;
+                let (tip, next) = (client.tip(), client.tip().protocol.next());
+                ensure!(tip.protocol > Protocol::V1, NO_STEERING_UNDER_V1);
+                let until = postpone_switch.map(|days| tip.time + DAY * days.into());
+                governance_ops.push(until.map_or(GovernanceOp::ForceSwitch(next), |until| {
+                    GovernanceOp::PostponeSwitch(next, until)
+                }));
+            }
             ensure!(
                 !governance_ops.is_empty(),
-                "it would change nothing: give --admit, --stake, --remove, --declare, --budget or --close"
+                "it would change nothing: give --admit, --stake, --remove, --declare, --budget, --close, --force-switch or --postpone-switch"
             );
             check_applicants(&governance_ops)?;
             let registry = client.registry(Topic::Brokers).await?;
@@ -221,6 +242,12 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
                 )
             }
             GovernanceOp::Close => "close the log, so that no broker can ever write to it again".into(),
+            GovernanceOp::ForceSwitch(next) => {
+                format!("switch to protocol version {next} without waiting for nine-tenths of the stake")
+            }
+            GovernanceOp::PostponeSwitch(next, until) => {
+                format!("put off the switch to protocol version {next} until {}", home::date(*until))
+            }
             GovernanceOp::Remove(id) => format!("remove {}", name(id)),
             GovernanceOp::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
             GovernanceOp::Declare(Namespace { name: space, sharing }) => match sharing {

@@ -2,6 +2,8 @@
 
 pub mod fixture;
 mod freight;
+#[cfg(debug_assertions)]
+mod rolling;
 
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -160,6 +162,11 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
     let (last, three_epochs_on) = (&federation.peers[3], federation.peers[3].height() + 36);
     while last.put(json!({"@b3/across": "under version 1"}))["height"].as_u64() < Some(three_epochs_on) {}
     has(&last.get("/v1/status"), json!({"protocol": 1, "ready_for_protocol": 1}));
+    for command in ["status", "peers --all"] {
+        let ran = federation.run(command);
+        ["75% of the present stake is ready", "Not ready: b3."].iter().for_each(|words| ran.says(0, words));
+    }
+    federation.run("resolution propose force --force-switch").says(1, "pass `--stake BROKER=0`");
 
     federation.switch();
     federation.run("status").says(0, "The log runs protocol version 2.");
