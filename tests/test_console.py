@@ -466,6 +466,20 @@ def test_an_operator_sees_who_signs_and_why_the_log_is_stuck(federation, desk):
     expect(page.locator("#pulse")).to_contain_text("Live")
 
 
+def test_an_operator_sees_open_resolutions_and_who_is_not_ready(federation, desk):
+    page = desk("b0")
+    page.get_by_role("link", name="Federation").click()
+    expect(page.locator("#resolutions")).to_contain_text("None is open")
+    expect(page.locator("#upgrade")).to_contain_text("No upgrade is under way")
+    federation.run("resolution", "propose", "--postpone-switch", "7", "--broker", "b1")
+    expect(page.locator("#resolutions")).to_contain_text("put off the switch to protocol version 3", timeout=20_000)
+    expect(page.locator("#resolutions")).to_contain_text("harborline resolution approve 0")
+    for broker in ["b0", "b2"]:
+        federation.run("resolution", "approve", "0", "--broker", broker)
+    expect(page.locator("#upgrade")).to_contain_text("Not ready: b0, b1, b2, b3.", timeout=20_000)
+    expect(page.locator("#upgrade")).to_contain_text("0% of the present stake is ready")
+
+
 def test_a_page_can_reach_no_other_site(federation, visit):
     own, rival = federation.peers[:2]
     page = visit(own["http"]).context.new_page()

@@ -1,6 +1,6 @@
 // What the brokers have to decide: the switch to the next protocol version, and resolutions.
 
-import { $, facts, fill, h, number } from "./dom.js";
+import { $, facts, fill, h, moment, number } from "./dom.js";
 import { get } from "./gateway.js";
 
 /** A peer outside the pool asks a member each time. */
@@ -13,6 +13,7 @@ export async function showGovernance(status, signal) {
   askedAt = Date.now();
   const governance = await get("/v1/governance", AbortSignal.any([signal, AbortSignal.timeout(ASK_GAP_MS)])).catch(() => null);
   drawUpgrade(status, governance);
+  fill($("resolutions"), h("h2", "Resolutions"), governance ? resolutions(governance) : unknown());
 }
 
 const unknown = () => h("p.quiet", "This peer cannot tell just now.");
@@ -32,4 +33,17 @@ function readiness(count) {
     h("p", `${count.ready_percent}% of the present stake is ready, as of block ${number(count.counted_at)}.`),
     count.not_ready_count > 0 && h("p", `Not ready: ${count.not_ready.join(", ")}${more ? ` and ${number(more)} more` : ""}.`),
   ];
+}
+
+/** No peer has the root key, so the console shows the command that approves. */
+function resolutions({ resolutions: open, has_more: hasMore }) {
+  const one = (each) => [
+    h("h3", `Resolution ${each.number}, by ${each.proposer}`),
+    h("ul", each.changes.map((change) => h("li", change))),
+    h("progress", { max: each.needed_stake, value: each.approved_stake, "aria-label": `Approvals of resolution ${each.number}` }),
+    h("p", `Stake ${number(each.approved_stake)} approves, of ${number(each.needed_stake)} needed. It is open until ${moment(each.expires)}.`),
+    h("p.quiet", each.approved_by_us ? "Your firm has approved it." : ["To approve it: ", h("code", `harborline resolution approve ${each.number} --root FILE`)]),
+  ];
+  if (hasMore) return [open.map(one), h("p.quiet", h("code", "harborline resolution list"), " shows the older ones.")];
+  return open.length ? open.map(one) : h("p.quiet", "None is open.");
 }

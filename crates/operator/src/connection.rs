@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use client::Client;
 use home::Home;
 use proofs::registry::{Registry, Topic};
-use proofs::{BrokerId, Contact, Height, SecretKey};
+use proofs::{BrokerId, Contact, Height, Protocol, SecretKey};
 use tokio::time::timeout;
 
 /// A client for the federation of the peer, or the test federation, in `dir`. Also returns whom it asks first.
@@ -57,6 +57,14 @@ pub async fn newest(client: &Client, patience: Duration) -> Result<Newest> {
         Ok(Ok(height)) => Newest { height, is_proved: true },
         _ => Newest { height: client.latest().await?.height, is_proved: false },
     })
+}
+
+/// Whether the log has reached `protocol`. Only a fresh header shows that it has not.
+pub async fn runs(client: &Client, protocol: Protocol) -> Result<bool> {
+    if client.tip().protocol < protocol {
+        client.fresh_height().await?;
+    }
+    Ok(client.tip().protocol >= protocol)
 }
 
 pub async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {

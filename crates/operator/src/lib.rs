@@ -17,7 +17,7 @@ pub mod signals;
 pub mod stop;
 
 use self::connection::client_config;
-pub use self::connection::{Newest, broker_named, caught_up, connect, newest};
+pub use self::connection::{Newest, broker_named, caught_up, connect, newest, runs};
 
 /// The context of an error that came after its command had saved something. It says what, and what is left to do.
 #[derive(Debug)]

@@ -12,6 +12,7 @@ mod dev;
 mod documents;
 mod founding;
 mod freight;
+mod governance;
 mod harness;
 mod header_file;
 mod http;

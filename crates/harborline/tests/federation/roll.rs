@@ -50,7 +50,7 @@ impl Federation {
 }
 
 /// Whether the peer of this name holds a seat in the newest block.
-fn is_seated(asked: &Peer, name: &str) -> bool {
+pub fn is_seated(asked: &Peer, name: &str) -> bool {
     let block = asked.get(&format!("/v1/blocks/{}", asked.height()));
     block["seats"].as_array().unwrap().contains(&json!(name))
 }

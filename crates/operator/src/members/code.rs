@@ -8,7 +8,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::BlockId;
 use proofs::codec::{self, List};
-use proofs::registry::{Invitation, Terms};
+use proofs::registry::{Invitation, Rollout, Terms};
 use proofs::{Contact, FederationId, Hash, SecretKey};
 
 use super::root::Root;
@@ -16,7 +16,7 @@ use super::root::Root;
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
 
-/// All that a new peer needs. It is a secret until it has been used or has expired, and opens no load.
+/// All that a new peer needs. It is a secret until it is used up or has expired, and opens no load.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Code {
     pub federation: FederationId,
@@ -40,7 +40,7 @@ pub enum Rights {
 }
 
 impl Root {
-    pub async fn invite(&self, lasts: Duration, rights: Rights) -> Result<Code> {
+    pub async fn invite(&self, lasts: Duration, rights: Rights, rollout: Option<Rollout>) -> Result<Code> {
         let (federation, tip) = (self.client.genesis().federation(), self.client.latest().await?);
         let pin = self.client.opening(tip.epoch).await?;
         let seed = rand::random();
@@ -63,7 +63,7 @@ impl Root {
         }
         Ok(Code {
             federation: federation.id,
-            invitation: terms.sign(federation.id, &self.keys.root()),
+            invitation: terms.sign_for(rollout, federation.id, &self.keys.root()),
             seed,
             pin,
             contacts: List::first_of(contacts),

@@ -49,18 +49,32 @@ impl Root {
         }
     }
 
+    /// Takes the broker out of the federation for good. Unless it `is_forced`, that must lose no rows.
+    pub async fn resign(&self, is_forced: bool) -> Result<Height> {
+        if !is_forced {
+            self.check_rows_outlive_all(|_| true).await?;
+        }
+        self.order(BrokerOp::Resign).await
+    }
+
     /// No one copies rows from a revoked or replaced peer, and another broker's word that it has them may be a lie.
     pub async fn check_rows_outlive(&self, peer: PeerId) -> Result<()> {
+        self.check_rows_outlive_all(|id| id == peer).await
+    }
+
+    /// The same, for every peer of this broker's that `goes`.
+    async fn check_rows_outlive_all(&self, goes: impl Fn(PeerId) -> bool) -> Result<()> {
         let own = self.client.known_registry(Topic::Broker(self.broker)).await?;
         let holds = |entry: &Entry, shard: &Shard| {
             entry.shards.contains(shard) && entry.filling.iter().all(|(other, _)| other != shard)
         };
         let is_alone = |shard: &&Shard| {
-            let mut fellows = own.peers_of(self.broker).filter(|(id, _)| *id != peer);
+            let mut fellows = own.peers_of(self.broker).filter(|(id, _)| !goes(*id));
             own.archive().began_with_rows
                 && !fellows.any(|(_, entry)| entry.presence.is_present() && holds(entry, shard))
         };
-        let alone = own.shards_kept_by(peer).iter().filter(is_alone).copied();
+        let kept = own.peers_of(self.broker).filter(|(id, _)| goes(*id)).flat_map(|(_, entry)| &entry.shards);
+        let alone = std::collections::BTreeSet::from_iter(kept.filter(is_alone).copied()).into_iter();
         let count = count_vaults(&self.client, alone, |vault| !vault.can_rebuild)
             .await
             .context("nothing changed: cannot tell whether its rows can be spared. --force goes ahead")?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use home::Home;
-use proofs::registry::{Broker, BrokerOp, Name, Registry, Topic};
+use proofs::registry::{Action, Broker, BrokerOp, Name, Refusal, Registry, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
 
 use super::passphrase;
@@ -193,6 +193,8 @@ impl Root {
 
     /// Returns the height that saved it.
     pub async fn order(&self, order: BrokerOp) -> Result<Height> {
+        let needs = Action::BrokerOp { broker: self.broker, sequence: 0, order: order.clone() }.protocol();
+        ensure!(crate::runs(&self.client, needs).await?, client::Error::Refused(Refusal::NotUpgraded));
         Ok(self.client.broker(self.keys.root()).order(self.broker, order).await?.position().height)
     }
 }

@@ -3,13 +3,15 @@
 //! Each action carries every key that its signatures are checked by. So they are checked as it arrives, like the
 //! transaction's own, and deciding the block only compares those keys with the registry's.
 
+use std::io;
+use std::num::NonZero;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Budget, Name, Namespace, Report, Voter};
+use super::{BROKERS_MAX, Broker, Budget, Name, Namespace, Report, Sharing, Voter};
 use crate::bls::BlsSignature;
-use crate::codec::List;
+use crate::codec::{List, invalid};
 use crate::identity::{Signature, all_signed};
 use crate::{
     Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, Protocol, SecretKey, Shard,
@@ -18,6 +20,8 @@ use crate::{
 
 /// A BLS signature takes about as long to check as this many transactions do.
 const BLS_CHECKS: usize = 48;
+/// The most operations in one proposal, and in all of one broker's together.
+pub const PROPOSED_OPS_MAX: usize = 64;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Action {
@@ -70,6 +74,24 @@ pub enum BrokerOp {
     },
     /// Revokes a peer, unless it is its broker's last voter and the log cannot spare that broker's seats.
     Retire(PeerId),
+    /// As [`Self::Enrol`], but the peer is a standby voter if the broker has a regular one.
+    EnrolStandby {
+        card: Card,
+        may_write: bool,
+    },
+    /// Makes a voter a standby voter, or a regular one.
+    SetStandby(PeerId, bool),
+    /// Proposes a resolution and approves it. It stays open for that many days.
+    Propose {
+        governance_ops: List<GovernanceOp, PROPOSED_OPS_MAX>,
+        days: u16,
+    },
+    /// Approves the proposal of this number.
+    Approve(u32),
+    /// Takes that approval back or, from the proposer, the proposal.
+    Withdraw(u32),
+    /// Removes the broker as a resolution would, unless the draw cannot spare its stake.
+    Resign,
 }
 
 /// A key that has agreed to be one broker's root key.
@@ -97,7 +119,7 @@ pub struct Card {
     signature: Signature,
 }
 
-/// Whoever holds `key` may enrol one peer, with these rights, until then.
+/// Whoever holds `key` may enrol a peer, with these rights, until then.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub broker: BrokerId,
@@ -107,11 +129,51 @@ pub struct Terms {
     pub may_vote: bool,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Invitation {
     pub terms: Terms,
+    /// With none, it enrols one peer, which is no standby voter.
+    pub rollout: Option<Rollout>,
     pub root: PeerKey,
     signature: Signature,
+}
+
+/// What protocol version 2 adds to an invitation's terms.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rollout {
+    /// How many peers the invitation enrols.
+    pub peers: NonZero<u16>,
+    /// Whether each is a standby voter, if its broker has a regular one.
+    pub is_standby: bool,
+}
+
+/// Version 1 wrote `may_vote` as 0 or 1. That byte's second bit says that a rollout follows.
+impl BorshSerialize for Invitation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Terms { broker, key, expires, may_write, may_vote } = self.terms;
+        let flags = u8::from(may_vote) | u8::from(self.rollout.is_some()) << 1;
+        (broker, key, expires, may_write, flags).serialize(writer)?;
+        self.rollout.iter().try_for_each(|rollout| rollout.serialize(writer))?;
+        (self.root, self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Invitation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (broker, key, expires, may_write, flags @ 0..=3_u8) =
+            BorshDeserialize::deserialize_reader(reader)?
+        else {
+            return Err(invalid("an invitation has unknown flags"));
+        };
+        let rollout = (flags & 2 != 0).then(|| Rollout::deserialize_reader(reader)).transpose()?;
+        let (root, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            terms: Terms { broker, key, expires, may_write, may_vote: flags & 1 != 0 },
+            rollout,
+            root,
+            signature,
+        })
+    }
 }
 
 /// A change that brokers with over two-thirds of the stake must approve. It is made whole or not at all.
@@ -195,6 +257,14 @@ pub enum Refusal {
     BudgetTooSmall,
     #[error("the switch to that protocol version is fixed or made already")]
     SwitchFixed,
+    #[error("no resolution of that number is open: it has passed, expired or been withdrawn")]
+    NotOpen,
+    #[error("this broker has too many proposals open, or too many changes in them: withdraw one first")]
+    TooManyProposals,
+    #[error(
+        "the other brokers cannot spare this one's stake: it takes a resolution, by `harborline resolution propose --remove`"
+    )]
+    BelowFloor,
 }
 
 impl Card {
@@ -246,27 +316,52 @@ impl Applicant {
 
 impl Terms {
     pub fn sign(self, federation: FederationId, root: &SecretKey) -> Invitation {
-        Invitation { terms: self, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
+        self.sign_for(None, federation, root)
     }
 
-    fn digest(&self, federation: FederationId) -> Hash {
-        Hash::of("invitation", &(federation, self))
+    pub fn sign_for(
+        self,
+        rollout: Option<Rollout>,
+        federation: FederationId,
+        root: &SecretKey,
+    ) -> Invitation {
+        let unsigned =
+            Invitation { terms: self, rollout, root: root.peer_key(), signature: Signature([0; 64]) };
+        Invitation { signature: root.sign(&unsigned.digest(federation)), ..unsigned }
     }
 }
 
 impl Invitation {
     pub fn is_signed(&self, federation: FederationId) -> bool {
-        self.root.signed(&self.terms.digest(federation), &self.signature)
+        self.root.signed(&self.digest(federation), &self.signature)
+    }
+
+    /// Whether its broker's account, which has these uses of invitations, allows it no more.
+    pub(super) fn is_spent(&self, uses: &[(PeerKey, Time)]) -> bool {
+        let allowed = self.rollout.map_or(1, |rollout| rollout.peers.get());
+        uses.iter().filter(|(key, _)| *key == self.terms.key).count() >= allowed.into()
+    }
+
+    fn digest(&self, federation: FederationId) -> Hash {
+        match self.rollout {
+            None => Hash::of("invitation", &(federation, self.terms)),
+            Some(rollout) => Hash::of("rollout", &(federation, self.terms, rollout)),
+        }
+    }
+}
+
+impl GovernanceOp {
+    /// The existing broker that it names.
+    pub fn broker(&self) -> Option<BrokerId> {
+        match self {
+            Self::Remove(broker) | Self::Stake(broker, _) => Some(*broker),
+            Self::Declare(Namespace { sharing: Sharing::Held { steward }, .. }) => *steward,
+            _ => None,
+        }
     }
 }
 
 impl Resolution {
-    fn applicants(&self) -> impl Iterator<Item = &Applicant> {
-        self.governance_ops.iter().filter_map(|governance_op| {
-            if let GovernanceOp::Admit(applicant) = governance_op { Some(applicant) } else { None }
-        })
-    }
-
     pub fn approve(&self, federation: FederationId, broker: BrokerId, root: &SecretKey) -> Approval {
         Approval { broker, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
     }
@@ -296,21 +391,43 @@ impl Action {
             Self::BrokerOp { order, .. } => match order {
                 BrokerOp::Enrol { .. } | BrokerOp::Rotate(..) | BrokerOp::Rekey { .. } => Protocol::V1,
                 BrokerOp::Revoke(_) | BrokerOp::Retire(_) => Protocol::V1,
+                BrokerOp::EnrolStandby { .. } | BrokerOp::SetStandby(..) | BrokerOp::Resign => Protocol::V2,
+                BrokerOp::Approve(_) | BrokerOp::Withdraw(_) => Protocol::V2,
+                BrokerOp::Propose { governance_ops, .. } => {
+                    governance_ops.iter().map(of_governance_op).fold(Protocol::V2, Ord::max)
+                }
             },
             Self::Resolve(resolution, _) => {
                 resolution.governance_ops.iter().map(of_governance_op).max().unwrap_or_default()
             }
+            Self::Join(Invitation { rollout: Some(_), .. }, _) => Protocol::V2,
             Self::Join(..) | Self::Present(_) | Self::Leave | Self::Move(_) => Protocol::V1,
             Self::Filled(_) | Self::Cosign(..) | Self::Archive(..) => Protocol::V1,
             Self::Ready(_) | Self::Bar { .. } => Protocol::V2,
         }
     }
 
+    /// The operations of the resolution that it carries or proposes.
+    pub fn governance_ops(&self) -> &[GovernanceOp] {
+        match self {
+            Self::Resolve(resolution, _) => &resolution.governance_ops,
+            Self::BrokerOp { order: BrokerOp::Propose { governance_ops, .. }, .. } => governance_ops,
+            _ => &[],
+        }
+    }
+
+    fn applicants(&self) -> impl Iterator<Item = &Applicant> {
+        self.governance_ops().iter().filter_map(|governance_op| {
+            if let GovernanceOp::Admit(applicant) = governance_op { Some(applicant) } else { None }
+        })
+    }
+
     fn card(&self) -> Option<(BrokerId, &Card)> {
         match self {
             Self::BrokerOp {
                 broker,
-                order: BrokerOp::Enrol { card, .. } | BrokerOp::Rotate(_, card),
+                order:
+                    BrokerOp::Enrol { card, .. } | BrokerOp::EnrolStandby { card, .. } | BrokerOp::Rotate(_, card),
                 ..
             } => Some((*broker, card)),
             Self::Join(invitation, card) => Some((invitation.terms.broker, card)),
@@ -322,8 +439,8 @@ impl Action {
     fn new_keys(&self) -> Vec<&Voter> {
         match self {
             Self::BrokerOp { order: BrokerOp::Rekey { witness, .. }, .. } => witness.iter().collect(),
-            Self::Resolve(resolution, _) => {
-                resolution.applicants().flat_map(|each| &each.broker.witness).collect()
+            Self::Resolve(..) | Self::BrokerOp { order: BrokerOp::Propose { .. }, .. } => {
+                self.applicants().flat_map(|each| &each.broker.witness).collect()
             }
             _ => self.card().into_iter().flat_map(|(_, card)| &card.voter).collect(),
         }
@@ -332,18 +449,17 @@ impl Action {
     /// Whether every signature in it is good, but for a cosignature: a block's are checked together.
     pub(crate) fn is_sound(&self, federation: FederationId) -> bool {
         let card = |(broker, card): (_, &Card)| (card.key, card.digest(federation, broker), card.signature);
-        let mut claims = Vec::from_iter(self.card().map(card));
+        let applicant =
+            |Applicant { broker, signature }: &_| (broker.root, Applicant::digest(broker), *signature);
+        let mut claims =
+            Vec::from_iter(self.card().map(card).into_iter().chain(self.applicants().map(applicant)));
         match self {
-            Self::Join(Invitation { terms, root, signature }, _) => {
-                claims.push((*root, terms.digest(federation), *signature));
+            Self::Join(invitation, _) => {
+                claims.push((invitation.root, invitation.digest(federation), invitation.signature));
             }
             Self::Resolve(resolution, approvals) => {
                 let digest = resolution.digest(federation);
                 claims.extend(approvals.iter().map(|approval| (approval.root, digest, approval.signature)));
-                let claim = |Applicant { broker, signature }: &_| {
-                    (broker.root, Applicant::digest(broker), *signature)
-                };
-                claims.extend(resolution.applicants().map(claim));
             }
             Self::BrokerOp { broker, order: BrokerOp::Rekey { root: Some(root), .. }, .. } => {
                 claims.push((root.key, NewRoot::digest(federation, *broker), root.signature));
@@ -357,15 +473,13 @@ impl Action {
     pub fn checks(&self) -> usize {
         let besides_keys = match self {
             Self::Cosign(..) => BLS_CHECKS,
-            Self::Resolve(resolution, approvals) => {
-                BLS_CHECKS + approvals.len() + resolution.applicants().count()
-            }
+            Self::Resolve(_, approvals) => BLS_CHECKS + approvals.len(),
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
             Self::BrokerOp { .. } | Self::Join(..) | Self::Bar { .. } => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
             Self::Archive(..) => 8,
             Self::Present(_) | Self::Leave | Self::Move(_) | Self::Ready(_) => 2,
         };
-        besides_keys + BLS_CHECKS * self.new_keys().len()
+        besides_keys + self.applicants().count() + BLS_CHECKS * self.new_keys().len()
     }
 }

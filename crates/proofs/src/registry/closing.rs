@@ -18,7 +18,12 @@ impl Registry {
             Action::BrokerOp { order, .. } => {
                 matches!(
                     order,
-                    BrokerOp::Enrol { .. } | BrokerOp::Revoke(_) | BrokerOp::Rotate(..) | BrokerOp::Retire(_)
+                    BrokerOp::Enrol { .. }
+                        | BrokerOp::EnrolStandby { .. }
+                        | BrokerOp::SetStandby(..)
+                        | BrokerOp::Revoke(_)
+                        | BrokerOp::Rotate(..)
+                        | BrokerOp::Retire(_)
                 )
             }
             Action::Join(..) | Action::Present(_) | Action::Leave | Action::Move(_) | Action::Ready(_) => {
@@ -50,6 +55,7 @@ impl Registry {
                 witnesses_earned,
                 spent,
                 stranded,
+                standby,
                 ..
             } = new.clone();
             let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
@@ -64,6 +70,7 @@ impl Registry {
                 witnesses_earned,
                 spent,
                 stranded,
+                standby,
                 ..old
             };
             self.rows.accounts.set(id, Some(account));

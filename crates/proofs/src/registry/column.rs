@@ -4,6 +4,7 @@
 //! change costs one path. A column with most of its rows hidden has the same root, and is the proof of the rest.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,6 +90,28 @@ impl<T: Clone + BorshSerialize> Column<T> {
     /// Whether it shows neither that row, nor that there is none.
     pub fn hides(&self, number: u32) -> bool {
         matches!(self.find(number), Some(Kind::Hidden))
+    }
+
+    pub fn hides_any(&self, numbers: &Range<u32>) -> bool {
+        fn below<T>(link: &Link<T>, level: u32, first: u64, numbers: &Range<u32>) -> bool {
+            let overlaps = first.max(numbers.start.into()) < (first + (1 << level)).min(numbers.end.into());
+            overlaps
+                && match link.as_ref().map(|node| &node.kind) {
+                    Some(Kind::Fork([low, high])) => {
+                        below(low, level - 1, first, numbers)
+                            || below(high, level - 1, first + (1 << (level - 1)), numbers)
+                    }
+                    kind => matches!(kind, Some(Kind::Hidden)),
+                }
+        }
+        below(&self.top, levels(self.len), 0, numbers)
+    }
+
+    /// The same column, showing all that it has and lacks among `numbers`.
+    pub fn showing_range(&self, numbers: Range<u32>) -> Self {
+        let rows = self.iter().map(|(number, _)| number).take_while(|number| *number < numbers.end);
+        let ends = numbers.clone().next().into_iter().chain(numbers.clone().next_back());
+        self.showing(rows.filter(|number| numbers.contains(number)).chain(ends))
     }
 
     pub fn push(&mut self, row: T) -> u32 {

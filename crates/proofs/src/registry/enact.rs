@@ -39,9 +39,10 @@ pub struct Draft<'a> {
     pub(super) has_filed: bool,
     /// The shards whose keepers something has happened to in this block.
     pub(super) touched: Vec<Shard>,
+    has_removed_a_broker: bool,
 }
 
-fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+pub(super) fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
@@ -70,6 +71,7 @@ impl Registry {
             touched: Vec::new(),
             reported: BTreeSet::new(),
             has_filed: false,
+            has_removed_a_broker: false,
         }
     }
 
@@ -109,9 +111,10 @@ impl Registry {
     }
 
     /// The broker that `invitation` can still enrol a peer of. Its signature is not looked at.
-    pub fn inviter(&self, Invitation { terms, root, .. }: &Invitation, now: Time) -> Option<BrokerId> {
+    pub fn inviter(&self, invitation: &Invitation, now: Time) -> Option<BrokerId> {
+        let Invitation { terms, root, .. } = invitation;
         // Whoever has had a code keeps it.
-        let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
+        let is_spent = invitation.is_spent(&self.account(terms.broker)?.spent);
         (!is_spent && now < terms.expires && self.is_root(terms.broker, root)).then_some(terms.broker)
     }
 
@@ -141,8 +144,20 @@ impl Registry {
 impl Draft<'_> {
     /// A cosignature is taken on trust here. [`Self::forged_cosignatures`] finds the bad ones.
     pub fn enact(&mut self, deed: &CommittedAction) -> Result<(), Refusal> {
+        self.atomically(|draft| draft.attempt(deed))
+    }
+
+    /// Whether an action so far has expelled a broker, or let one leave.
+    pub fn has_removed_a_broker(&self) -> bool {
+        self.has_removed_a_broker
+    }
+
+    pub(super) fn atomically(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         let (before, touched) = (self.registry.clone(), self.touched.len());
-        self.attempt(deed).inspect_err(|_| {
+        change(self).inspect_err(|_| {
             self.registry = before;
             self.touched.truncate(touched);
         })
@@ -226,6 +241,19 @@ impl Draft<'_> {
             |id: &PeerId| self.registry.peer(*id).filter(|peer| peer.broker == broker).ok_or(Refusal::NoSuch);
         match order {
             BrokerOp::Enrol { card, may_write } => self.enrol(broker, card, *may_write),
+            BrokerOp::EnrolStandby { card, may_write } => {
+                self.enrol(broker, card, *may_write)?;
+                self.stand_newest_by(broker)
+            }
+            BrokerOp::SetStandby(id, is_standby) => {
+                unless(own(id)?.voter.is_some(), Refusal::MayNotVote)?;
+                self.set_standby(broker, *id, *is_standby);
+                Ok(())
+            }
+            BrokerOp::Propose { governance_ops, days } => self.propose(broker, governance_ops, *days),
+            BrokerOp::Approve(number) => self.approve(broker, *number),
+            BrokerOp::Withdraw(number) => self.withdraw(broker, *number),
+            BrokerOp::Resign => self.resign(broker),
             BrokerOp::Revoke(id) => {
                 own(id)?;
                 self.revoke(*id);
@@ -271,6 +299,9 @@ impl Draft<'_> {
         unless(self.registry.brokers().all(|(other, it)| other == id || it.root != root), Refusal::Taken)?;
         let rekeys_earned = self.ration(account.rekeys_earned).ok_or(Refusal::TooOften)?;
         self.put_account(id, Account { rekeys_earned, ..account });
+        if !self.registry.is_root(id, &root) {
+            self.void_approvals(id);
+        }
         self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))
     }
 
@@ -289,12 +320,14 @@ impl Draft<'_> {
         let account = self.account(terms.broker)?;
         let spent: Vec<_> =
             account.spent.iter().copied().filter(|(_, expires)| self.time < *expires).collect();
-        unless(spent.iter().all(|(key, _)| *key != terms.key), Refusal::Spent)?;
+        unless(!invitation.is_spent(&spent), Refusal::Spent)?;
         self.put_account(
             terms.broker,
             Account { spent: with(&spent, (terms.key, terms.expires))?, ..account },
         );
-        self.enrol(terms.broker, card, terms.may_write)
+        self.enrol(terms.broker, card, terms.may_write)?;
+        let is_standby = invitation.rollout.is_some_and(|rollout| rollout.is_standby);
+        if is_standby { self.stand_newest_by(terms.broker) } else { Ok(()) }
     }
 
     fn enrol(&mut self, broker: BrokerId, card: &Card, may_write: bool) -> Result<(), Refusal> {
@@ -315,6 +348,7 @@ impl Draft<'_> {
         self.vacate(id);
         self.strand_shards(id);
         self.registry.put(id, None);
+        self.set_standby(entry.peer.broker, id, false);
         self.keep_address(id, &entry);
         _ = self.tend_witness(entry.peer.broker, entry.peer.voter);
         entry.shards.into_iter().for_each(|shard| self.dismiss(id, shard));
@@ -332,12 +366,23 @@ impl Draft<'_> {
 
     fn resolve(&mut self, resolution: &Resolution, approvals: &[Approval]) -> Result<(), Refusal> {
         unless(self.registry.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
-        // A second in one block would be judged by stakes that the first may have changed.
-        unless(self.parent.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
+        self.check_first_resolution()?;
         unless(self.parent.is_approved_by(approvals), Refusal::TooFewApprovals)?;
+        self.carry_out(&resolution.governance_ops)
+    }
+
+    /// Refuses whatever is judged by the parent's stakes, if a resolution in this block may have changed them.
+    pub(super) fn check_first_resolution(&self) -> Result<(), Refusal> {
+        unless(self.parent.resolutions() == self.registry.resolutions(), Refusal::OutOfTurn)
+    }
+
+    pub(super) fn carry_out(&mut self, governance_ops: &[GovernanceOp]) -> Result<(), Refusal> {
         self.registry.rows.head.resolutions += 1;
-        resolution.governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
-        unless(!self.registry.line().is_empty(), Refusal::NoVoters)
+        self.registry.rows.head.v2.resigned_stake = 0;
+        governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
+        unless(!self.registry.line().is_empty(), Refusal::NoVoters)?;
+        self.has_removed_a_broker |= governance_ops.iter().any(|it| matches!(it, GovernanceOp::Remove(_)));
+        Ok(())
     }
 
     pub(super) fn governance_op(&mut self, governance_op: &GovernanceOp) -> Result<(), Refusal> {

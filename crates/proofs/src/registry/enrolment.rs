@@ -50,6 +50,7 @@ impl EnrolmentProof {
         (rows.brokers, rows.accounts) = (rows.brokers.showing([]), rows.accounts.showing([]));
         (rows.keepers, rows.vaults) = (rows.keepers.showing([]), rows.vaults.showing([]));
         rows.governance.readiness = rows.governance.readiness.showing([]);
+        rows.governance.proposals = rows.governance.proposals.showing([]);
         Self { height, rows }
     }
 

@@ -23,11 +23,14 @@ mod parts;
 mod places;
 mod predecessor;
 mod presence;
+mod proposals;
 mod readiness;
 mod recover;
 mod registry_proof;
+mod resign;
 mod rotation;
 mod rows;
+mod standby;
 mod upgrade;
 mod vault;
 mod witness;
@@ -38,8 +41,8 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::action::{
-    Action, Applicant, Approval, BrokerOp, Card, CommittedAction, GovernanceOp, Invitation, NewRoot, Refusal,
-    Resolution, Terms,
+    Action, Applicant, Approval, BrokerOp, Card, CommittedAction, GovernanceOp, Invitation, NewRoot,
+    PROPOSED_OPS_MAX, Refusal, Resolution, Rollout, Terms,
 };
 pub use self::budget::Budget;
 pub use self::bundle::Bundle;
@@ -56,6 +59,7 @@ pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;
 pub use self::predecessor::{Beginning, Handed, LAST_BLOCKS_MAX, PreRecoveryEpochs, Predecessor};
 pub use self::presence::{Attendance, Presence, Stake};
+pub use self::proposals::{Proposal, ProposalEnd, ProposalPage};
 pub use self::readiness::{Readiness, ReadyVoters};
 pub use self::recover::Dropped;
 pub use self::registry_proof::{RegistryProof, Topic};
@@ -114,9 +118,11 @@ struct HeadV2 {
     upgrade: Upgrade,
     closed_at: Option<Height>,
     budget: Budget,
+    /// The stake that has left the draw by its own act since the last resolution.
+    resigned_stake: u64,
 }
 
-extended!(HeadV2 { upgrade, closed_at } + { budget });
+extended!(HeadV2 { upgrade, closed_at } + { budget, resigned_stake });
 
 #[derive(Clone, Debug, Default)]
 struct Rows {
@@ -139,6 +145,7 @@ extended! {
 struct Governance {
     /// During an upgrade, one row: the last closing block's count, for peers that hold no registry.
     readiness: Column<(Height, Readiness)>,
+    proposals: Column<Proposal>,
 }
 
 impl Rows {
@@ -154,7 +161,10 @@ impl Rows {
         ];
         match is_default(governance) {
             true => Hash::of("registry", &(head, columns)),
-            false => Hash::of("governed registry", &(head, columns, governance.readiness.root())),
+            false => Hash::of(
+                "governed registry",
+                &(head, columns, governance.readiness.root(), governance.proposals.root()),
+            ),
         }
     }
 }
@@ -235,6 +245,7 @@ impl Registry {
             && checkpoints.is_whole()
             && vaults.is_whole()
             && governance.readiness.is_whole()
+            && governance.proposals.is_whole()
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {

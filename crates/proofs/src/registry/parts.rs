@@ -11,7 +11,7 @@ use crate::Hash;
 
 /// Of each column's rows.
 const PART_BYTES: usize = 2 << 20;
-const COLUMNS: usize = 8;
+const COLUMNS: usize = 9;
 
 /// The first row of each column that is still hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ macro_rules! by_column {
             keepers: column!(keepers),
             checkpoints: Checkpoints { kept: column!(checkpoints kept), amendments: column!(checkpoints amendments) },
             vaults: column!(vaults),
-            governance: Governance { readiness: column!(governance readiness) },
+            governance: Governance { readiness: column!(governance readiness), proposals: column!(governance proposals) },
         }
     }};
 }
@@ -82,6 +82,7 @@ impl RegistryProof {
             checkpoints.amendments.first_hidden(),
             vaults.first_hidden(),
             governance.readiness.first_hidden(),
+            governance.proposals.first_hidden(),
         ];
         firsts.iter().any(Option::is_some).then(|| Gap(firsts.map(|first| first.unwrap_or(u32::MAX))))
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
-use super::{Account, Draft, Entry, Peer, Refusal, Registry};
+use super::{Account, Draft, Peer, Refusal, Registry};
 use crate::seats::{QUORUM, SEATS};
 use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Height, PeerId};
@@ -113,13 +113,19 @@ impl Draft<'_> {
     /// Refuses if `peer` is its broker's last voter, and without that broker a draw could give the absent more seats
     /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
     pub(super) fn check_log_outlives(&self, peer: &Peer) -> Result<(), Refusal> {
-        let Some(own) = self.registry.stake_of(peer.broker).filter(|own| own.voters == [peer]) else {
-            return Ok(());
-        };
-        // A resolution in this block may have changed the stakes.
-        if self.registry.resolutions() != self.parent.resolutions() {
-            return Err(Refusal::OutOfTurn);
-        }
+        let own = self.registry.stake_among(peer.broker, |_, _| {});
+        let Some(own) = own.filter(|own| own.voters == [peer]) else { return Ok(()) };
+        self.check_first_resolution()?;
+        let (line, _) = self.line_with(peer.broker, Some(own.last.min(Presence::Gone(self.height))));
+        if has_quorum(&line) { Ok(()) } else { Err(Refusal::LastVoter) }
+    }
+
+    /// The line, with no voters listed, if the broker `changed` had been present `latest` or else were out of the count.
+    pub(super) fn line_with(
+        &self,
+        changed: BrokerId,
+        latest: Option<Presence>,
+    ) -> (Vec<Stake<'static>>, Attendance) {
         let stakes = self.stakes.get_or_init(|| {
             // A refused order can be given again in each block, so one voter that is present stands for all of its broker's.
             let last = |id| {
@@ -135,14 +141,13 @@ impl Draft<'_> {
         // A broker that goes in this block may have arrived in it too.
         let after = |&(broker, stake, before): &(BrokerId, u32, Presence)| {
             let last = match Presence::Gone(self.height) {
-                gone if broker == peer.broker => own.last.min(gone),
+                _ if broker == changed => latest?,
                 gone if self.departures.contains(&broker) => gone,
                 _ => before,
             };
             (last != Presence::Never).then_some(Stake { broker, stake, voters: Vec::new(), last })
         };
-        let (line, _) = line_up(stakes.iter().filter_map(after));
-        if has_quorum(&line) { Ok(()) } else { Err(Refusal::LastVoter) }
+        line_up(stakes.iter().filter_map(after))
     }
 
     /// An order of `broker`'s has been obeyed.
@@ -229,14 +234,28 @@ impl Registry {
     /// What `broker` brings to the draw: nothing, unless it has stake and a voter of its has been present. A
     /// registry proof on that broker is enough for this.
     pub fn stake_of(&self, broker: BrokerId) -> Option<Stake<'_>> {
-        let stake = Some(self.broker(broker)?.stake).filter(|stake| *stake > 0)?;
-        let entries = self.peers_of(broker).map(|(_, entry)| entry);
-        let voters = entries.filter(|entry| entry.peer.voter.is_some());
-        let voters: Vec<(&Entry, _)> = voters.map(|entry| (entry, self.presence_in_draw(entry))).collect();
-        let latest = voters.iter().map(|(_, presence)| *presence).max();
-        let last = latest.max(self.account(broker)?.vacated.map(Presence::Gone))?;
-        let voters = voters.iter().filter(|(_, presence)| Some(*presence) == latest || presence.is_present());
-        let voters = voters.map(|(entry, _)| &entry.peer).collect();
+        self.stake_among(broker, |account, voters| {
+            account.relieve_standby(voters, |(_, presence)| presence.is_present())
+        })
+    }
+
+    /// The same, among those of its voters that `narrow` leaves.
+    fn stake_among<'a>(
+        &'a self,
+        broker: BrokerId,
+        narrow: impl FnOnce(&Account, &mut Vec<(PeerId, (&'a Peer, Presence))>),
+    ) -> Option<Stake<'a>> {
+        let (stake, account) =
+            (Some(self.broker(broker)?.stake).filter(|stake| *stake > 0)?, self.account(broker)?);
+        let voters = self.peers_of(broker).filter(|(_, entry)| entry.peer.voter.is_some());
+        let mut voters =
+            Vec::from_iter(voters.map(|(id, entry)| (id, (&entry.peer, self.presence_in_draw(entry)))));
+        narrow(account, &mut voters);
+        let voters = voters.iter().map(|(_, voter)| *voter);
+        let latest = voters.clone().map(|(_, presence)| presence).max();
+        let last = latest.max(account.vacated.map(Presence::Gone))?;
+        let voters = voters.filter(|(_, presence)| Some(*presence) == latest || presence.is_present());
+        let voters = voters.map(|(peer, _)| peer).collect();
         (last != Presence::Never).then_some(Stake { broker, stake, voters, last })
     }
 
@@ -249,7 +268,7 @@ impl Registry {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Broker, Rows, Voter};
+    use super::super::{Broker, Entry, Rows, Voter};
     use super::*;
     use crate::bls::VotingSecret;
     use crate::codec::{decode, encode};

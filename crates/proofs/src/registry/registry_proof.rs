@@ -26,12 +26,15 @@ pub enum Topic {
     Accounts,
     /// A broker and its account, without its peers.
     Account(BrokerId),
-    /// The last count of readiness for an upgrade.
-    Governance,
+    /// The last count of readiness for an upgrade, and a page of the proposals that are numbered below `before`.
+    Governance {
+        before: u32,
+    },
 }
 
 impl Topic {
-    pub const GOVERNANCE: Self = Self::Governance;
+    /// With the newest proposals.
+    pub const GOVERNANCE: Self = Self::Governance { before: u32::MAX };
 }
 
 /// A claim about some rows.
@@ -47,6 +50,7 @@ struct Wanted {
     shards: Vec<Shard>,
     vault: Option<u32>,
     readiness: Option<u32>,
+    proposals: std::ops::Range<u32>,
 }
 
 impl Registry {
@@ -78,7 +82,11 @@ impl Registry {
                     .peers
                     .extend(vault.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied())));
             }
-            Topic::Governance => wanted.readiness = Some(0),
+            Topic::Governance { before } => {
+                wanted.readiness = Some(0);
+                wanted.proposals =
+                    self.proposals_before(before).first..before.min(self.rows.governance.proposals.len());
+            }
             Topic::Brokers | Topic::Accounts => {
                 wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32));
                 wanted.accounts.extend(wanted.brokers.iter().filter(|_| topic == Topic::Accounts));
@@ -98,7 +106,10 @@ impl Registry {
             keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
             checkpoints: rows.checkpoints.hidden(),
             vaults: rows.vaults.showing(wanted.vault),
-            governance: Governance { readiness: rows.governance.readiness.showing(wanted.readiness) },
+            governance: Governance {
+                readiness: rows.governance.readiness.showing(wanted.readiness),
+                proposals: rows.governance.proposals.showing_range(wanted.proposals),
+            },
         })
     }
 
@@ -125,6 +136,7 @@ impl RegistryProof {
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
             && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
             && wanted.readiness.is_none_or(|row| !rows.governance.readiness.hides(row))
+            && !rows.governance.proposals.hides_any(&wanted.proposals)
             && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));
         BadProof::unless(is_all_there, "a row that was asked for is left out").map(|()| registry)
     }

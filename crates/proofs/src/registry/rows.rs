@@ -92,12 +92,14 @@ pub struct Account {
     pub(super) rekeys_earned: Height,
     /// Likewise, for the times that another of its peers has become its witness.
     pub(super) witnesses_earned: Height,
-    /// Invitations that have been used, each until it would have expired anyway.
+    /// Each use of an invitation, until that would have expired anyway.
     pub(super) spent: List<(PeerKey, Time), BROKER_PEERS_MAX>,
     /// Shards that the archive could not rebuild, each with a key that held it when that was revoked or replaced.
     pub(super) stranded: List<(Shard, PeerKey), { Shards::COUNT_MAX }>,
     /// The brokers that it has barred from its resources, in order.
     pub barred: List<BrokerId, 4096>,
+    /// Its standby voters, in order.
+    pub(super) standby: List<PeerId, BROKER_PEERS_MAX>,
 }
 
 extended!(
@@ -111,7 +113,7 @@ extended!(
         witnesses_earned,
         spent,
         stranded
-    } + { barred }
+    } + { barred, standby }
 );
 
 /// A peer, and what the log has made of it.

@@ -96,9 +96,10 @@ impl Registry {
     /// `broker`'s part of the count, unless it has no stake or no voter present. A registry proof on that broker is enough.
     pub fn ready_voters(&self, broker: BrokerId) -> Option<ReadyVoters> {
         let stake = self.broker(broker)?.stake;
-        let entries = self.present_of(broker).filter_map(|peer| self.entry(peer));
-        let voters = Vec::from_iter(entries.filter(|entry| entry.peer.voter.is_some()));
-        let ready = voters.iter().filter(|entry| entry.readiness() > self.protocol()).count();
+        let entries = self.present_of(broker).filter_map(|peer| Some((peer, self.entry(peer)?)));
+        let mut voters = Vec::from_iter(entries.filter(|(_, entry)| entry.peer.voter.is_some()));
+        self.account(broker)?.relieve_standby(&mut voters, |_| true);
+        let ready = voters.iter().filter(|(_, entry)| entry.readiness() > self.protocol()).count();
         (stake > 0 && !voters.is_empty()).then_some(ReadyVoters {
             broker,
             stake,

@@ -11,7 +11,7 @@ use proofs::claims::{
     Limits, Name, Page, Party, Refusal, Resource, Section, Span, Stamp, Take, Target,
 };
 use proofs::outcome::Verdict;
-use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
+use proofs::registry::Registry;
 use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Time};
 use smallvec::SmallVec;
 
@@ -57,15 +57,9 @@ fn expulsion_fingerprint() -> Fingerprint {
     Fingerprint::of_id(&Hash::of("expulsion", &()).0)
 }
 
-/// The mark of a block whose `deeds` expel a broker. That frees the broker's claims in every page, and writes no row.
-pub fn expulsion(protocol: Protocol, deeds: &[CommittedAction]) -> Option<Fingerprint> {
-    let expels = |deed: &CommittedAction| match &*deed.action {
-        Action::Resolve(resolution, _) => {
-            resolution.governance_ops.iter().any(|it| matches!(it, GovernanceOp::Remove(_)))
-        }
-        _ => false,
-    };
-    (protocol >= Protocol::V2 && deeds.iter().any(expels)).then(expulsion_fingerprint)
+/// The mark of a block that removes a broker. That frees the broker's claims in every page, and writes no row.
+pub fn expulsion(protocol: Protocol, removes_a_broker: bool) -> Option<Fingerprint> {
+    (protocol >= Protocol::V2 && removes_a_broker).then(expulsion_fingerprint)
 }
 
 /// A holder is a broker in the registry, and those have 16-bit numbers.

@@ -204,7 +204,7 @@ impl State {
             Charges::default()
         };
         let included = Vec::from_iter(order.into_iter().map(|nth| &candidates[nth]));
-        let enacted = self.enact(pool.federation(), opening, &included);
+        let (enacted, removes_a_broker) = self.enact(pool.federation(), opening, &included);
         let stamp = Stamp { generation: pool.federation().generation.0, time: opening.time };
         let docket = Docket {
             transactions: included,
@@ -251,7 +251,7 @@ impl State {
         let outcomes = Vec::from_iter((0..).zip(included).zip(&body.transactions).map(outcome));
         let ids = outcomes.iter().map(|outcome| &outcome.id.0);
         let deeds = List::first_of(body.deeds());
-        let amended = amended.chain(claims::expulsion(pool.protocol(), &deeds));
+        let amended = amended.chain(claims::expulsion(pool.protocol(), removes_a_broker));
         let changes = Changes {
             fingerprints: Fingerprints::new(
                 ids.map(|id| Fingerprint::of_id(&id.0))
@@ -349,12 +349,18 @@ impl State {
         Room::shared(&self.table, asked.into_iter())
     }
 
-    /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
-    fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Candidate]) -> Vec<Verdict> {
+    /// The verdict of each action among `transactions`, and whether one removes a broker.
+    /// No action bears on any other kind of transaction in its block.
+    fn enact(
+        &self,
+        federation: Federation,
+        opening: &Opening,
+        transactions: &[&Candidate],
+    ) -> (Vec<Verdict>, bool) {
         let solvent = transactions.iter().filter(|each| !matches!(each.alone, Verdict::Overdrawn { .. }));
         let deeds: Vec<_> = solvent.filter_map(|each| each.transaction.deed()).collect();
         if deeds.is_empty() {
-            return Vec::new();
+            return (Vec::new(), false);
         }
         let is_in_time = |deed: &CommittedAction| self.is_in_window(deed.read_height);
         let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
@@ -367,10 +373,11 @@ impl State {
                 |()| Verdict::Committed { choice: 0 },
             )
         });
-        deeds
+        let verdicts = deeds
             .iter()
             .map(|deed| is_in_time(deed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld))
-            .collect()
+            .collect();
+        (verdicts, draft.has_removed_a_broker())
     }
 
     /// The window is short just after a recovery, and knows nothing of what was written before that.

@@ -11,7 +11,7 @@ use proofs::fold::FoldResult;
 use proofs::outcome::{OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{MemberId, Pool};
-use proofs::registry::{Action, CommittedAction, GovernanceOp, Registry};
+use proofs::registry::{Action, CommittedAction, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
@@ -86,12 +86,7 @@ impl StateDelta {
     pub fn bytes(&self) -> usize {
         let Changes { fingerprints, outcomes, runs, folds, deeds, charges } = &self.changes;
         let action = |CommittedAction { action, .. }: &CommittedAction| {
-            let governance_ops = if let Action::Resolve(resolution, _) = &**action {
-                &resolution.governance_ops[..]
-            } else {
-                &[]
-            };
-            size_of::<Action>() + encoded_len(action) + size_of_val::<[GovernanceOp]>(governance_ops)
+            size_of::<Action>() + encoded_len(action) + size_of_val(action.governance_ops())
         };
         let lists = size_of_val(outcomes.all())
             + size_of_val(&**runs)

@@ -286,6 +286,26 @@ fn an_expulsion_since_the_read_counts_as_freeing() {
 }
 
 #[test]
+fn only_the_approval_that_expels_counts_as_freeing_and_so_does_leaving() {
+    use proofs::registry::BrokerOp::{Approve, Propose, Resign};
+    let mut log = Log::new(found_on(Protocol::V2, &[(1, 1); 6], settings()));
+    let guard = Guard { resource: dock(), page: page(0), against: Against::Freeing { until: None } };
+    let expel = Propose { governance_ops: List::first_of([GovernanceOp::Remove(BrokerId(4))]), days: 1 };
+    for (broker, order, frees) in [
+        (5, Resign, true),
+        (0, expel, false),
+        (1, Approve(0), false),
+        (2, Approve(0), false),
+        (3, Approve(0), true),
+    ] {
+        let stale =
+            log.claim(1, Claims { guards: List::first_of([guard.clone()]), ..Claims::default() }).sign();
+        assert_eq!(log.submit(log.order(broker, order)), COMMITTED);
+        assert_eq!(log.submit(stale) == contested(Cause::Guard(0)), frees);
+    }
+}
+
+#[test]
 fn a_flood_is_capped_for_a_window_and_takes_no_room_from_others() {
     let mut log = Log::default();
     let note = amendment(1, Target::Old(Default::default()), Edit::Confirm);

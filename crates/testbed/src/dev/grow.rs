@@ -129,7 +129,7 @@ impl Grower {
             |address: &str| format!("{}:{}", address.rsplit_once(':').unwrap_or_default().0, ports[0]);
         let enrol = async {
             let root = self.root(broker)?;
-            let code = root.invite(INVITATION_LASTS, rights).await?;
+            let code = root.invite(INVITATION_LASTS, rights, None).await?;
             let settings = Settings {
                 name: format!("p{number}"),
                 broker,

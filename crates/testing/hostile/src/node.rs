@@ -246,10 +246,22 @@ fn about_the_registry() -> Vec<Message> {
     acts.extend((0..3).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker))));
     log.add(&acts[5..]);
     acts.insert(6, log.act("b1.0", Action::Ready(proofs::Protocol::NEWEST.next())));
+    let rollout = Some(proofs::registry::Rollout { peers: 2.try_into().unwrap(), is_standby: true });
+    let governance_ops = List::first_of([GovernanceOp::ForceSwitch(proofs::Protocol::NEWEST.next())]);
+    let bob = fixtures::card(&log.genesis, 1, "bob");
+    acts.push(log.act("code", Action::Join(terms.sign_for(rollout, id, &secret("b1")), bob)));
+    acts.push(log.order(0, BrokerOp::Propose { governance_ops, days: 1 }));
+    log.add(&acts[acts.len() - 1..]);
+    let governance = Box::new(log.tip.registry.registry_proof(proofs::registry::Topic::GOVERNANCE));
     let route = log.tip.registry.route(Height(0)).map(|route| Box::new((route, closing.leaf.clone())));
     let answer =
         Answer::Checkpoint { route, members: List::first_of(log.genesis.registry().keepers(Shard(0))) };
     let others = [
+        Message::Answer {
+            id: AskId(0),
+            advance: None,
+            answer: Answer::Registry(log.tip.id.height, governance),
+        },
         Message::Answer { id: AskId(4), advance: None, answer },
         Message::Filled(List::first_of([Shard(0)])),
     ];

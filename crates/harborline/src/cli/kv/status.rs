@@ -81,6 +81,12 @@ pub fn show(gateway: &Remote, how: &How) -> Result<ExitCode> {
             count.map_or("`harborline peers --all` shows who is ready.".into(), |count| count.in_words());
         words += &format!("\n{} {count}", upgrade.outlook);
     }
+    if let Some(Governance { resolutions, has_more, .. }) = &governance {
+        resolutions.iter().for_each(|resolution| words += &format!("\n{}", resolution.in_words()));
+        if *has_more {
+            words += "\nMore resolutions may be open: see `harborline resolution list`.";
+        }
+    }
     if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), fragile_vaults, bytes, .. } =
         status.archive
     {

@@ -49,3 +49,18 @@ pub async fn check(client: &Client, registry: &Registry, governance_ops: &[Gover
     }
     bail!(Refusal::NoVoters)
 }
+
+/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign checkpoints with its stake.
+pub fn check_applicants(governance_ops: &[GovernanceOp]) -> Result<()> {
+    for governance_op in governance_ops {
+        if let GovernanceOp::Admit(Applicant { broker, .. }) = governance_op {
+            ensure!(
+                broker.witness.is_none(),
+                "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
+                 card from that broker, and propose it anew",
+                broker.name.escape_debug()
+            );
+        }
+    }
+    Ok(())
+}

@@ -6,8 +6,10 @@
 mod feasible;
 mod peers;
 mod pending;
+mod proposals;
 mod resolve;
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,8 +19,8 @@ use operator::members::code::Rights;
 use operator::members::names::no_peer_named;
 use operator::members::root::{Root, Signer};
 use operator::members::{code, join, retire, root, sibling};
-use proofs::PeerId;
-use proofs::registry::{Applicant, BrokerOp, Card, Peer, Topic};
+use proofs::registry::{Applicant, BrokerOp, Card, Peer, Refusal, Rollout, Topic};
+use proofs::{PeerId, Protocol};
 
 use self::pending::PendingRevocation;
 
@@ -39,9 +41,9 @@ const NONE_REPLACED: Unfinished = Unfinished(
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Print a code that lets one new peer join your broker. The peer in --dir then hands it the sealing key
+    /// Print a code that lets new peers join your broker. The peer in --dir then hands each the sealing key
     #[command(
-        after_help = "Examples:\n  harborline invite --root acme.root --dir ~/peer\n  harborline invite --broker b1 --kiosk"
+        after_help = "Examples:\n  harborline invite --root acme.root --dir ~/peer\n  harborline invite --laptops 40 --hours 72\n  harborline invite --broker b1 --kiosk"
     )]
     Invite {
         /// How long the code lasts
@@ -50,6 +52,12 @@ pub enum Command {
         /// The peer may read and keep rows, but neither write, vote nor open loads
         #[arg(long)]
         kiosk: bool,
+        /// How many peers the code enrols
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4096))]
+        laptops: u16,
+        /// The peer stays on, and shares your broker's seats. Otherwise it votes only while no such peer is present
+        #[arg(long, conflicts_with = "kiosk")]
+        voter: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -75,6 +83,9 @@ pub enum Command {
         /// The peer may neither write nor open loads
         #[arg(long, conflicts_with = "replacing")]
         read_only: bool,
+        /// The peer stays on, and shares your broker's seats, as with `invite --voter`
+        #[arg(long, conflicts_with = "replacing")]
+        voter: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -94,6 +105,29 @@ pub enum Command {
     /// Take away the rights of a peer that is still in your hands, and replace no key
     #[command(after_help = "Example:\n  harborline retire old-office --root acme.root")]
     Retire(Removal),
+    /// Have a peer share your broker's seats from the next draw on
+    #[command(after_help = "Example:\n  harborline voter new-office --root acme.root")]
+    Voter {
+        /// Its name or its number
+        peer: String,
+        /// Have it vote only while no regular voter of yours is present
+        #[arg(long)]
+        standby: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Take your broker out of the federation for good. Its peers are revoked, its doors and pallets are freed, and its
+    /// facilities take no more bookings
+    #[command(after_help = "Example:\n  harborline leave acme --root acme.root")]
+    Leave {
+        /// Your broker's name, to confirm
+        name: String,
+        /// Go ahead even if that may lose rows
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
     Peers(peers::Args),
     /// Make a broker's root key, and print the card that others admit it by
     #[command(after_help = "Example:\n  harborline keygen acme.root --name acme")]
@@ -123,8 +157,8 @@ pub enum Command {
     /// Change the brokers, their stake or the namespaces, with over two-thirds of the stake
     #[command(
         subcommand,
-        after_help = "Example:\n  harborline resolution propose change --declare gate\n  \
-        harborline resolution sign change --root acme.root\n  harborline resolution submit change"
+        after_help = "Example:\n  harborline resolution propose --declare gate --root acme.root\n  \
+        harborline resolution list\n  harborline resolution approve 0 --root bolt.root"
     )]
     Resolution(resolve::Command),
 }
@@ -142,12 +176,21 @@ pub struct Removal {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Invite { hours, kiosk, signer } => {
+        Command::Invite { hours, kiosk, laptops, voter, signer } => {
             let lasts =
                 Duration::try_from_secs_f32(hours * 3600.0).context("--hours must be a positive number")?;
             let rights = if kiosk { Rights::Kiosk } else { Rights::All };
             let root = signer.open().await?;
-            let mut code = root.invite(lasts, rights).await?;
+            let is_upgraded = if laptops > 1 {
+                operator::runs(&root.client, Protocol::V2).await?
+            } else {
+                has_standby(&root)
+            };
+            ensure!(is_upgraded || laptops == 1, client::Error::Refused(Refusal::NotUpgraded));
+            let rollout = NonZero::new(laptops)
+                .filter(|_| is_upgraded)
+                .map(|peers| Rollout { peers, is_standby: !voter });
+            let mut code = root.invite(lasts, rights, rollout).await?;
             if !kiosk {
                 for home in signer.siblings(&root).await? {
                     sibling::expect_newcomer(&home, code.invitation.terms.expires + ASKING_TIME_MAX)?;
@@ -163,7 +206,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
-        Command::Enrol { card, replacing, force, retire, read_only, signer } => {
+        Command::Enrol { card, replacing, force, retire, read_only, voter, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let (name, key) = (card.name.clone(), card.key);
             ensure!(
@@ -192,6 +235,9 @@ pub async fn run(command: Command) -> Result<()> {
                     Some(BrokerOp::Rotate(id, card))
                 }
                 None if is_enrolled => None,
+                None if !voter && has_standby(&root) => {
+                    Some(BrokerOp::EnrolStandby { card, may_write: !read_only })
+                }
                 None => Some(BrokerOp::Enrol { card, may_write: !read_only }),
             };
             let height = match order {
@@ -221,6 +267,21 @@ pub async fn run(command: Command) -> Result<()> {
             removal.order(&root, root.peer(&removal.peer).await?).await?;
             check_none_is_named(&root, &removal.peer).await?;
         }
+        Command::Voter { peer, standby, signer } => {
+            let root = signer.open().await?;
+            let height = root.order(BrokerOp::SetStandby(root.peer(&peer).await?, standby)).await?;
+            let role = if standby { "standby" } else { "regular" };
+            say!("{peer} is a {role} voter from height {height}. Seats follow within two epochs");
+        }
+        Command::Leave { name, force, signer } => {
+            let root = signer.open().await?;
+            let own = root.client.broker_name(root.broker).await?;
+            ensure!(*own == name, "nothing changed: that is {own}'s root key, and not {name}'s");
+            say!("{name} has left the federation, at height {}", root.resign(force).await?);
+            warn!(
+                "Leave its peers running until they stop by themselves: they still hold seats, and pieces of the archive"
+            );
+        }
         Command::Peers(args) => peers::run(args).await?,
         Command::Keygen { file, name } => {
             let keys = root::Keys::create(&file)?;
@@ -243,6 +304,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Resolution(command) => resolve::run(command).await?,
     }
     Ok(())
+}
+
+/// Protocol version 1 has only regular voters.
+fn has_standby(root: &Root) -> bool {
+    root.client.tip().protocol >= Protocol::V2
 }
 
 impl Removal {

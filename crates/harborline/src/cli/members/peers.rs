@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
     let ask = async |id| client.known_registry(Topic::Broker(id)).await.map(|registry| (id, registry));
     let mut lists = stream::iter(brokers).map(ask).buffered(ASKED_AT_ONCE);
     while let Some((broker, registry)) = lists.try_next().await? {
-        args.list(&registry, broker, height)?;
+        args.list(&registry, broker, height);
         voters.extend(registry.ready_voters(broker));
     }
     let count = Readiness::from_iter(voters);
@@ -59,25 +59,29 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    fn list(&self, registry: &Registry, broker: BrokerId, height: Height) -> Result<()> {
+    fn list(&self, registry: &Registry, broker: BrokerId, height: Height) {
         let firm = home::broker_name(registry, broker);
         for (id, entry) in registry.peers_of(broker) {
             let (name, present, shards) =
                 (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
             // A key with no address is a program's, and never says what it runs.
             let version = entry.peer.address.as_ref().map(|_| entry.readiness().0);
+            let role = match entry.peer.voter {
+                Some(_) if registry.is_standby(broker, id) => "standby",
+                Some(_) => "voter",
+                None => "non-voter",
+            };
             if self.json {
                 let line = json!({
                     "id": id.0, "name": name, "present": present, "shards": shards, "height": height.0, "broker": firm,
-                    "ready_for_protocol": version,
+                    "ready_for_protocol": version, "role": role,
                 });
                 say!("{line}");
             } else {
                 let presence = if present { "present" } else { "absent" };
                 let version = version.map_or("-".into(), |version| format!("version {version}"));
-                say!("{id}\t{name}\t{presence}\t{shards} shards\t{version}\t{firm}");
+                say!("{id}\t{name}\t{presence}\t{shards} shards\t{version}\t{role}\t{firm}");
             }
         }
-        Ok(())
     }
 }

@@ -1,19 +1,23 @@
-//! Resolutions, passed from broker to broker as a file until enough of the stake has signed.
+//! The `resolution` commands, and resolutions that are passed from broker to broker as a file until enough of the stake has signed.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use client::Client;
+use gateway::governance::resolutions::describe;
 use operator::members::code;
 use operator::members::root::Signer;
 use operator::{Unfinished, broker_named};
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Applicant, Approval, BROKERS_MAX, Broker, Budget, GovernanceOp, Name, Namespace, Refusal,
-    Resolution, Sharing, Topic,
+    Action, Applicant, Approval, BROKERS_MAX, Broker, BrokerOp, Budget, GovernanceOp, Name, Namespace,
+    Proposal, Refusal, Resolution, Sharing, Topic,
 };
-use proofs::{BrokerId, Protocol, SecretKey};
+use proofs::{Protocol, SecretKey};
+
+use super::feasible::check_applicants;
+use super::proposals;
 
 const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
 const NO_STEERING_UNDER_V1: &str = "nothing was proposed: protocol version 1 has no such resolution. To switch without a \
@@ -23,13 +27,18 @@ type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Write a resolution to a file, for brokers to sign
+    /// Propose a resolution in the log, with your broker's approval, or write it to a file for brokers to sign
     #[command(
-        after_help = "Examples:\n  harborline resolution propose change --admit \"$CARD=10\" --stake b0=5\n  \
+        after_help = "Examples:\n  harborline resolution propose --admit \"$CARD=10\" --stake b0=5 --root acme.root\n  \
         harborline resolution propose change --declare gate --remove b3"
     )]
     Propose {
-        file: PathBuf,
+        /// Write it to this file, which needs no root key, and not to the log
+        file: Option<PathBuf>,
+        /// How many days it stays open in the log
+        #[arg(long, default_value_t = 30, conflicts_with = "file")]
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(Proposal::DAYS_MAX)))]
+        days: u16,
         /// The card that `harborline keygen` printed, and the new broker's stake
         #[arg(long, value_name = "CARD=STAKE", value_parser = with_stake)]
         admit: Vec<(String, u32)>,
@@ -58,22 +67,47 @@ pub enum Command {
         #[arg(long, value_name = "DAYS", conflicts_with = "force_switch")]
         postpone_switch: Option<u16>,
         #[command(flatten)]
+        signer: Signer,
+    },
+    /// List the resolutions that are open in the log, and those that have lately ended
+    #[command(after_help = "Example:\n  harborline resolution list")]
+    List {
+        /// Print a line of JSON for each
+        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+        json: bool,
+        #[command(flatten)]
         at: At,
     },
-    /// Show what a resolution does, and who has signed it
+    /// Approve a resolution that is open in the log. The approval that brings over two-thirds of the stake puts it into effect
+    #[command(after_help = "Example:\n  harborline resolution approve 7 --root acme.root")]
+    Approve {
+        number: u32,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Take back your broker's approval of an open resolution or, if your broker proposed it, the resolution
+    #[command(after_help = "Example:\n  harborline resolution withdraw 7 --root acme.root")]
+    Withdraw {
+        number: u32,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Show what a resolution does, and who has approved it
     Show {
+        /// Its file, or its number in the log
+        #[arg(value_name = "RESOLUTION")]
         file: PathBuf,
         #[command(flatten)]
         at: At,
     },
-    /// Add your broker's signature
+    /// Add your broker's signature to a file
     #[command(after_help = "Example:\n  harborline resolution sign change --root acme.root")]
     Sign {
         file: PathBuf,
         #[command(flatten)]
         signer: Signer,
     },
-    /// Put a resolution into effect
+    /// Put the resolution in a file into effect
     #[command(after_help = "Example:\n  harborline resolution submit change")]
     Submit {
         file: PathBuf,
@@ -115,10 +149,11 @@ pub async fn run(command: Command) -> Result<()> {
             close,
             force_switch,
             postpone_switch,
-            at,
+            days,
+            signer,
         } => {
-            home::check_absent(&file)?;
-            let ((client, _), mut governance_ops) = (operator::caught_up(&at.dir).await?, Vec::new());
+            file.iter().try_for_each(|file| home::check_absent(file))?;
+            let ((client, _), mut governance_ops) = (operator::caught_up(&signer.dir).await?, Vec::new());
             for (card, stake) in admit {
                 let mut applicant: Applicant = code::read(&card)?;
                 applicant.broker.stake = stake;
@@ -156,6 +191,9 @@ pub async fn run(command: Command) -> Result<()> {
             super::feasible::check(&client, &registry, &governance_ops)
                 .await
                 .context("nothing was proposed")?;
+            let Some(file) = file else {
+                return proposals::propose(&signer.open().await?, governance_ops, days).await;
+            };
             let sequence = registry.resolutions();
             save(
                 &client,
@@ -164,7 +202,15 @@ pub async fn run(command: Command) -> Result<()> {
             )
             .await
         }
-        Command::Show { file, at } => show(&operator::caught_up(&at.dir).await?.0, &load(&file)?).await,
+        Command::List { json, at } => proposals::list(&at.dir, json).await,
+        Command::Approve { number, signer } => proposals::approve(&signer.open().await?, number).await,
+        Command::Withdraw { number, signer } => {
+            proposals::give(&signer.open().await?, number, BrokerOp::Withdraw).await
+        }
+        Command::Show { file, at } => match file.to_string_lossy().parse() {
+            Ok(number) if !file.exists() => proposals::show(&at.dir, number).await,
+            _ => show(&operator::caught_up(&at.dir).await?.0, &load(&file)?).await,
+        },
         Command::Sign { file, signer } => {
             let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
             let mut approvals: Vec<_> =
@@ -188,13 +234,10 @@ pub async fn run(command: Command) -> Result<()> {
             }
             let anyone = client.broker(SecretKey::from_seed(rand::random()));
             let action = Action::Resolve(resolution, List::new(good)?);
-            if client.tip().protocol < action.protocol() {
-                client.fresh_height().await?;
-                ensure!(
-                    client.tip().protocol >= action.protocol(),
-                    client::Error::Refused(Refusal::NotUpgraded)
-                );
-            }
+            ensure!(
+                operator::runs(&client, action.protocol()).await?,
+                client::Error::Refused(Refusal::NotUpgraded)
+            );
             let receipt = anyone.act(action).await?;
             say!("it is in effect after height {}", receipt.position().height);
             Ok(())
@@ -207,21 +250,6 @@ fn load(file: &Path) -> Result<Paper> {
     check_applicants(&paper.0.governance_ops).map(|()| paper)
 }
 
-/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign checkpoints with its stake.
-fn check_applicants(governance_ops: &[GovernanceOp]) -> Result<()> {
-    for governance_op in governance_ops {
-        if let GovernanceOp::Admit(Applicant { broker, .. }) = governance_op {
-            ensure!(
-                broker.witness.is_none(),
-                "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
-                 card from that broker, and propose it anew",
-                broker.name.escape_debug()
-            );
-        }
-    }
-    Ok(())
-}
-
 async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
     std::fs::write(file, code::write(&paper) + "\n")
         .with_context(|| format!("cannot write {}", file.display()))?;
@@ -230,35 +258,8 @@ async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
 
 async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
     let registry = client.registry(Topic::Brokers).await?;
-    let name = |id: &BrokerId| home::broker_name(&registry, *id);
     for governance_op in &resolution.governance_ops {
-        let words = match governance_op {
-            GovernanceOp::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
-                format!("admit {name}, whose root key is {root}, with stake {stake}")
-            }
-            GovernanceOp::Budget(Budget { floor_mib, shared_mib }) => {
-                format!(
-                    "let each broker add {floor_mib} MiB a day, and its share by stake of {shared_mib} MiB"
-                )
-            }
-            GovernanceOp::Close => "close the log, so that no broker can ever write to it again".into(),
-            GovernanceOp::ForceSwitch(next) => {
-                format!("switch to protocol version {next} without waiting for nine-tenths of the stake")
-            }
-            GovernanceOp::PostponeSwitch(next, until) => {
-                format!("put off the switch to protocol version {next} until {}", home::date(*until))
-            }
-            GovernanceOp::Remove(id) => format!("remove {}", name(id)),
-            GovernanceOp::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
-            GovernanceOp::Declare(Namespace { name: space, sharing }) => match sharing {
-                Sharing::Open => format!("declare {space}/, open to all"),
-                Sharing::Held { steward } => format!(
-                    "declare {space}/, held, with steward {}",
-                    steward.as_ref().map_or("no one".into(), name)
-                ),
-            },
-        };
-        say!("{words}");
+        say!("{}", describe(governance_op, |id| home::broker_name(&registry, id)));
     }
     let stake = |broker: &Broker| u64::from(broker.stake);
     let is_good = |approval: &&Approval| {

@@ -166,6 +166,11 @@ fn a_federation_of_the_last_release_opens_and_switches_with_all_that_it_stored()
         let ran = federation.run(command);
         ["75% of the present stake is ready", "Not ready: b3."].iter().for_each(|words| ran.says(0, words));
     }
+    for command in
+        ["resolution propose --declare gate", "invite --laptops 2", "leave b1", "voter p1 --standby"]
+    {
+        federation.run(&format!("{command} --root b1.root --dir p1")).says(1, "finish the upgrade");
+    }
     federation.run("resolution propose force --force-switch").says(1, "pass `--stake BROKER=0`");
 
     federation.switch();

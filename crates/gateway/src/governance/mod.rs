@@ -2,6 +2,9 @@
 //!
 //! A peer in the pool reads its own registry. Any other peer asks a member for a proof.
 
+pub mod resolutions;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,21 +12,27 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::try_join_all;
 use proofs::registry::{Registry, Switch, Topic};
-use proofs::{BrokerId, Height, Protocol};
+use proofs::{BrokerId, Height, Protocol, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use self::resolutions::Resolution;
 use super::refusal::Refusal;
 use super::{Gateway, Reply, Shared};
 
 /// `harborline status` and `/metrics` wait for this answer, and must not hang in a stall.
 const WAIT_MAX: Duration = Duration::from_secs(3);
+const RESOLUTIONS_MAX: usize = 20;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Governance {
     /// Null unless this program is newer than the log, a peer is ready for a newer version, or a resolution names one.
     pub upgrade: Option<Upgrade>,
+    /// Up to 20 of the resolutions that are open, newest first.
+    pub resolutions: Vec<Resolution>,
+    /// Whether more may be open. `harborline resolution list` shows them all.
+    pub has_more: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -44,7 +53,7 @@ pub struct Upgrade {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Readiness {
-    /// This peer's height if it is in the pool, and otherwise that of the last epoch's closing block.
+    /// In the pool, this peer's height, which its count may lag by up to eight blocks. Otherwise the last epoch's last height.
     pub counted_at: u64,
     /// The share of the present stake that is ready, rounded down.
     pub ready_percent: u8,
@@ -86,7 +95,8 @@ impl Gateway {
                 Some(whole) => whole,
                 None => Arc::new(self.writer().await?.client().known_registry(Topic::GOVERNANCE).await?),
             };
-            Ok(Governance { upgrade: self.upgrade(&registry, own_height).await? })
+            let (resolutions, has_more) = self.resolutions(&registry, node.tip.time).await?;
+            Ok(Governance { upgrade: self.upgrade(&registry, own_height).await?, resolutions, has_more })
         };
         timeout(WAIT_MAX, Box::pin(read))
             .await
@@ -126,10 +136,11 @@ impl Gateway {
             Switch::Postponed(until) => format!("no sooner than {}, by a resolution", home::date(until)),
             Switch::Fixed { first, .. } => format!("at height {first}"),
         };
-        let warning = if protocol > Protocol::known() {
-            " This program cannot run it: install a newer release."
-        } else {
-            ""
+        // Any liar can say that it is ready for a version that no release has.
+        let is_real = readiness.as_ref().is_some_and(|count| count.ready_percent > 33);
+        let warning = match is_real && protocol > Protocol::known() {
+            true => " This program cannot run it: install a newer release.",
+            false => "",
         };
         Ok(Some(Upgrade {
             protocol: protocol.0,
@@ -139,6 +150,23 @@ impl Gateway {
             postponed_until: if let Switch::Postponed(until) = switch { Some(until.0) } else { None },
             readiness,
         }))
+    }
+
+    async fn resolutions(&self, registry: &Registry, now: Time) -> Result<(Vec<Resolution>, bool), Refusal> {
+        let mut page = registry.proposals_before(u32::MAX);
+        page.proposals.retain(|(_, proposal)| proposal.is_open(now));
+        let has_more = page.first > 0 || page.proposals.len() > RESOLUTIONS_MAX;
+        page.proposals.truncate(RESOLUTIONS_MAX);
+        let mut named = BTreeSet::new();
+        for (_, proposal) in &page.proposals {
+            named.extend(
+                proposal.governance_ops.iter().filter_map(|each| each.broker()).chain([proposal.proposer]),
+            );
+        }
+        let names = try_join_all(named.iter().map(|id| self.name_in(registry, *id))).await?;
+        let names = BTreeMap::from_iter(named.into_iter().zip(names));
+        let view = |proposal| Resolution::new(proposal, now, Some(self.broker), |id| names[&id].clone());
+        Ok((page.proposals.into_iter().map(view).collect(), has_more))
     }
 
     async fn name_in(&self, registry: &Registry, broker: BrokerId) -> Result<String, Refusal> {
