@@ -30,6 +30,7 @@ mod registry_proof;
 mod resign;
 mod rotation;
 mod rows;
+mod stake_line;
 mod standby;
 mod upgrade;
 mod vault;
