@@ -168,10 +168,13 @@ class Federation:
         for peer in founders:
             peer.wait_until_well()
 
+        # Release 882db9df has no such flag, and makes every peer a voter.
+        voter = ["--voter"] if "--voter" in self.command("enrol", "--help") else []
+
         def enrol(broker):
             for peer in (peer for peer in later if peer.broker == broker):
                 card = self.command("apply", broker, "--genesis", "p0/genesis", "--contact", contact, *peer.place())
-                self.command("enrol", card, "--root", f"{broker}.root", "--dir", self.of(broker)[0].name)
+                self.command("enrol", card, *voter, "--root", f"{broker}.root", "--dir", self.of(broker)[0].name)
                 peer.configure()
                 peer.start()
 

@@ -120,7 +120,7 @@ class Federation:
 
     def invite(self, broker):
         """Starts a new peer of this broker from nothing but an invitation. It is listed once it has a gateway."""
-        code, invitation = self.command("invite", "--dir", self.home, "--broker", broker)
+        code, invitation = self.command("invite", "--voter", "--dir", self.home, "--broker", broker)
         if code != 0:
             return self.record.add("trouble", peer=f"new{len(self.peers)}", text=f"it could not be invited: {invitation}") and None
         return self.join(broker, invitation)

@@ -33,7 +33,8 @@ fn firms_approve_two_open_resolutions_in_their_own_time_and_the_newcomer_leaves_
     // A resolution by file voids none in the log.
     federation.resolve("--declare yard");
 
-    let _office = federation.join("office", "--root acme.root");
+    let _office = federation
+        .serving(&format!("join {} --dir office --name office", federation.out("invite --root acme.root")));
     has(&federation.run("peers --dir office --json").json(0), json!({"name": "office", "role": "voter"}));
     for signer in ["--root acme.root", "--broker b0", "--broker b1"] {
         federation.out(&format!("resolution approve 1 {signer}"));

@@ -553,7 +553,7 @@ fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
     let contact = contacts.lines().next().unwrap();
     let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
-    federation.out(&format!("enrol {card} --broker b3"));
+    federation.out(&format!("enrol {card} --voter --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
     federation.until_it_waits("revoke p3 --broker b3 --force");
     let is_its = |assignment: &&Assignment| assignment.peer > PeerId(3) && assignment.places.count() == 50;
@@ -589,7 +589,7 @@ fn after_a_late_holder_has_retired(pieces: usize) -> (Federation, Vec<Stored>, u
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
     let contact = contacts.lines().next().unwrap();
     let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
-    federation.out(&format!("enrol {card} --broker b3"));
+    federation.out(&format!("enrol {card} --voter --broker b3"));
     let running = federation.serving("peer --dir p4 --progress");
     federation.until_it_waits("revoke p3 --broker b3 --force");
     let is_its = |assignment: &&Assignment| assignment.peer > PeerId(3) && assignment.places.count() == 50;

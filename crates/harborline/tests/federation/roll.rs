@@ -44,8 +44,13 @@ impl Federation {
         peer
     }
 
+    /// Runs a new peer, which shares its broker's seats unless it is a kiosk.
     pub fn join(&self, name: &str, invite: &str) -> Running {
-        self.serving(&format!("join {} --dir {name} --name {name}", self.out(&format!("invite {invite}"))))
+        let role = if invite.contains("--kiosk") { "" } else { "--voter" };
+        self.serving(&format!(
+            "join {} --dir {name} --name {name}",
+            self.out(&format!("invite {invite} {role}"))
+        ))
     }
 }
 

@@ -249,7 +249,7 @@ fn a_forced_revocation_on_an_old_registry_does_not_pass_over_a_later_peer_of_tha
     let card =
         federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir later --name p0"));
     behind.kill();
-    federation.out(&format!("enrol {card} --broker b0"));
+    federation.out(&format!("enrol {card} --voter --broker b0"));
     others.iter().for_each(Peer::kill);
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));
@@ -290,7 +290,7 @@ fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_
     let contact = contacts.lines().next().unwrap();
     let card =
         federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir bob --name bob"));
-    federation.out(&format!("enrol {card} --broker b0"));
+    federation.out(&format!("enrol {card} --voter --broker b0"));
     let bob = federation.serving("peer --progress --dir bob");
     eventually("it has noted its enrolment", || federation.path("bob/enrolled").exists().then_some(()));
     federation.until_it_waits("revoke bob --broker b0 --force");
@@ -306,7 +306,7 @@ fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_
         (0..3).map(|_| others[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap()).max();
     eventually("it is past the paused peer", || (Some(behind.height()) >= later).then_some(()));
     behind.kill();
-    federation.out(&format!("enrol {card} --broker b0"));
+    federation.out(&format!("enrol {card} --voter --broker b0"));
     others.iter().for_each(Peer::kill);
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));
@@ -325,7 +325,7 @@ fn paused_and_enrolled_by_another_broker(federation: &Federation) -> Running {
     let contact = contacts.lines().next().unwrap();
     let enrol = |broker: &str| {
         let apply = format!("apply {broker} --genesis genesis --contact {contact} --dir bob --name bob");
-        federation.out(&format!("enrol {} --broker {broker}", federation.out(&apply)));
+        federation.out(&format!("enrol {} --voter --broker {broker}", federation.out(&apply)));
     };
     enrol("b0");
     let bob = federation.serving("peer --progress --dir bob");

@@ -9,14 +9,13 @@ use crate::{BrokerId, Height, PeerId};
 
 impl Registry {
     /// The peer of `broker`'s that signs its checkpoints or, if none does, that should: the newest voter, since that is
-    /// likely to stay the longest. One that is present goes before any that is not, and a regular voter before a standby.
+    /// likely to stay the longest. One that is present goes before any that is not.
     pub(super) fn fittest_witness(&self, broker: BrokerId) -> Option<(PeerId, Voter)> {
-        let (now, account) = (self.broker(broker)?.witness.as_ref(), self.account(broker)?);
+        let now = self.broker(broker)?.witness.as_ref();
         let voters = self.peers_of(broker).filter(|(_, entry)| entry.peer.address.is_some());
         let voters = voters.filter_map(|(id, entry)| Some((id, entry.presence, entry.peer.voter.as_ref()?)));
-        let fittest = voters.max_by_key(|(id, presence, voter)| {
-            (presence.is_present(), now == Some(voter), !account.has_standby(*id), *id)
-        });
+        let fittest =
+            voters.max_by_key(|(id, presence, voter)| (presence.is_present(), now == Some(voter), *id));
         fittest.map(|(id, _, voter)| (id, voter.clone()))
     }
 }

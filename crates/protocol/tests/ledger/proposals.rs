@@ -124,7 +124,7 @@ fn a_forged_applicant_a_misleading_name_and_version_1_get_no_proposal() {
     };
     forged.broker.name = "other".parse().unwrap();
     assert_eq!([is_sound(&log, applicant(4, 1)), is_sound(&log, forged)], [true, false]);
-    let space = Namespace { name: "a/, open to all\n".parse().unwrap(), sharing: Sharing::Open };
+    let space = Namespace { name: "a/, open to all".parse().unwrap(), sharing: Sharing::Open };
     assert_eq!(give(&mut log, 0, proposal(&[Declare(space)])), refused(Refusal::Taken));
     assert_eq!(give(&mut log, 0, proposal(&[Remove(BrokerId(4))])), refused(Refusal::NoSuch));
 

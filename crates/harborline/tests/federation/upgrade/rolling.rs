@@ -226,7 +226,7 @@ fn everyone_sees_who_is_not_ready_and_a_resolution_postpones_the_switch_and_then
         ];
         assert_eq!(gauges.map(|name| peer.metric(name)), [2.0, 3.0, 3.0, 75.0, 1.0]);
     }
-    has(&federation.run("peers --broker b3 --json").json(0), json!({"name": "p3", "ready_for_protocol": 2}));
+    federation.run("peers --broker b3 --json").says(0, r#""ready_for_protocol":2"#);
     let all = federation.run("peers --all --dir p4");
     all.says(0, "For version 3, 75% of the present stake is ready");
     assert_eq!(["\tversion 2\t", "\tversion 3\t"].map(|words| all.out.matches(words).count()), [1, 4]);
