@@ -44,13 +44,18 @@ impl Federation {
         peer
     }
 
+    /// Runs a new peer, which shares its broker's seats unless it is a kiosk.
     pub fn join(&self, name: &str, invite: &str) -> Running {
-        self.serving(&format!("join {} --dir {name} --name {name}", self.out(&format!("invite {invite}"))))
+        let role = if invite.contains("--kiosk") { "" } else { "--voter" };
+        self.serving(&format!(
+            "join {} --dir {name} --name {name}",
+            self.out(&format!("invite {invite} {role}"))
+        ))
     }
 }
 
 /// Whether the peer of this name holds a seat in the newest block.
-fn is_seated(asked: &Peer, name: &str) -> bool {
+pub fn is_seated(asked: &Peer, name: &str) -> bool {
     let block = asked.get(&format!("/v1/blocks/{}", asked.height()));
     block["seats"].as_array().unwrap().contains(&json!(name))
 }

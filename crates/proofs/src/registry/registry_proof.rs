@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Registry, Rows};
+use super::{Governance, Registry, Rows};
 use crate::{BadProof, BrokerId, Header, PeerId, PeerKey, Shard, Writer};
 
 /// What a registry proof is about. Every one also shows the namespaces, and the next resolution's number.
@@ -26,6 +26,15 @@ pub enum Topic {
     Accounts,
     /// A broker and its account, without its peers.
     Account(BrokerId),
+    /// The last count of readiness for an upgrade, and a page of the proposals that are numbered below `before`.
+    Governance {
+        before: u32,
+    },
+}
+
+impl Topic {
+    /// With the newest proposals.
+    pub const GOVERNANCE: Self = Self::Governance { before: u32::MAX };
 }
 
 /// A claim about some rows.
@@ -40,6 +49,8 @@ struct Wanted {
     peers: BTreeSet<PeerId>,
     shards: Vec<Shard>,
     vault: Option<u32>,
+    readiness: Option<u32>,
+    proposals: std::ops::Range<u32>,
 }
 
 impl Registry {
@@ -71,6 +82,11 @@ impl Registry {
                     .peers
                     .extend(vault.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied())));
             }
+            Topic::Governance { before } => {
+                wanted.readiness = Some(0);
+                wanted.proposals =
+                    self.proposals_before(before).first..before.min(self.rows.governance.proposals.len());
+            }
             Topic::Brokers | Topic::Accounts => {
                 wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32));
                 wanted.accounts.extend(wanted.brokers.iter().filter(|_| topic == Topic::Accounts));
@@ -90,6 +106,10 @@ impl Registry {
             keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
             checkpoints: rows.checkpoints.hidden(),
             vaults: rows.vaults.showing(wanted.vault),
+            governance: Governance {
+                readiness: rows.governance.readiness.showing(wanted.readiness),
+                proposals: rows.governance.proposals.showing_range(wanted.proposals),
+            },
         })
     }
 
@@ -115,6 +135,8 @@ impl RegistryProof {
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
             && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
+            && wanted.readiness.is_none_or(|row| !rows.governance.readiness.hides(row))
+            && !rows.governance.proposals.hides_any(&wanted.proposals)
             && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));
         BadProof::unless(is_all_there, "a row that was asked for is left out").map(|()| registry)
     }

@@ -225,7 +225,7 @@ impl State {
             Charges::default()
         };
         let included = Vec::from_iter(order.into_iter().map(|nth| &candidates[nth]));
-        let enacted = self.enact(pool.federation(), opening, &included);
+        let (enacted, removes_a_broker) = self.enact(pool.federation(), opening, &included);
         let docket = Docket { transactions: included, enacted, reserved, stamp };
         let included = &docket.transactions;
         let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
@@ -259,7 +259,7 @@ impl State {
             let deeds = List::first_of(body.deeds());
             let mut marks = written_fingerprints(&runs, included.len());
             marks.extend(outcomes.iter().map(|outcome| Fingerprint::of_id(&outcome.id.0.0)));
-            marks.extend(amended.chain(claims::expulsion(pool.protocol(), &deeds)));
+            marks.extend(amended.chain(claims::expulsion(pool.protocol(), removes_a_broker)));
             Changes {
                 fingerprints: Fingerprints::new(marks).with(footprints),
                 outcomes: Outcomes::new(outcomes),
@@ -369,12 +369,18 @@ impl State {
         Room::shared(&self.table, asked.into_iter())
     }
 
-    /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
-    fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Candidate]) -> Vec<Verdict> {
+    /// The verdict of each action among `transactions`, and whether one removes a broker.
+    /// No action bears on any other kind of transaction in its block.
+    fn enact(
+        &self,
+        federation: Federation,
+        opening: &Opening,
+        transactions: &[&Candidate],
+    ) -> (Vec<Verdict>, bool) {
         let solvent = transactions.iter().filter(|each| !matches!(each.alone, Verdict::Overdrawn { .. }));
         let deeds: Vec<_> = solvent.filter_map(|each| each.transaction.deed()).collect();
         if deeds.is_empty() {
-            return Vec::new();
+            return (Vec::new(), false);
         }
         let is_in_time = |deed: &CommittedAction| self.is_in_window(deed.read_height);
         let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
@@ -387,10 +393,11 @@ impl State {
                 |()| Verdict::Committed { choice: 0 },
             )
         });
-        deeds
+        let verdicts = deeds
             .iter()
             .map(|deed| is_in_time(deed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld))
-            .collect()
+            .collect();
+        (verdicts, draft.has_removed_a_broker())
     }
 
     /// The window is short just after a recovery, and knows nothing of what was written before that.
