@@ -40,6 +40,7 @@ pub fn row(row: &Row, start: &str) -> bool {
     _ = keys::confers_ownership(&row.key);
     _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
     _ = crate::model::notice::Notice::parse(value.as_bytes());
+    _ = crate::model::remark::Remark::parse(value.as_bytes());
     let seal = |to| {
         (sealing::seal(&row.key, b"grant", &[to]), PairKeys::default().seal(&row.key, b"load", &key, to))
     };

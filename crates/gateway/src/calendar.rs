@@ -42,6 +42,10 @@ pub struct Subscriber {
     pub token: Option<String>,
     /// Only this facility's appointments.
     facility: Option<String>,
+    /// Every broker's appointments at `facility`, which this broker must own.
+    #[serde(default)]
+    #[param(required = false)]
+    visitors: bool,
 }
 
 /// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed, and one that
@@ -56,7 +60,14 @@ pub async fn calendar(
     let today = TimeZone::UTC.to_datetime(now).date();
     // Days are by each facility's clocks, whose date may be one before or after that of UTC.
     let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
-    let listed = match freight.appointments_at(wanted.facility.as_deref(), &days).await {
+    let listed = match (wanted.facility.as_deref(), wanted.visitors) {
+        (facility, false) => freight.appointments_at(facility, &days).await,
+        (Some(facility), true) => {
+            async { freight.dock(facility)?.visits_on(days[0], days[days.len() - 1]).await }.await
+        }
+        (None, true) => Err(Error::NotFound("a calendar of visitors names their facility".into())),
+    };
+    let listed = match listed {
         Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
         listed => listed?,
     };
@@ -76,26 +87,36 @@ pub async fn calendar(
 
 /// Every change keeps the event's id and raises its sequence, so a calendar updates the event instead of adding one.
 fn event(appointment: &Appointment, changed: Time) -> Option<String> {
-    let Appointment { id, facility, door, load, details, stranded, sequence, .. } = appointment;
+    let Appointment { id, facility, door, load, details, stranded, sequence, holder, reason, .. } =
+        appointment;
     let utc = |time: Timestamp| time.strftime("%Y%m%dT%H%M%SZ").to_string();
     let start: Timestamp = appointment.start.parse().ok()?;
     let end = start + SignedDuration::from_mins(appointment.minutes.into());
     let [stamp, start, end] = [Timestamp::from_millisecond(changed.0 as i64).ok()?, start, end].map(utc);
     let warning = match appointment.state {
+        freight::State::Evicted if holder.is_some() => "EVICTED: ",
         freight::State::Evicted => "EVICTED, BOOK AGAIN: ",
         state if !state.holds_door() => "HAS NO DOOR: ",
         _ if stranded.is_some() => "MUST BE MOVED: ",
+        freight::State::Held => "HELD: ",
+        freight::State::Requested => "NOT APPROVED YET: ",
+        freight::State::Arrived => "ARRIVED: ",
+        freight::State::Completed => "COMPLETED: ",
+        freight::State::NoShow => "NO-SHOW: ",
         _ => "",
     };
-    let summary = text(&format!("{warning}{} at {facility}", load.as_deref().unwrap_or(id)));
+    // A firm may have its own appointment in both of its calendars, and only the holder makes an id unique.
+    let [whose, visit] =
+        [": ", "-"].map(|end| holder.as_ref().map(|name| format!("{name}{end}")).unwrap_or_default());
+    let summary = text(&format!("{warning}{whose}{} at {facility}", load.as_deref().unwrap_or(id)));
     let location = text(&format!("{facility}, door {door}"));
     let detail = |(name, value): (&String, &serde_json::Value)| {
         format!("{name}: {}", value.as_str().map_or_else(|| value.to_string(), str::to_owned))
     };
-    let lines = stranded.iter().cloned().chain(details.iter().flatten().map(detail));
+    let lines = stranded.iter().chain(reason).cloned().chain(details.iter().flatten().map(detail));
     let description = text(&Vec::from_iter(lines.chain([format!("Appointment {id}")])).join("\n"));
     Some(format!(
-        "BEGIN:VEVENT\nUID:{id}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
+        "BEGIN:VEVENT\nUID:{visit}{id}@harborline\nDTSTAMP:{stamp}\nSEQUENCE:{sequence}\nDTSTART:{start}\nDTEND:{end}\n\
          SUMMARY:{summary}\nLOCATION:{location}\nDESCRIPTION:{description}\nEND:VEVENT\n"
     ))
 }

@@ -10,9 +10,10 @@ use utoipa::ToSchema;
 use super::refusal::Refusal;
 use super::shares::Total;
 
-/// A calendar's token has this prefix, and so has its digest. Releases of protocol version 1 must be able to read the
-/// file, and lack that scope. So it is stored as `metrics`, under a digest that they never compute.
-pub(super) const CALENDAR_PREFIX: &str = "hlc_";
+/// A token of one of these scopes has its prefix, and so has its digest. Releases of protocol version 1 must be able to read
+/// the file, and lack those scopes. So each is stored as `metrics`, under a digest that they never compute.
+const PREFIXED: [(Scope, &str); 3] =
+    [(Scope::Calendar, "hlc_"), (Scope::Gate, "hlg_"), (Scope::Dispatch, "hld_")];
 
 /// What a token may do. From `read` on, each scope includes those before it.
 #[derive(
@@ -24,9 +25,13 @@ pub enum Scope {
     Calendar,
     /// See the peer's metrics, health and status
     Metrics,
+    /// Find appointments at the broker's own facilities, and mark them arrived, completed or no-shows
+    Gate,
     /// Read all that the broker can
     Read,
-    /// Write as the broker
+    /// Book, and write keys, but edit no facility or trailer, and approve, mark, evict or bar no one
+    Dispatch,
+    /// Write all that the broker can
     Book,
     /// Manage tokens and webhooks
     Admin,
@@ -34,7 +39,16 @@ pub enum Scope {
 
 impl Scope {
     pub fn includes(self, needed: Self) -> bool {
-        self == needed || self >= needed.max(Self::Read)
+        self == needed || self >= needed.max(Self::Read) || (self, needed) == (Self::Gate, Self::Metrics)
+    }
+
+    pub(super) fn prefix(self) -> Option<&'static str> {
+        PREFIXED.iter().find(|(scope, _)| *scope == self).map(|(_, prefix)| *prefix)
+    }
+
+    /// The scope that the prefix of a token or of its digest stands for.
+    pub(super) fn of_prefix(text: &str) -> Option<Self> {
+        PREFIXED.iter().find(|(_, prefix)| text.starts_with(prefix)).map(|(scope, _)| *scope)
     }
 }
 
@@ -95,12 +109,13 @@ impl Grant {
 }
 
 fn store<S: Serializer>(token: &Token, to: S) -> Result<S::Ok, S::Error> {
-    Token { scope: token.scope.max(Scope::Metrics), ..token.clone() }.serialize(to)
+    Token { scope: token.scope.prefix().map_or(token.scope, |_| Scope::Metrics), ..token.clone() }
+        .serialize(to)
 }
 
 /// Digests are compared, so that the time a look-up takes says nothing about a token.
 pub(super) fn digest(secret: &str) -> String {
-    let prefix = if secret.starts_with(CALENDAR_PREFIX) { CALENDAR_PREFIX } else { "" };
+    let prefix = Scope::of_prefix(secret).and_then(Scope::prefix).unwrap_or_default();
     format!("{prefix}{}", Hash::of("token", secret))
 }
 

@@ -82,7 +82,7 @@ pub async fn admit(
         return Err(Refusal::revoked());
     }
     let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
-    if !token.scope.includes(needed) {
+    if !token.scope.allows(request.method(), path) {
         let (name, scope) = (&token.name, token.scope);
         return forbid(&format!(
             "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
@@ -160,15 +160,27 @@ async fn in_json(response: Response) -> Response {
 }
 
 impl Scope {
-    /// The least scope that may make this request. A route that is not named here needs `Read` or `Book`.
+    fn allows(self, method: &Method, path: &str) -> bool {
+        match Self::needed_for(method, path) {
+            Self::Gate if !method.is_safe() => self == Self::Gate || self >= Self::Book,
+            needed => self.includes(needed),
+        }
+    }
+
+    /// The least scope that may make this request. A route that is not named here needs `Read` or `Dispatch`.
     pub fn needed_for(method: &Method, path: &str) -> Self {
         match path {
             "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" | sessions::PATH => Self::Metrics,
             sessions::CODES_PATH => Self::Admin,
             calendar::PATH if method.is_safe() => Self::Calendar,
             _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
-            _ if method.is_safe() => Self::Read,
-            _ => Self::Book,
+            _ => match Vec::from_iter(path.split('/').skip(2))[..] {
+                ["facilities", _, "appointments", ..] => Self::Gate,
+                ["facilities"] if method.is_safe() => Self::Gate,
+                _ if method.is_safe() => Self::Read,
+                ["facilities" | "barred", ..] | ["trailers", _, _] => Self::Book,
+                _ => Self::Dispatch,
+            },
         }
     }
 }

@@ -80,7 +80,8 @@ const DOCUMENT: &str = "/openapi.json";
             its block's date. A write that is well formed is answered with 200 whatever became \
             of it, and its `result` says whether it was saved. A token of scope `calendar` may ask only for \
             `/v1/calendar.ics`. One of scope `metrics` may ask for `/metrics`, \
-            `/v1/health`, `/v1/status` and `/v1/me`. `read` adds every other GET, `book` every write, and `admin` tokens \
+            `/v1/health`, `/v1/status` and `/v1/me`. `gate` adds finding and marking appointments at the broker's facilities. \
+            `read` may make every GET, `dispatch` adds the writes that are not an owner's, `book` every write, and `admin` tokens \
             and webhooks."
     ),
     security(("token" = [])),

@@ -49,6 +49,13 @@ pub fn add_to(document: &mut Value) {
         ("AppointmentRequest/properties/door", NAME.clone()),
         ("AppointmentRequest/properties/start", schema::time()),
         ("AppointmentRequest/properties/load", words.clone()),
+        ("AppointmentRequest/properties/latest_start", schema::time()),
+        ("AppointmentRequest/properties/load_type", NAME.clone()),
+        ("LoadChanges/properties/load", words.clone()),
+        ("TripSpace/properties/trailer", NAME.clone()),
+        ("TripSpace/properties/day", schema::day()),
+        ("TripSpace/properties/load", words.clone()),
+        ("Ruling/properties/day", schema::day()),
         ("MoveRequest/properties/door", NAME.clone()),
         ("MoveRequest/properties/start", schema::time()),
         ("SpaceRequest/properties/load", words.clone()),
@@ -111,6 +118,9 @@ fn add_to_freights_parameters(document: &mut Value) {
         for parameter in operations.filter_map(|each| each.get_mut("parameters")?.as_array_mut()).flatten() {
             match parameter["name"].as_str() {
                 Some("day") => extend(&mut parameter["schema"], &schema::day()),
+                Some("from" | "to") if path.contains("/report") => {
+                    extend(&mut parameter["schema"], &schema::day())
+                }
                 Some("id") if is_named => extend(&mut parameter["schema"], &NAME),
                 _ => {}
             }

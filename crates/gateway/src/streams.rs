@@ -14,7 +14,12 @@ use super::refusal::Refusal;
 use super::shapes::Problem;
 
 /// The routes that answer with a stream, as the OpenAPI document spells them.
-pub const PATHS: [&str; 3] = ["/v1/watch/{path}", "/v1/appointment-changes", "/v1/facilities/{id}/changes"];
+pub const PATHS: [&str; 4] = [
+    "/v1/watch/{path}",
+    "/v1/appointment-changes",
+    "/v1/facilities/{id}/changes",
+    "/v1/facilities/{id}/appointment-changes",
+];
 
 /// An `EventSource` never reconnects after a status other than 200. So when one asks, a trouble that will pass is an
 /// `error` event, whether the handler met it or the check of the token did.

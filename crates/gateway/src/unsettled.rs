@@ -18,10 +18,15 @@ use super::{Shared, guard};
 /// trouble of this gateway's, or of the caller's token.
 pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request, next: Next) -> Response {
     // Tokens and webhooks are not in the log, and take no key.
-    let writes_log = Scope::needed_for(request.method(), request.uri().path()) == Scope::Book;
+    let (method, path) = (request.method(), request.uri().path());
+    let writes_log = !method.is_safe()
+        && matches!(Scope::needed_for(method, path), Scope::Gate | Scope::Dispatch | Scope::Book);
     let key = request.headers().get(HEADER).filter(|_| writes_log).cloned();
-    // A `PUT` answers with what it saved, and so has no `result` to look at.
-    let status = if [Method::PUT, Method::PATCH].contains(request.method()) {
+    // These answer with what they saved, and so have no `result` to look at.
+    let saves_plan = [Method::PUT, Method::PATCH].contains(method)
+        && !path.starts_with("/v1/barred/")
+        && !path.starts_with("/v1/appointments/");
+    let status = if saves_plan || path == "/v1/appointment-batches" {
         StatusCode::GATEWAY_TIMEOUT
     } else {
         StatusCode::OK

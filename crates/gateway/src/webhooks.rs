@@ -15,7 +15,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freight::AppointmentChange;
 use jiff::Timestamp;
-use proofs::{BlockId, Height};
+use proofs::{BlockId, Height, Protocol};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -51,6 +51,9 @@ pub struct NewWebhook {
     /// Where to post, by `http` or `https`. Loads are in the clear there.
     #[schema(example = "https://tms.acme.example/harborline")]
     pub url: String,
+    /// With it, the changes are those of every broker's appointments at this facility, which the broker must own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub facility: Option<String>,
 }
 
 /// A webhook, and how far it has got.
@@ -58,6 +61,9 @@ pub struct NewWebhook {
 pub struct Webhook {
     pub name: String,
     pub url: String,
+    /// The facility whose visitors it follows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub facility: Option<String>,
     /// The receiver has taken every change up to this height.
     pub delivered_through: u64,
     /// Why the next change has not been delivered. Null while all is well.
@@ -80,6 +86,7 @@ pub type Webhooks = Stored<Subscription>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Subscription {
     url: String,
+    facility: Option<String>,
     #[serde(with = "hex")]
     secret: [u8; 32],
     delivered_through: u64,
@@ -131,9 +138,9 @@ impl Subscription {
     }
 
     fn show(&self, name: &str) -> Webhook {
-        let Self { url, delivered_through, error, .. } = self.clone();
+        let Self { url, facility, delivered_through, error, .. } = self.clone();
         let error = self.is_stopped.then(|| GONE.into()).or(error);
-        Webhook { name: name.into(), url, delivered_through, error, secret: None }
+        Webhook { name: name.into(), url, facility, delivered_through, error, secret: None }
     }
 
     fn show_with_secret(&self, name: &str) -> Webhook {
@@ -233,7 +240,9 @@ impl Sender {
             ));
         }
         let client = self.gateway.client().await.map_err(|Refusal(_, why)| why)?;
-        let mut feed = freight.changes(client.vouched_place(Height(self.to.delivered_through)));
+        let from = client.vouched_place(Height(self.to.delivered_through));
+        let mut feed =
+            freight.feed(self.to.facility.as_deref(), from).await.map_err(|why| why.to_string())?;
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
                 let changes = batch.map_err(|why| why.to_string())?.changes;
@@ -351,7 +360,7 @@ impl Sender {
         let time = self.gateway.client().await?.block_time(Height(*height)).await?;
         let timestamp = Timestamp::from_millisecond(time.0 as i64).unwrap_or(Timestamp::MAX);
         let mut body = serde_json::json!({
-            "type": format!("appointment.{kind}"),
+            "type": format!("{}.{kind}", if appointment.holder.is_some() { "visit" } else { "appointment" }),
             "timestamp": format!("{timestamp:.3}"),
             "data": {"height": height, "appointment": appointment},
         });
@@ -364,8 +373,9 @@ impl Sender {
         let tag = tag(genesis, genesis.id_at(Height(*height)));
         // An unsaved change has the sequence of the revision before it, and must not be dropped as a repeat of that.
         let suffix = if *unsaved { format!("-{kind}-{height}") } else { String::new() };
+        let visit = appointment.holder.as_ref().map(|name| format!("{name}-")).unwrap_or_default();
         Ok(Message {
-            id: format!("{}-{}{suffix}{tag}", appointment.id, appointment.sequence),
+            id: format!("{visit}{}-{}{suffix}{tag}", appointment.id, appointment.sequence),
             body: body.to_string(),
         })
     }
@@ -396,12 +406,12 @@ pub async fn list_webhooks(State(gateway): Shared) -> Json<WebhookList> {
     Json(WebhookList { webhooks })
 }
 
-/// Have every later change to this broker's appointments posted to a URL.
+/// Have every later change to this broker's appointments, or to those at one of its facilities, posted to a URL.
 #[utoipa::path(post, path = "/v1/webhooks", request_body = NewWebhook, responses((status = 200, description = "The webhook, with its secret", body = Webhook)))]
 pub async fn add_webhook(
     State(gateway): Shared,
     Extension(by): Extension<Grant>,
-    Body(NewWebhook { name, url }): Body<NewWebhook>,
+    Body(NewWebhook { name, url, facility }): Body<NewWebhook>,
 ) -> Reply<Webhook> {
     check_name(&name)?;
     gateway.tokens.revocations.check_room()?;
@@ -412,7 +422,19 @@ pub async fn add_webhook(
     let (latest, secret) = (gateway.client().await?.latest().await?.id(), rand::random());
     let (delivered_through, root) = (latest.height.0, Some(latest.root.to_string()));
     let (made_by, maker) = (by.token.name.clone(), Some(by.digest.clone()));
-    let to = Subscription { url, secret, delivered_through, root, made_by, maker, ..Default::default() };
+    if let Some(facility) = &facility {
+        let client = gateway.client().await?;
+        // A release of version 1 could take the file back, and would post the broker's own loads to this receiver.
+        if client.tip().protocol < Protocol::V2 {
+            return Err(Refusal(
+                StatusCode::CONFLICT,
+                "a facility's webhook needs protocol version 2: finish the upgrade".into(),
+            ));
+        }
+        gateway.known_freight().await?.feed(Some(facility), client.vouched_place(latest.height)).await?;
+    }
+    let to =
+        Subscription { url, facility, secret, delivered_through, root, made_by, maker, ..Default::default() };
     gateway.webhooks.change(|all| {
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());

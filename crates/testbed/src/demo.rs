@@ -147,6 +147,7 @@ fn plan() -> Plan {
         doors: ["1", "2", "3A", "3B"].map(String::from).into(),
         hours: Hours { mon, tue, wed, thu, fri, sat, sun },
         closures: Vec::new(),
+        ..Default::default()
     }
 }
 

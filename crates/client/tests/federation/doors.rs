@@ -120,6 +120,7 @@ impl Dock {
             doors: doors.iter().map(|&door| door.into()).collect(),
             hours: Hours { mon, tue, wed, thu, fri, sat, sun },
             closures: Vec::new(),
+            ..Default::default()
         };
         let saved = self.desks[0].put_facility("F", &plan, Replaces::Any, stranding, None).await?;
         Ok(saved.value.stranded.into_iter().filter_map(|holding| holding.id).collect())

@@ -7,6 +7,8 @@ pub mod notice;
 pub mod number;
 pub mod pair;
 pub mod plan;
+pub mod remark;
+pub mod rules;
 pub mod sealing;
 pub mod time;
 pub mod week;

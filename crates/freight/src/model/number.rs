@@ -21,3 +21,8 @@ pub fn whole<'de, T: TryFrom<u64>, D: Deserializer<'de>>(from: D) -> Result<T, D
 pub fn whole_or_none<'de, T: TryFrom<u64>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
     Option::deserialize(from)?.map(convert).transpose()
 }
+
+/// For `#[serde(deserialize_with)]`, on a change that sets a whole number, or removes it by null.
+pub fn set_or_removed<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Option<u32>>, D::Error> {
+    whole_or_none(from).map(Some)
+}

@@ -1,5 +1,7 @@
 //! What a facility offers: its doors, its hours and its closures, and which times those allow.
 
+use std::collections::BTreeMap;
+
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -7,6 +9,7 @@ use utoipa::ToSchema;
 use crate::Error;
 use crate::error::{quoted, require};
 use crate::model::name::Name;
+use crate::model::number::whole_or_none;
 use crate::model::time::{DAY_MINUTES, Minute, Span, parse_day};
 use crate::model::week::Week;
 use crate::model::zone::{self, ZoneRules};
@@ -37,6 +40,65 @@ pub struct Plan {
     pub hours: Hours,
     #[serde(default)]
     pub closures: Vec<Closure>,
+    /// How many appointments one broker may have that start on one day.
+    #[schema(minimum = 1, maximum = 4294967295u32)]
+    #[serde(default, deserialize_with = "whole_or_none", skip_serializing_if = "Option::is_none")]
+    pub limit_per_day: Option<u32>,
+    /// An appointment is booked or moved at least this long before it starts.
+    #[schema(maximum = 52559999)]
+    #[serde(default, deserialize_with = "whole_or_none", skip_serializing_if = "Option::is_none")]
+    pub min_notice_minutes: Option<u32>,
+    /// An appointment is booked or moved at most this many times 24 hours before it starts.
+    #[schema(minimum = 1, maximum = 36500)]
+    #[serde(default, deserialize_with = "whole_or_none", skip_serializing_if = "Option::is_none")]
+    pub max_days_ahead: Option<u32>,
+    /// Whether another broker's booking or move is only `requested` until the owner approves it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_approval: bool,
+    /// The doors of each type, as in `{"reefer": ["R1-R4"]}`. A door may have several types.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub door_types: BTreeMap<String, Vec<String>>,
+    /// What a booking may give as its `load_type`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub load_types: BTreeMap<String, LoadType>,
+}
+
+/// How long one type of load takes, and where.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LoadType {
+    #[schema(minimum = 5, maximum = 1440, example = 90)]
+    #[serde(deserialize_with = "crate::model::number::whole")]
+    pub minutes: u32,
+    /// It needs a door of one of these types. Without any, every door will do.
+    #[serde(default)]
+    pub door_types: Vec<String>,
+}
+
+/// A plan's limits and types.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Rules {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit_per_day: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_notice_minutes: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_days_ahead: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub requires_approval: bool,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub door_types: BTreeMap<String, Vec<String>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub load_types: BTreeMap<String, LoadType>,
+}
+
+impl Plan {
+    pub(crate) fn rules(&self) -> Rules {
+        let Self { limit_per_day, min_notice_minutes, max_days_ahead, requires_approval, .. } = *self;
+        let (door_types, load_types) = (self.door_types.clone(), self.load_types.clone());
+        Rules { limit_per_day, min_notice_minutes, max_days_ahead, requires_approval, door_types, load_types }
+    }
 }
 
 /// Each day's opening and closing times in turn, by the facility's clocks: `["06:00", "12:00", "13:00", "24:00"]`.
@@ -150,7 +212,8 @@ impl Schedule {
             plan.closures.iter().map(|each| each.parse(&zone, &doors)).collect::<Result<_, _>>()?;
         plan.doors = doors.iter().map(Name::to_string).collect();
         plan.time_zone = zone.iana_name().unwrap_or_default().to_owned();
-        Ok(Self { id, plan, zone, doors, zone_rules: None, hours, closures, recuts: Vec::new() })
+        let schedule = Self { id, plan, zone, doors, zone_rules: None, hours, closures, recuts: Vec::new() };
+        schedule.check_limits_and_types().map(|()| schedule)
     }
 
     /// How long a cell is that starts at `start`.
@@ -326,7 +389,7 @@ mod tests {
             slot_minutes,
             doors,
             hours,
-            closures: vec![],
+            ..Plan::default()
         };
         Schedule::new(Name::new("facility", "F")?, plan)
     }

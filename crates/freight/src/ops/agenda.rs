@@ -7,7 +7,7 @@ use client::Snapshot;
 use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::claims::{Copies, Entry, Kind, Page, Sheet};
+use proofs::claims::{Copies, Entry, Kind, Page, Sheet, State};
 
 use crate::error::require;
 use crate::model::convert::page_of;
@@ -19,7 +19,7 @@ use crate::ops::owner::Title;
 use crate::ops::site::no_facility;
 use crate::ops::story::Placed;
 use crate::ops::survey::header_of;
-use crate::{Appointments, Error, Freight};
+use crate::{Appointment, Appointments, Error, Freight};
 
 const OLD_DAYS_AHEAD: i32 = 92;
 
@@ -56,7 +56,7 @@ impl Freight {
             Some(id) => Some(self.title(snapshot, id, None).await?.ok_or_else(|| no_facility(id))?),
             None => None,
         };
-        self.list(snapshot, title.as_ref(), &days, |_| true).await
+        self.list(snapshot, title.as_ref(), &days, false, |_| true).await
     }
 
     /// This broker's appointments that have not ended and cannot be kept: stranded, queued or evicted. Those that have not
@@ -71,35 +71,44 @@ impl Freight {
         days.extend((0..=old_days).map(|ahead| date(now).saturating_add(ahead.days())));
         let is_stranded = |it: &Placed| it.span.end > now && it.check(None, now).stranded.is_some();
         // An appointment may start a day before its page, and its facility's date may be another day behind.
-        self.list(snapshot, None, &around(&days, 2), is_stranded).await
+        self.list(snapshot, None, &around(&days, 2), false, is_stranded).await
     }
 
-    async fn list(
+    pub(crate) async fn list(
         &self,
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
+        has_cancelled: bool,
         is_wanted: impl Fn(&Placed) -> bool,
     ) -> Result<Appointments, Error> {
-        let ids = Vec::from_iter(self.candidates(snapshot, at, days).await?);
+        let ids = Vec::from_iter(self.candidates(snapshot, at, days, has_cancelled).await?);
         let stories = self.stories(snapshot, &ids).await?.into_iter();
         let mut found = Vec::from_iter(stories.map(|story| story.newest()));
-        found.retain(|placed| placed.state.is_listed() && days.contains(&placed.day()) && is_wanted(placed));
+        found.retain(|it| (has_cancelled || it.is_listed()) && days.contains(&it.day()) && is_wanted(it));
+        self.listing(snapshot, found, days.first(), false).await
+    }
+
+    /// The newest revisions `found`, opened and in order.
+    pub(crate) async fn listing(
+        &self,
+        snapshot: &Snapshot,
+        mut found: Vec<Placed>,
+        day: Option<&Date>,
+        names_holders: bool,
+    ) -> Result<Appointments, Error> {
         found.sort_by_cached_key(|it| (it.span.start, it.site.id().label(), it.door.label()));
-        let (height, day) =
-            (header_of(snapshot).height, days.first().map(Date::to_string).unwrap_or_default());
+        let (height, day) = (header_of(snapshot).height, day.map(Date::to_string).unwrap_or_default());
         let changed = found
             .iter()
             .filter_map(|it| it.moment.position.map(|_| (it.id.to_string(), it.moment.time)))
             .collect();
-        let opened = self.open_all(found, height).await?.into_iter();
-        let now = self.now();
-        Ok(Appointments {
-            height: height.0,
-            day,
-            changed,
-            appointments: opened.map(|(it, load)| it.check(load, now)).collect(),
-        })
+        let (now, mut appointments) = (self.now(), Vec::new());
+        for (placed, load) in self.open_all(found, height).await? {
+            let holder = if names_holders { Some(self.name_of(placed.holder).await?) } else { None };
+            appointments.push(Appointment { holder, ..placed.check(load, now) });
+        }
+        Ok(Appointments { height: height.0, day, changed, appointments })
     }
 
     /// The ids of all the appointments that may start on `days`, and of few others.
@@ -108,6 +117,7 @@ impl Freight {
         snapshot: &Snapshot,
         at: Option<&Title>,
         days: &BTreeSet<Date>,
+        has_cancelled: bool,
     ) -> Result<BTreeSet<Id>, Error> {
         let (copies, pages) = (Copies(self.broker_id()), around(days, 1).into_iter().map(page_of));
         let pages = Vec::from_iter(BTreeSet::from_iter(pages));
@@ -165,7 +175,9 @@ impl Freight {
             let zone = zones.get(&label).cloned().unwrap_or(TimeZone::UTC);
             let date = |minute| Minute::of_claim(minute).wall_clock(&zone).date();
             for ((owner, page), entries) in pages {
-                for claim in Sheet::new(owner, page, entries, []).at(time).live() {
+                // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
+                let view = Sheet::new(owner, page, entries, []).at(time);
+                for claim in view.claims().iter().filter(|it| has_cancelled || it.state != State::Released) {
                     let [first, last] = [claim.area.span.start(), claim.area.span.end()].map(date);
                     ids.extend(
                         days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)),

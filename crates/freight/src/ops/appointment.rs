@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::claims::Moment;
-use proofs::{Height, Key};
+use proofs::claims::{Moment, Party};
+use proofs::{Height, Key, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,8 +20,8 @@ use crate::ops::survey::header_of;
 use crate::ops::version;
 use crate::{Details, Error, Freight};
 
-/// One of this broker's appointments.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// One of this broker's appointments, or a visitor's at one of its facilities.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Appointment {
     pub id: String,
     pub facility: String,
@@ -44,6 +44,24 @@ pub struct Appointment {
     pub version: u64,
     /// Why the appointment cannot be kept: its facility's plan no longer allows it, or it lacks some or all of its time.
     pub stranded: Option<String>,
+    /// The broker that booked it. Only the views of its facility's owner have this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<String>,
+    /// The type that it was booked with, in lower case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_type: Option<String>,
+    /// What the facility's owner said when it evicted, approved or marked the appointment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// When it lapses or has lapsed, unless it is confirmed or approved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapses_at: Option<String>,
+    /// When it was marked as arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrived_at: Option<String>,
+    /// When it was marked as completed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub completed_at: Option<String>,
 }
 
 /// Whether an appointment holds its door.
@@ -62,6 +80,10 @@ pub enum State {
     Cancelled,
     /// The facility's owner has taken its door back.
     Evicted,
+    /// The facility's owner has marked the truck as arrived. With this mark and the next two, it keeps its door.
+    Arrived,
+    Completed,
+    NoShow,
 }
 
 /// What was done to an appointment.
@@ -78,6 +100,16 @@ pub enum ChangeKind {
     Restored,
     /// The facility's owner took its door back.
     Evicted,
+    /// Its holder confirmed a hold.
+    Confirmed,
+    /// Its holder changed its load or its details.
+    Edited,
+    Approved,
+    Arrived,
+    Completed,
+    NoShow,
+    /// The facility's owner took a mark back.
+    Unmarked,
 }
 
 impl std::fmt::Display for ChangeKind {
@@ -129,12 +161,22 @@ impl std::fmt::Display for State {
 
 impl State {
     pub fn holds_door(self) -> bool {
-        matches!(self, Self::Booked | Self::Held | Self::Requested)
+        !matches!(self, Self::Queued | Self::Lapsed | Self::Cancelled | Self::Evicted)
     }
+}
 
-    /// Whether a list shows such an appointment. It shows every loss that the holder did not choose.
-    pub(crate) fn is_listed(self) -> bool {
-        !matches!(self, Self::Cancelled | Self::Lapsed)
+/// RFC 3339, to the second. A modified client can give a hold a time that has no date.
+pub fn in_zone(time: proofs::Time, zone: &TimeZone) -> Option<String> {
+    let instant = jiff::Timestamp::from_second((time.0 / 1000) as i64).ok()?;
+    Some(instant.display_with_offset(zone.to_offset(instant)).to_string())
+}
+
+impl Appointment {
+    /// One that has only what `load` says.
+    pub(crate) fn carrying(load: Option<Load>) -> Self {
+        let load_type = load.as_ref().and_then(|load| load.load_type.clone());
+        let (load, details) = Load::split(load);
+        Self { load, details, load_type, ..Self::default() }
     }
 }
 
@@ -154,7 +196,6 @@ impl Record {
     pub fn show(self, load: Option<Load>) -> Appointment {
         let version = version::digest(&self);
         let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
-        let ((load, details), stranded) = (Load::split(load), None);
         let change = match (state, sequence) {
             (State::Cancelled, _) => ChangeKind::Cancelled,
             (_, 0) => ChangeKind::Booked,
@@ -166,13 +207,11 @@ impl Record {
             door,
             start,
             minutes,
-            load,
-            details,
             state,
             change,
             sequence,
             version,
-            stranded,
+            ..Appointment::carrying(load)
         }
     }
 }
@@ -194,15 +233,13 @@ impl Placed {
 
     /// As its own transaction left it. It is stranded only if the owner had said so by then.
     pub fn show(&self, load: Option<Load>) -> Appointment {
-        let (load, details) = Load::split(load);
+        let zone = self.zone();
         Appointment {
             id: self.id.to_string(),
             facility: self.site.id().to_string(),
             door: self.door.to_string(),
-            start: self.span.start.in_zone(&self.zone()),
+            start: self.span.start.in_zone(&zone),
             minutes: self.span.minutes(),
-            load,
-            details,
             state: self.state,
             change: self.change,
             sequence: self.sequence,
@@ -214,6 +251,19 @@ impl Placed {
                 }
                 state => self.loss.clone().or_else(|| self.notice.clone()).filter(|_| state.holds_door()),
             },
+            reason: self.reason.clone(),
+            lapses_at: self.hold.and_then(|hold| in_zone(hold.lapse, &zone)),
+            arrived_at: self.remarks.arrived.and_then(|time| in_zone(time, &zone)),
+            completed_at: self.remarks.completed.and_then(|time| in_zone(time, &zone)),
+            ..Appointment::carrying(load)
+        }
+    }
+
+    /// Whether a list shows it. A list shows every loss that the holder did not choose.
+    pub fn is_listed(&self) -> bool {
+        match self.state {
+            State::Lapsed => self.hold.is_some_and(|hold| hold.confirmer == Party::Owner),
+            state => state != State::Cancelled,
         }
     }
 
@@ -271,9 +321,9 @@ impl Freight {
     pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
         let (id, snapshot) = (self.parse_id(id)?, &self.snapshot().await?);
         let (placed, height) = (self.story(snapshot, id).await?.revisions(), header_of(snapshot).height);
-        let load = self.loads(&[Some((self.broker_id(), id))], height).await?.remove(0);
+        let placed = self.open_all(placed, height).await?;
         let mut revisions = Vec::new();
-        if placed[0].old.is_some() {
+        if let (Placed { old: Some(_), .. }, load) = &placed[0] {
             let (key, heights) = self.old_heights(id, height).await?;
             for write in self.client().writes(&key, heights).await? {
                 let Some(old) = Recorded::parse(&write.row) else { continue };
@@ -286,12 +336,12 @@ impl Freight {
                 });
             }
         }
-        for placed in placed {
+        for (placed, load) in placed {
             let Some((height, at)) = self.height_of(placed.moment).zip(placed.moment.position) else {
                 continue;
             };
             let (transaction, appointment) =
-                (format!("{}-{height}-{}", at.generation, at.index), placed.show(load.clone()));
+                (format!("{}-{height}-{}", at.generation, at.index), placed.show(load));
             revisions.push(Revision {
                 height: height.0,
                 time: placed.moment.time.0,
@@ -315,22 +365,64 @@ impl Freight {
         Ok((key, proven.heights().iter().copied().filter(|each| *each > Height(0)).collect()))
     }
 
-    /// Each revision with its load. Version 1 gave a load a row of its own, which is read at `since` or later.
+    /// Each revision with its load, and with its reason opened. Version 1 gave a load a row of its own, which is read at `since` or later.
     pub(crate) async fn open_all(
         &self,
         found: Vec<Placed>,
         since: Height,
     ) -> Result<Vec<(Placed, Option<Load>)>, Error> {
-        let each = BTreeMap::from_iter(found.iter().map(|placed| (placed.id, placed.sealed.clone())));
-        let (mut new, mut old) = (Vec::new(), Vec::new());
-        for (id, sealed) in &each {
-            new.push(sealed.clone().map(|sealed| (keys::record(self.broker_name(), *id), sealed)));
-            old.push(sealed.is_none().then_some((self.broker_id(), *id)));
+        // Many revisions share a load, and many appointments a reason, so each is opened once.
+        let (mut sealed, mut elsewhere, mut wanted) = (Distinct::default(), Distinct::default(), Vec::new());
+        for Placed { holder, id, site, remarks, sealed: first, .. } in &found {
+            let name = self.client().broker_name(*holder).await?;
+            let mut add = |place: Key, value: &Value| {
+                sealed.index(proofs::Hash::of("sealed", &(&place, value)), (place, value.clone()))
+            };
+            let load = match (&remarks.load, first) {
+                (Some(edited), _) => Ok(add(keys::edited_load(&name, *id), edited)),
+                (None, Some(first)) => Ok(add(keys::record(&name, *id), first)),
+                (None, None) => Err(elsewhere.index((*holder, *id), (*holder, *id))),
+            };
+            wanted.push((load, remarks.reason.as_ref().map(|why| add(keys::reasons(&name, site.id()), why))));
         }
-        let (new, old) = (self.open_loads(new).await?, self.loads(&old, since).await?);
-        let loads =
-            BTreeMap::from_iter(each.into_keys().zip(new.into_iter().zip(old).map(|(new, old)| new.or(old))));
-        let loads = Vec::from_iter(found.iter().map(|placed| loads[&placed.id].clone()));
-        Ok(found.into_iter().zip(loads).collect())
+        let (opened, read) = (self.open_loads(sealed.all).await?, self.loads(&elsewhere.all, since).await?);
+        let join = |(placed, (load, reason)): (Placed, (Result<usize, usize>, Option<usize>))| {
+            let reason = reason.and_then(|index| Some(opened[index].as_ref()?.load.clone()));
+            (
+                Placed { reason, ..placed },
+                load.map_or_else(|index| &read[index], |index| &opened[index]).clone(),
+            )
+        };
+        Ok(found.into_iter().zip(wanted).map(join).collect())
+    }
+
+    /// The same for one revision, which was read from `snapshot`.
+    pub(crate) async fn open_one(
+        &self,
+        placed: Placed,
+        snapshot: &client::Snapshot,
+    ) -> Result<(Placed, Option<Load>), Error> {
+        Ok(self.open_all(vec![placed], header_of(snapshot).height).await?.remove(0))
+    }
+}
+
+/// A list with one item for each key.
+struct Distinct<K, T> {
+    indexes: BTreeMap<K, usize>,
+    all: Vec<Option<T>>,
+}
+
+impl<K, T> Default for Distinct<K, T> {
+    fn default() -> Self {
+        Self { indexes: BTreeMap::new(), all: Vec::new() }
+    }
+}
+
+impl<K: Ord, T> Distinct<K, T> {
+    fn index(&mut self, key: K, item: T) -> usize {
+        *self.indexes.entry(key).or_insert_with(|| {
+            self.all.push(Some(item));
+            self.all.len() - 1
+        })
     }
 }

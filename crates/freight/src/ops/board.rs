@@ -1,8 +1,9 @@
 //! A facility's day: who holds each door, and what is free.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::{Changes, Place, Watched};
+use futures::future::try_join;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::BrokerId;
@@ -11,12 +12,16 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::name::{Id, Name};
+use crate::model::remark::Remark;
 use crate::model::time::{DAY_MINUTES, Span, parse_day};
 use crate::ops::follow::Follower;
 use crate::ops::frozen;
-use crate::ops::holding::Stretch;
+use crate::ops::holding::{Stretch, page_of};
+use crate::ops::keys;
 use crate::ops::load::Load;
+use crate::ops::lookup::Sighted;
 use crate::ops::site::Published;
+use crate::ops::story::Story;
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Facility, Freight, Holding, State};
 
@@ -135,7 +140,12 @@ impl Freight {
             |it: &Stretch| self.may_open(owner, it.holder, it.id).filter(|_| it.state != State::Queued);
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
             (Vec::from_iter(stretches.iter().map(place)), [const { Vec::new() }; 3]);
-        for (load, stretch) in self.loads(&places, height).await?.into_iter().zip(&stretches) {
+        let (loads, edited) =
+            try_join(self.loads(&places, height), Box::pin(self.edited_loads(&survey, &places))).await?;
+        let mut breaches = self.breaches(&survey, &published, whole, &stretches).into_iter();
+        for ((load, place), stretch) in loads.into_iter().zip(&places).zip(&stretches) {
+            let load = place.and_then(|whose| edited.get(&whose).cloned()).unwrap_or(load);
+            let breaks = breaches.next().flatten();
             let (load, details) = Load::split(load);
             let list = match stretch.state {
                 State::Queued => &mut queued,
@@ -145,6 +155,7 @@ impl Freight {
             list.push(Holding {
                 load,
                 details,
+                breaks,
                 ..self.holding(&published.terms(), stretch, self.now()).await?
             });
         }
@@ -174,6 +185,36 @@ impl Freight {
             late_cancellations,
             flooders,
         })
+    }
+
+    /// The present loads of those of the surveyed `appointments` that have been edited. One that has been moved to another
+    /// page may have been edited outside the survey.
+    async fn edited_loads(
+        &self,
+        survey: &Survey,
+        appointments: &[Option<(BrokerId, Id)>],
+    ) -> Result<BTreeMap<(BrokerId, Id), Option<Load>>, Error> {
+        let (all, mut moves) = (BTreeSet::from_iter(appointments.iter().flatten().copied()), Vec::new());
+        for (holder, id) in &all {
+            moves.push(keys::pages(&self.name_of(*holder).await?, *id));
+        }
+        let snapshot = &self.at_least(survey.header.height).snapshot().await?;
+        let was_moved = BTreeMap::from_iter(
+            all.into_iter().zip(snapshot.rows(&moves).await?.iter().map(Option::is_some)),
+        );
+        let mut sighted = Sighted::new();
+        for claim in survey.views.iter().flat_map(View::claims) {
+            let whose = (claim.holder, Id::of_tag(claim.tag));
+            let has_edit =
+                || claim.amendments.iter().any(|it| matches!(Remark::in_entry(it), Some(Remark::Load(_))));
+            if was_moved.get(&whose).is_some_and(|was_moved| *was_moved || has_edit()) {
+                sighted.entry(whose).or_default().insert(page_of(claim));
+            }
+        }
+        let stories = self.stories_at(snapshot, survey.site.id(), sighted).await?;
+        let edited = stories.iter().map(Story::newest).filter(|it| it.remarks.load.is_some()).collect();
+        let opened = self.open_all(edited, survey.header.height).await?;
+        Ok(opened.into_iter().map(|(it, load)| ((it.holder, it.id), load)).collect())
     }
 
     /// Follows every change to the plan or the doors of `facility` after `from`.

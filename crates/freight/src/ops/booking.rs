@@ -1,35 +1,36 @@
 //! Booking an appointment. It is one take, and one record with the sealed load.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
-use proofs::Hash;
-use proofs::claims::{Against, Guard};
+use proofs::claims::{Against, Guard, Hold, Party};
+use proofs::{Hash, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::error::require;
 use crate::model::name::{Id, Name};
 use crate::ops::booked::Booked;
-use crate::ops::doors::{Candidates, Placing, Wanted};
+use crate::ops::doors::{Placing, Wanted};
 use crate::ops::keys;
 use crate::ops::load::Load;
+use crate::ops::outdated::Parsing;
 use crate::ops::repeat::{self, PLACED};
 use crate::ops::site::no_facility;
-use crate::ops::story::Placed;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written};
-use crate::{Appointment, Details, Error, Freight, Saved, SealingKey};
+use crate::{Appointment, Details, Error, Freight, Saved, SealingKey, State};
 
 /// How many of a request's ids are looked up before it takes a random one.
 const IDS_TRIED_MAX: usize = 8;
+const HOLD_SECONDS_MAX: u32 = 7 * 24 * 3600;
 const LEASE_MINUTES: u32 = client::Lease::TERM.as_secs().div_ceil(60) as u32;
 
 /// What a broker asks for.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AppointmentRequest {
     #[schema(example = "ORD-17")]
@@ -37,8 +38,9 @@ pub struct AppointmentRequest {
     /// RFC 3339, with any offset.
     #[schema(example = "2027-01-04T08:00:00-06:00")]
     pub start: String,
+    /// It may be left out if there is a `load_type`.
     #[schema(minimum = 1, maximum = 1440, example = 90)]
-    #[serde(deserialize_with = "crate::model::number::whole")]
+    #[serde(default, deserialize_with = "crate::model::number::whole")]
     pub minutes: u32,
     /// Sealed, as are the details, to this broker and the facility's owner.
     #[schema(example = "L123")]
@@ -47,26 +49,74 @@ pub struct AppointmentRequest {
     pub door: Option<String>,
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
+    /// With it, the earliest start that is free from `start` to this, which is at most 7 days later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_start: Option<String>,
+    /// With it, the appointment is `held`, and lapses after so long unless it is confirmed.
+    #[schema(minimum = 1, maximum = 604800)]
+    #[serde(default, deserialize_with = "crate::whole_or_none", skip_serializing_if = "Option::is_none")]
+    pub hold_seconds: Option<u32>,
+    /// One of the facility's `load_types`, which gives the length and the doors that will do. It is sealed too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_type: Option<String>,
 }
 
 impl AppointmentRequest {
     /// A request for the first free door, with no details.
     pub fn new(facility: &str, start: &str, minutes: u32, load: &str) -> Self {
-        Self {
-            facility: facility.into(),
-            start: start.into(),
-            minutes,
-            load: load.into(),
-            door: None,
-            details: None,
+        Self { facility: facility.into(), start: start.into(), minutes, load: load.into(), ..Self::default() }
+    }
+}
+
+/// A request that has been parsed.
+pub struct Order {
+    pub facility: Name,
+    pub wanted: Wanted,
+    pub load: Load,
+    hold_seconds: Option<u32>,
+    pub source: Source,
+}
+
+/// For a row of a batch with no request key, the appointment that the same row once made counts as identical even if that has
+/// been moved or edited.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    Alone,
+    Batch,
+    /// A batch that has proved freshness once, and sends nothing.
+    DryRun,
+}
+
+impl Order {
+    pub fn parse(request: &AppointmentRequest, parsing: &mut Parsing) -> Result<Self, Error> {
+        let AppointmentRequest { start, minutes, door, latest_start, hold_seconds, load_type, .. } = request;
+        let facility = Name::new("facility", &request.facility)?;
+        let load = parsing.load(&request.load, request.details.as_ref())?.of_type(load_type.as_deref())?;
+        let minutes = Some(*minutes).filter(|minutes| *minutes > 0 || load_type.is_none());
+        let wanted = Wanted::parse(parsing, start, minutes, door.as_deref())?
+            .for_load(&load, latest_start.as_deref())?;
+        require!(
+            hold_seconds.is_none_or(|seconds| (1..=HOLD_SECONDS_MAX).contains(&seconds)),
+            "hold_seconds is from 1 to {HOLD_SECONDS_MAX}"
+        );
+        Ok(Self { facility, wanted, load, hold_seconds: *hold_seconds, source: Source::Alone })
+    }
+
+    /// The same for every spelling. Markers keep its digest, so what a request leaves out adds nothing.
+    pub fn canonical(&self) -> serde_json::Value {
+        let Self { facility, wanted, load, hold_seconds, .. } = self;
+        let plain = ("book", facility.folded(), wanted.canonical(), load);
+        match wanted.latest == wanted.span().start && hold_seconds.is_none() {
+            true => serde_json::json!(plain),
+            false => serde_json::json!((plain, wanted.latest.since_epoch(), hold_seconds)),
         }
     }
 }
 
-enum Booking {
+pub enum Booking {
     New(Box<Placing>),
     /// A request with no key has found the very appointment that it asks for.
-    Found(Box<Placed>),
+    Found(Box<Saved<Appointment>>),
 }
 
 /// The ids that `ask` may give its appointment, in order. Identical requests with no key have the same, so of two that
@@ -88,97 +138,154 @@ impl Freight {
         request: &AppointmentRequest,
         request_key: Option<&str>,
     ) -> Result<Saved<Appointment>, Error> {
-        let facility = &Name::new("facility", &request.facility)?;
         let mut parsing = self.parsing(request_key);
-        let load = &parsing.load(&request.load, request.details.as_ref())?;
-        let wanted =
-            &Wanted::parse(&mut parsing, &request.start, Some(request.minutes), request.door.as_deref())?;
-        let parsed = ("book", facility.folded(), wanted.canonical(), load);
-        let ask = &Ask::new(request_key, &parsed, &("book", request))?.after(parsing).sealing();
+        let order = Order::parse(request, &mut parsing)?;
+        let ask = Ask::new(request_key, &order.canonical(), &("book", request))?.after(parsing);
+        self.book_order(&ask.sealing(), &order).await
+    }
 
-        let body =
-            |tx: Tx| async move { self.decide_booking(&tx, ask, facility, wanted, load).await }.boxed();
+    pub(crate) async fn book_order(&self, ask: &Ask<'_>, order: &Order) -> Result<Saved<Appointment>, Error> {
+        let Order { wanted, load, .. } = order;
+        let body = |tx: Tx| async move { self.decide_booking(&tx, ask, order, &[]).await }.boxed();
         match self.write(ask, &PLACED, body).await? {
-            Written::Now(Booking::New(placing), receipt) => placing.saved(receipt, Some(load.clone())),
-            Written::Now(Booking::Found(placed), _) => {
-                let height = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
-                Ok(Saved::earlier(placed.check(Some(load.clone()), self.now()), height.unwrap_or_default()))
+            Written::Now(Booking::New(placing), receipt) => {
+                placing.saved(receipt.as_deref(), 0, Some(load.clone()))
             }
+            Written::Now(Booking::Found(found), _) => Ok(*found),
             Written::Earlier(stored, marker) => {
                 let first = match Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)) {
                     Some(id) => repeat::Placement::Revision(id, 0),
                     None => repeat::Placement::of_version_1(ask, &stored)?,
                 };
-                Box::pin(self.placed_earlier(ask, first, wanted, marker.height, Some(load.clone()))).await
+                Box::pin(self.placed_earlier(ask, first, wanted, marker.height, Some(load))).await
             }
         }
     }
 
-    async fn decide_booking(
+    /// The bookings that are `planned` count as made.
+    pub(crate) async fn decide_booking(
         &self,
         tx: &Tx,
         ask: &Ask<'_>,
-        facility: &Name,
-        wanted: &Wanted,
-        load: &Load,
+        order @ Order { facility, wanted, load, .. }: &Order,
+        planned: &[Placing],
     ) -> Result<Decision<Booking>, Error> {
         let snapshot = &tx.snapshot();
         let title = self.title(snapshot, facility, None).await?.ok_or_else(|| no_facility(facility))?;
-        // Under a lease, the log's clock may be that much further on than the client knows.
-        if wanted.span().start.minus(LEASE_MINUTES + 1) <= self.now() {
-            tx.require_fresh()?;
-        }
-        let likely_id = self.likely_key().and_then(|key| ids(ask, &key).next());
+        self.check_clock(tx, order)?;
+        let likely_id = self
+            .likely_key()
+            .filter(|_| order.source != Source::DryRun)
+            .and_then(|key| ids(ask, &key).next());
         let secret = self.prepare_record(tx, ask, &title, likely_id);
-        let (secret, survey) =
+        let (secret, mut survey) =
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
         let mut id = ids(ask, &secret).next().expect("there is no last id");
 
         if ask.key.is_none() {
-            if let Some(placed) = Box::pin(self.identical(tx, &survey, wanted, load)).await? {
-                tx.require_fresh()?;
-                return Ok(Decision::storing(Booking::Found(placed.into()), &()));
+            survey = self.widened(tx, survey, wanted.window()).await?;
+            let made = BTreeSet::from_iter(ids(ask, &secret).take(if order.source == Source::Alone {
+                0
+            } else {
+                IDS_TRIED_MAX
+            }));
+            if let Some(found) = Box::pin(self.identical(tx, &survey, order, &made)).await? {
+                if order.source != Source::DryRun {
+                    tx.require_fresh()?;
+                }
+                return Ok(Decision::storing(Booking::Found(found.into()), &()));
+            }
+            if order.source == Source::DryRun {
+                let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
+                return Ok(Decision::storing(Booking::New(placing.into()), &()));
             }
             id = self.unused_id(tx, &survey, ask, &secret).await?;
         } else if self.had_booked(&survey.views, wanted.span()) {
             Box::pin(self.check_for_padded_key(ask)).await?;
         }
-        let published = self.bookable(tx, &survey).await?;
-        let candidates = Candidates::new(&survey, &published, wanted, self.now())?;
-        let space = self.space_at(&survey, &candidates, &[]).await?;
-        let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
-        if ask.key.is_none() && !tx.is_fresh() {
-            // An identical appointment may have been booked, or moved here, since the read.
-            let against = Against::RowsOf(self.broker_id());
-            let guard = |(page, _)| Guard { resource: title.resource.clone(), page, against };
-            claims.guards = list(claims.guards.into_iter().chain(candidates.span.pages().map(guard)))?;
-        }
-        let claims = Arc::new(claims);
-        tx.claim(claims.clone());
-        let stored = self.record(tx, ask, id, load, (&survey.site.title, &claims)).await?;
-        let placing = Placing::new(id, &candidates, claims, 0);
+        // An identical appointment may have been booked, or moved here, since the read.
+        let may_have_twin = ask.key.is_none() && !tx.is_fresh();
+        let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
+        tx.claim(placing.claims.clone());
+        let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
         Ok(Decision { value: Booking::New(placing.into()), stored })
     }
 
-    /// This broker's standing appointment with the very time, load and details that are wanted, and any door named.
+    /// Asks for a proof of freshness if the answer to `order` depends on the exact time. Under a lease, the log's clock may be
+    /// that much further on than the client knows.
+    pub(crate) fn check_clock(&self, tx: &Tx, order: &Order) -> Result<(), Error> {
+        let is_imminent = order.wanted.span().start.minus(LEASE_MINUTES + 1) <= self.now();
+        let needs_proof = match order.source {
+            Source::Alone => is_imminent || order.hold_seconds.is_some(),
+            // Rows share their proofs, and then need no guard against each other.
+            Source::Batch => true,
+            Source::DryRun => false,
+        };
+        if needs_proof {
+            tx.require_fresh()?;
+        }
+        Ok(())
+    }
+
+    /// Decides the take of the new appointment `id`. If it `is_alone`, it conflicts with this broker's other rows nearby.
+    pub(crate) async fn place(
+        &self,
+        tx: &Tx,
+        survey: Survey,
+        (id, order): (Id, &Order),
+        planned: &[Placing],
+        is_alone: bool,
+    ) -> Result<Placing, Error> {
+        let (survey, candidates) = self.candidates_for(tx, survey, (id, &order.wanted), planned).await?;
+        require!(
+            order.hold_seconds.is_none() || !candidates.needs_approval(),
+            "{} approves each booking, and a request keeps its door meanwhile. Leave out hold_seconds",
+            survey.site.id()
+        );
+        let space = self.space_at(&survey, &candidates, &[]).await?;
+        let mut claims = self.take_door(tx, &survey, space, &candidates, id).await?;
+        if is_alone {
+            let ([first, last], against) = (order.wanted.window().pages(), Against::RowsOf(self.broker_id()));
+            let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
+            claims.guards = list(claims.guards.into_iter().chain(first.through(last).map(guard)))?;
+        }
+        let lapse = |seconds| Time((survey.header.time.0.div_ceil(1000) + u64::from(seconds)) * 1000);
+        let hold = order.hold_seconds.map(|seconds| Hold { lapse: lapse(seconds), confirmer: Party::Holder });
+        Placing::new(id, candidates, claims, hold, 0)
+    }
+
+    /// This broker's standing appointment with the very time, load and details that are wanted, and any door named. One whose
+    /// id is among those that the request has `made` need only still stand.
     async fn identical(
         &self,
         tx: &Tx,
         survey: &Survey,
-        wanted: &Wanted,
-        load: &Load,
-    ) -> Result<Option<Placed>, Error> {
+        Order { wanted, load, hold_seconds, .. }: &Order,
+        made: &BTreeSet<Id>,
+    ) -> Result<Option<Saved<Appointment>>, Error> {
         let own = survey.stretches().into_iter().filter(|each| each.holder == self.broker_id());
         let alike = own.filter(|each| each.state.holds_door() && wanted.is_met_by(&each.door, each.span));
-        let ids = Vec::from_iter(alike.filter_map(|each| each.id));
-        let bookings = Vec::from_iter(ids.iter().map(|id| Some((self.broker_id(), *id))));
-        for (id, its_load) in ids.into_iter().zip(self.loads(&bookings, survey.header.height).await?) {
-            // The appointment may go on into a page that the survey lacks.
-            if its_load.as_ref() == Some(load)
-                && let placed = self.find(&tx.snapshot(), id).await?
-                && wanted.is_met_by(&placed.door, placed.span)
-            {
-                return Ok(Some(placed));
+        let ever = survey.views.iter().flat_map(|view| view.claims()).map(|claim| Id::of_tag(claim.tag));
+        // Most repeats of a row end at the first list, which is short.
+        let lists =
+            [Vec::from_iter(ever.filter(|id| made.contains(id))), alike.filter_map(|each| each.id).collect()];
+        for ids in &lists {
+            if ids.is_empty() {
+                continue;
+            }
+            // An appointment may go on into a page that the survey lacks, or have been edited there.
+            let found = self.stories(&tx.snapshot(), ids).await?.iter().map(|story| story.newest()).collect();
+            for (placed, its_load) in self.open_all(found, survey.header.height).await? {
+                let is_same = its_load.as_ref() == Some(load)
+                    && wanted.is_met_by(&placed.door, placed.span)
+                    && (placed.state != State::Held || hold_seconds.is_some());
+                if placed.state.holds_door() && (is_same || made.contains(&placed.id)) {
+                    let height = self.height_of(placed.moment).or(placed.old.as_ref().map(|old| old.written));
+                    return Ok(Some(Saved::earlier(
+                        placed.check(its_load, self.now()),
+                        height.unwrap_or_default(),
+                    )));
+                }
             }
         }
         Ok(None)

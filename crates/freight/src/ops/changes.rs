@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Changes, Errand, Place, Snapshot};
-use proofs::Height;
-use proofs::claims::{Copies, Entry, Fact, Kind, Page, Position, Resource, Tag, Target};
+use proofs::claims::{Copies, Entry, Fact, Kind, Moment, Page, Position, Resource, Tag, Target};
 use proofs::row::Row;
+use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use utoipa::ToSchema;
@@ -20,6 +20,7 @@ use crate::ops::follow::Follower;
 use crate::ops::frozen::{self, Recorded};
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
+use crate::ops::story::{Placed, Story};
 use crate::{Appointment, ChangeKind, Error, Freight};
 
 /// While a feed has suspects, it looks this often whether its watch has passed their plans.
@@ -134,20 +135,36 @@ impl Freight {
         let snapshot = &self.at_least(to).snapshot().await?;
         tags.extend(self.tags_of(snapshot, &amended).await?);
 
-        let mut revisions = Vec::new();
-        for story in self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await? {
-            let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
-            revisions.extend(made.map(|(index, _)| story.revision(index)));
+        let stories =
+            self.stories(snapshot, &Vec::from_iter(tags.into_iter().filter_map(Id::in_tag))).await?;
+        for story in &stories {
             // A note may be false, or may have been overtaken.
             if story.newest().is_untold(self.now()) {
                 portfolio.doubt(story.survey.site.resource().clone());
             }
         }
         moments.last().into_iter().for_each(|last| portfolio.prune(last.time));
+        Ok(self.changes_made(&stories, &moments, to).await?.into_iter().map(|(_, change)| change).collect())
+    }
+
+    /// The revisions of `stories` that were made at `moments`, up to height `to`, each with its holder.
+    pub(crate) async fn changes_made(
+        &self,
+        stories: &[Story],
+        moments: &BTreeSet<Moment>,
+        to: Height,
+    ) -> Result<Vec<(BrokerId, AppointmentChange)>, Error> {
+        let mut revisions = Vec::new();
+        for story in stories {
+            let made = story.moments().enumerate().filter(|(_, moment)| moments.contains(moment));
+            revisions.extend(made.map(|(index, _)| story.revision(index)));
+        }
         revisions.sort_by_key(|placed| (placed.moment.position, placed.id));
         let opened = self.open_all(revisions, to).await?.into_iter();
         Ok(opened
-            .map(|(it, load)| it.show(load).changed_at(it.moment.position.unwrap_or_default().height))
+            .map(|(it, load)| {
+                (it.holder, it.show(load).changed_at(it.moment.position.unwrap_or_default().height))
+            })
             .collect())
     }
 
@@ -192,7 +209,7 @@ impl Freight {
                 && self.height_of(it.moment) <= Some(to)
                 && it.is_untold(now) != is_told
         });
-        let change = |(placed, load): (crate::ops::story::Placed, _)| {
+        let change = |(placed, load): (Placed, _)| {
             let appointment = placed.check(load, now);
             let kind =
                 if placed.stranding(now).is_some() { ChangeKind::Stranded } else { ChangeKind::Restored };

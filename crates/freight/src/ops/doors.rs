@@ -1,12 +1,15 @@
-//! Choosing a door for a booking or a move.
+//! Choosing a door and a start for a booking or a move.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::Tx;
-use proofs::claims::{self, Claim, Claims, Lane, Wish};
+use jiff::civil::Date;
+use proofs::claims::{self, Against, Claim, Claims, Guard, Hold, Lane, Party, Take, Wish};
 use proofs::outcome::{Receipt, Verdict};
 use serde::Serialize;
 
+use crate::error::require;
 use crate::model::name::{Id, Name};
 use crate::model::plan::Schedule;
 use crate::model::time::{DAY_MINUTES, Minute, Span};
@@ -14,31 +17,44 @@ use crate::ops::appointment;
 use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::site::Published;
-use crate::ops::survey::Survey;
-use crate::ops::taking::FreeSpace;
+use crate::ops::survey::{Doors, Survey};
+use crate::ops::taking::{FreeSpace, list};
 use crate::{Appointment, ChangeKind, Error, Freight, Saved, State};
 
+const WINDOW_DAYS_MAX: u32 = 7;
+/// A take offers this many free starts. If rivals get them all first, it conflicts and its client reads again.
+const STARTS_OFFERED_MAX: usize = 16;
+
 /// A time, and perhaps a door, that has not been held to a facility's plan yet.
+#[derive(Clone)]
 pub struct Wanted {
     start: Minute,
-    /// A move may leave this out.
+    /// Any start up to this one will do.
+    pub latest: Minute,
+    /// A move may leave this out, and so may a booking that has a load type.
     minutes: Option<u32>,
     door: Option<Name>,
+    load_type: Option<Name>,
+    /// The door that a move leaves.
+    present: Option<Name>,
 }
 
-/// A time that the plan allows, and the doors that would do, best first. There is at least one.
-#[derive(Clone)]
+/// The starts and the doors that the plan allows, best first. There is at least one start.
 pub struct Candidates {
     schedule: Arc<Schedule>,
-    pub span: claims::Span,
-    pub doors: Vec<(Name, Lane)>,
+    doors: Vec<(Name, Lane)>,
+    starts: Vec<(claims::Span, Vec<Lane>)>,
+    /// What keeps the broker's other bookings from taking it past the facility's limit meanwhile.
+    guards: Vec<Guard>,
+    needs_approval: bool,
 }
 
-/// A booking or a move that has been decided, but for the door that the seats will give it.
+/// A booking or a move that has been decided, but for the start and the door that the seats will give it.
 pub struct Placing {
-    id: Id,
+    pub id: Id,
     candidates: Candidates,
-    claims: Arc<Claims>,
+    pub claims: Arc<Claims>,
+    hold: Option<Hold>,
     sequence: u32,
 }
 
@@ -49,121 +65,305 @@ impl Wanted {
         minutes: Option<u32>,
         door: Option<&str>,
     ) -> Result<Self, Error> {
-        Ok(Self {
-            start: parsing.or(Minute::parse(start), || Minute::stored(start))?,
-            minutes,
-            door: door.map(|door| Name::new("door", door)).transpose()?,
-        })
+        let start = parsing.or(Minute::parse(start), || Minute::stored(start))?;
+        let door = door.map(|door| Name::new("door", door)).transpose()?;
+        Ok(Self { start, latest: start, minutes, door, load_type: None, present: None })
     }
 
-    /// The same for every spelling.
+    /// The same for `load`, at any start up to `latest`.
+    pub fn for_load(self, load: &Load, latest: Option<&str>) -> Result<Self, Error> {
+        let latest = latest.map_or(Ok(self.start), Minute::parse)?;
+        require!(
+            (self.start..=self.start.plus(WINDOW_DAYS_MAX * DAY_MINUTES)).contains(&latest),
+            "latest_start is no earlier than start, and at most {WINDOW_DAYS_MAX} days later"
+        );
+        Ok(Self { latest, load_type: load.type_name(), ..self })
+    }
+
+    /// The same, for a move of `load` from `door`, where it has `minutes`. A type that the plan has dropped binds no move.
+    pub fn moving(
+        &self,
+        (door, minutes): (&Name, u32),
+        load: Option<&Load>,
+        plan: Option<&Published>,
+    ) -> Self {
+        let is_known = |name: &Name| plan.is_some_and(|plan| plan.schedule.load_type(name).is_ok());
+        let load_type = load.and_then(Load::type_name).filter(is_known);
+        let minutes = self.minutes.or(load_type.is_none().then_some(minutes));
+        Self { minutes, load_type, present: Some(door.clone()), ..self.clone() }
+    }
+
+    /// The same for every spelling of the start, the length and the door.
     pub fn canonical(&self) -> impl Serialize {
         (self.start.since_epoch(), self.minutes, self.door.as_ref().map(Name::folded))
     }
 
-    /// With a length of `minutes`, unless it has its own.
-    pub fn lasting(&self, minutes: u32) -> Self {
-        Self { start: self.start, minutes: self.minutes.or(Some(minutes)), door: self.door.clone() }
+    /// Of several requests, those with less freedom choose first.
+    pub fn freedom(&self) -> (bool, bool, bool) {
+        (self.latest > self.start, self.door.is_none(), self.door.is_none() && self.load_type.is_none())
     }
 
-    /// The time to read. A length that no plan allows is refused once the plan is known.
+    /// The time to read first. A length that no plan allows is refused once the plan is known.
     pub fn span(&self) -> Span {
         Span::new(self.start, self.minutes.unwrap_or_default().clamp(1, DAY_MINUTES))
     }
 
+    /// All the time in which an appointment that meets it may start.
+    pub fn window(&self) -> Span {
+        Span { start: self.start, end: self.latest.plus(self.span().minutes()) }
+    }
+
     pub fn is_met_by(&self, door: &Name, span: Span) -> bool {
-        span.start == self.start
+        (self.start..=self.latest).contains(&span.start)
             && self.minutes.is_none_or(|minutes| minutes == span.minutes())
             && self.door.as_ref().is_none_or(|wanted| wanted == door)
+    }
+
+    /// Its length under `schedule`, and the doors that would do, best first.
+    fn fitted<'a>(&self, schedule: &'a Schedule) -> Result<(u32, Vec<&'a Name>), Error> {
+        let mut doors = match &self.door {
+            Some(door) => vec![schedule.door(door)?],
+            None => schedule.doors.iter().collect(),
+        };
+        if let Some(present) = &self.present {
+            doors.sort_by_key(|door| *door != present);
+            if self.door.is_none() && self.load_type.is_none() {
+                doors.retain(|door| schedule.can_replace(door, present));
+            }
+        }
+        let Some(name) = &self.load_type else { return Ok((self.minutes.unwrap_or_default(), doors)) };
+        let (load, id) = (schedule.load_type(name)?, &schedule.id);
+        let minutes = self.minutes.unwrap_or(load.minutes);
+        require!(minutes == load.minutes, "a load of type {name} takes {} minutes at {id}", load.minutes);
+        doors.retain(|door| schedule.suits(door, load));
+        require!(
+            !doors.is_empty(),
+            "a load of type {name} needs a door of type {} at {id}",
+            load.door_types.join(" or ")
+        );
+        Ok((minutes, doors))
     }
 }
 
 impl Candidates {
-    pub fn new(survey: &Survey, published: &Published, wanted: &Wanted, now: Minute) -> Result<Self, Error> {
+    fn new(survey: &Survey, published: &Published, wanted: &Wanted, now: Minute) -> Result<Self, Error> {
         let schedule = &published.schedule;
-        let mut doors = match &wanted.door {
-            Some(door) => vec![schedule.door(door)?],
-            None => schedule.doors.iter().collect(),
+        let (minutes, named) = wanted.fitted(schedule)?;
+        let with_lane = |door: &&Name| Some(((*door).clone(), survey.site.lanes.lane(&door.label())?));
+        let doors = Vec::from_iter(named.iter().filter_map(with_lane));
+        let at = |start| {
+            let span = schedule.span(start, minutes, now)?;
+            schedule.check_notice(start, now)?;
+            let open = doors.iter().filter(|(door, _)| schedule.check_no_closure(door, span).is_ok());
+            let (lanes, id, first) = (Vec::from_iter(open.map(|(_, lane)| *lane)), &schedule.id, named[0]);
+            if lanes.is_empty() {
+                schedule.check_no_closure(first, span)?;
+                return Err(Error::Conflict(format!(
+                    "the plan of {id} gives door {first} no lane. Ask its owner to save it again"
+                )));
+            }
+            Ok((span.in_claim().expect("a plan allows a day at most"), lanes))
         };
-        let (span, first) = (schedule.span(wanted.start, wanted.minutes.unwrap_or_default(), now)?, doors[0]);
-        doors.retain(|door| schedule.check_no_closure(door, span).is_ok());
-        if doors.is_empty() {
-            schedule.check_no_closure(first, span)?;
+        let cell = schedule.cell_minutes();
+        let later = Span { start: wanted.start.floor(cell).plus(cell), end: wanted.latest.plus(1) };
+        let mut starts = Vec::from_iter(later.cells(cell).filter_map(|start| at(start).ok()));
+        match at(wanted.start) {
+            Ok(first) => starts.insert(0, first),
+            Err(why) if starts.is_empty() => return Err(why),
+            Err(_) => {}
         }
-        let with_lane = |door: &Name| Some((door.clone(), survey.site.lanes.lane(&door.label())?));
-        let doors = Vec::from_iter(doors.into_iter().filter_map(with_lane));
-        if doors.is_empty() {
-            let id = &schedule.id;
-            return Err(Error::Conflict(format!(
-                "the plan of {id} gives door {first} no lane. Ask its owner to save it again"
-            )));
-        }
-        Ok(Self {
-            schedule: schedule.clone(),
-            span: span.in_claim().expect("a plan allows a day at most"),
-            doors,
-        })
+        Ok(Self { schedule: schedule.clone(), doors, starts, guards: Vec::new(), needs_approval: false })
     }
 
-    pub fn preferring(mut self, door: &Name) -> Self {
-        self.doors.sort_by_key(|(each, _)| each != door);
-        self
+    /// The earliest start, and the best door then.
+    pub fn best(&self) -> (claims::Span, Lane) {
+        (self.starts[0].0, self.starts[0].1[0])
     }
 
-    /// The doors before the first that is free, that door, and the rest. However many doors there are, those three are
-    /// enough for the seats to tell when a better one is passed over.
+    pub fn needs_approval(&self) -> bool {
+        self.needs_approval
+    }
+
+    /// From the first start to the end of the last.
+    fn reach(&self) -> Span {
+        let [first, last] = [0, self.starts.len() - 1].map(|index| Span::of_claim(self.starts[index].0));
+        Span { start: first.start, end: last.end }
+    }
+
+    fn day_of(&self, span: claims::Span) -> Date {
+        Minute::of_claim(span.start()).wall_clock(&self.schedule.zone).date()
+    }
+
+    /// All that bears on the limit of each day with a start. One minute more shows what began the day before.
+    fn whole_days(&self) -> Span {
+        let day = |index: usize| Span::of_day(self.day_of(self.starts[index].0), &self.schedule.zone);
+        Span { start: day(0).start.minus(1), end: day(self.starts.len() - 1).end.max(self.reach().end) }
+    }
+
+    /// Each start up to the first that is free, and some fallbacks. That start has three wishes: the doors before the first
+    /// that is free, that door, and the rest. However many doors there are, those are enough for the seats to tell when a
+    /// better one is passed over.
     fn wishes(&self, space: &FreeSpace) -> Vec<Wish> {
-        let busy = self.doors.iter().take_while(|(_, lane)| !space.is_free(self.span, *lane)).count();
-        let (busy, others) = self.doors.split_at(busy);
-        let (best, rest) = others.split_at(others.len().min(1));
-        let wish =
-            |doors: &[(Name, Lane)]| Wish::new(self.span, doors.iter().map(|(_, lane)| *lane).collect(), 1);
-        [busy, best, rest].into_iter().filter_map(wish).collect()
+        let wish = |span, lanes: &[Lane]| Wish::new(span, lanes.iter().copied().collect(), 1);
+        let free = |(span, lanes): &(_, Vec<_>)| lanes.iter().position(|lane| space.is_free(*span, *lane));
+        let (mut wishes, mut starts) = (Vec::new(), self.starts.iter());
+        while let Some(start @ (span, lanes)) = starts.next() {
+            let Some(best) = free(start) else {
+                wishes.extend(wish(*span, lanes));
+                continue;
+            };
+            let split = [&lanes[..best], &lanes[best..=best], &lanes[best + 1..]];
+            wishes.extend(split.into_iter().filter_map(|lanes| wish(*span, lanes)));
+            // A record names two pages, and a trip counts each of its appointments against one day's limit.
+            let page = |span, end: usize| Span::of_claim(span).pages()[end].day();
+            let is_near = |(later, _): &&_| {
+                page(*later, 1) <= page(*span, 0) + 1 && self.day_of(*later) == self.day_of(*span)
+            };
+            let later = starts.take_while(is_near).filter(|start| free(start).is_some());
+            wishes.extend(later.take(STARTS_OFFERED_MAX - 1).filter_map(|(span, lanes)| wish(*span, lanes)));
+            break;
+        }
+        wishes
     }
 }
 
 impl Placing {
-    pub fn new(id: Id, candidates: &Candidates, claims: Arc<Claims>, sequence: u32) -> Self {
-        Self { id, candidates: candidates.clone(), claims, sequence }
+    /// `taking` has the takes of appointment `id`, which become holds if `hold` or the facility's plan says so.
+    pub fn new(
+        id: Id,
+        mut candidates: Candidates,
+        mut taking: Claims,
+        hold: Option<Hold>,
+        sequence: u32,
+    ) -> Result<Self, Error> {
+        let request = |take: &Take| Hold {
+            lapse: Minute::of_claim(take.wishes[0].span().start()).time(),
+            confirmer: Party::Owner,
+        };
+        let hold = taking.takes.first().filter(|_| candidates.needs_approval).map(request).or(hold);
+        if hold.is_some() {
+            taking.takes = list(taking.takes.into_iter().map(|take| Take { hold, ..take }))?;
+        }
+        if !candidates.guards.is_empty() {
+            taking.guards = list(taking.guards.into_iter().chain(candidates.guards.drain(..)))?;
+        }
+        candidates.starts.truncate(1);
+        Ok(Self { id, candidates, claims: taking.into(), hold, sequence })
     }
 
-    /// The appointment as the transaction of `receipt` left it. A move that took nothing has kept its door.
+    /// What it gets if no rival is quicker. A move that keeps its door takes only the time that it lacks.
+    fn hoped_for(&self) -> (claims::Span, Lane) {
+        match self.claims.takes.first().map(|take| &take.wishes[0]).filter(|_| self.sequence == 0) {
+            Some(wish) => (wish.span(), wish.lanes().iter().next().expect("a wish has a lane")),
+            None => self.candidates.best(),
+        }
+    }
+
+    /// The appointment as it would be if no rival were quicker.
+    pub fn foreseen(&self, load: Load) -> Appointment {
+        self.show(self.hoped_for(), Some(load))
+    }
+
+    /// The appointment as the transaction of `receipt` left it, where its first take was number `nth`.
     pub fn saved(
         &self,
-        receipt: Option<Box<Receipt>>,
+        receipt: Option<&Receipt>,
+        nth: usize,
         load: Option<Load>,
     ) -> Result<Saved<Appointment>, Error> {
-        let Self { id, candidates: Candidates { schedule, span, doors }, claims, sequence } = self;
-        let Some(Verdict::Claimed(grants)) = receipt.as_deref().map(Receipt::verdict) else {
+        let Some(Verdict::Claimed(grants)) = receipt.map(Receipt::verdict) else {
             return Err(client::Error::unsettled("its verdict names no door").into());
         };
-        let won = claims.granted(grants).next().map(|granted| granted.area.lanes);
-        let is_won = |(_, lane): &&(Name, Lane)| won.as_ref().is_none_or(|won| won.contains(*lane));
-        let (door, _) = doors.iter().find(is_won).expect("a grant is among its take's lanes");
-        let (span, state, (load, details)) = (Span::of_claim(*span), State::Booked, Load::split(load));
-        let appointment = Appointment {
+        let (mut span, mut lane) = self.hoped_for();
+        if let Some(won) = self.claims.takes.first().and_then(|take| grants.iter().nth(nth)?.of(take)) {
+            lane = won.area.lanes.iter().next().expect("a grant has a lane");
+            span = if self.sequence == 0 { won.area.span } else { span };
+        }
+        Ok(Saved::now(self.show((span, lane), load), receipt))
+    }
+
+    fn show(&self, (span, lane): (claims::Span, Lane), load: Option<Load>) -> Appointment {
+        let Self { id, candidates: Candidates { schedule, doors, .. }, hold, sequence, .. } = self;
+        let (door, _) =
+            doors.iter().find(|(_, each)| *each == lane).expect("a grant is among its take's lanes");
+        let (span, state) = (Span::of_claim(span), State::awaiting(hold.map(|hold| hold.confirmer)));
+        Appointment {
             id: id.to_string(),
             facility: schedule.id.to_string(),
             door: door.to_string(),
             start: span.start.in_zone(&schedule.zone),
             minutes: span.minutes(),
-            load,
-            details,
             state,
             change: if *sequence == 0 { ChangeKind::Booked } else { ChangeKind::Moved },
             sequence: *sequence,
             version: appointment::version(*id, door, span, state, *sequence),
-            stranded: None,
-        };
-        Ok(Saved::now(appointment, receipt.as_deref()))
+            lapses_at: hold.and_then(|hold| appointment::in_zone(hold.lapse, &schedule.zone)),
+            ..Appointment::carrying(load)
+        }
     }
 }
 
 impl Freight {
-    /// The surveyed facility's plan. The transaction depends on it, so it conflicts with any edit.
-    pub(crate) async fn bookable(&self, tx: &Tx, survey: &Survey) -> Result<Published, Error> {
+    /// `survey`, unless that lacks a page of `span`, and else a new one of that span.
+    pub(crate) async fn widened(&self, tx: &Tx, survey: Survey, span: Span) -> Result<Survey, Error> {
+        let [first, last] = span.pages();
+        if first.through(last).all(|page| survey.page(page).is_some()) {
+            return Ok(survey);
+        }
+        let wanted = [(survey.site.title.clone(), first.through(last).map(|page| [page; 2]).collect())];
+        Ok(Box::pin(self.surveys(&tx.snapshot(), &wanted, Doors::Named)).await?.remove(0))
+    }
+
+    /// What the plan allows of `wanted` for appointment `id`, and a survey of all of that. The bookings that are `planned`
+    /// count as made. The transaction depends on the plan, so it conflicts with any edit.
+    pub(crate) async fn candidates_for(
+        &self,
+        tx: &Tx,
+        survey: Survey,
+        (id, wanted): (Id, &Wanted),
+        planned: &[Placing],
+    ) -> Result<(Survey, Candidates), Error> {
         tx.depend_on_key(&survey.site.resource().plan_key(None));
-        self.published(&survey.site).await
+        let published = self.published(&survey.site).await?;
+        let (mut candidates, schedule) =
+            (Candidates::new(&survey, &published, wanted, self.now())?, &published.schedule);
+        candidates.needs_approval =
+            schedule.plan.requires_approval && survey.site.resource().owner != self.broker_id();
+        let here = planned.iter().filter(|it| it.candidates.schedule.id == schedule.id);
+        let planned = Vec::from_iter(here.map(|it| (it.id, it.hoped_for())));
+        for (_, (taken, lane)) in &planned {
+            let overlapping =
+                candidates.starts.iter_mut().filter(|(span, _)| span.intersection(*taken).is_some());
+            overlapping.for_each(|(_, lanes)| lanes.retain(|each| each != lane));
+        }
+        let Some(limit) = schedule.plan.limit_per_day else {
+            return Ok((self.widened(tx, survey, candidates.reach()).await?, candidates));
+        };
+
+        let survey = self.widened(tx, survey, candidates.whole_days()).await?;
+        let own = survey.stretches().into_iter().filter(|it| it.holder == self.broker_id());
+        let own = own.filter_map(|it| Some((it.id?, it.span.in_claim()?)));
+        let mut days = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, span) in own.chain(planned.iter().map(|(id, (span, _))| (*id, *span))) {
+            days.entry(candidates.day_of(span)).or_default().insert(id);
+        }
+        // A move within a day adds nothing to that day.
+        days.retain(|_, ids| ids.len() >= limit as usize && !ids.contains(&id));
+        let (first, mut starts) =
+            (candidates.day_of(candidates.starts[0].0), std::mem::take(&mut candidates.starts));
+        starts.retain(|(span, _)| !days.contains_key(&candidates.day_of(*span)));
+        if starts.is_empty() {
+            return Err(Error::Conflict(format!(
+                "{} has reached the limit of {} on {first}, which is {limit} a day for each broker",
+                self.broker_name(),
+                schedule.id
+            )));
+        }
+        candidates.starts = starts;
+        let ([first, last], against) = (candidates.whole_days().pages(), Against::RowsOf(self.broker_id()));
+        let guard = |page| Guard { resource: survey.site.resource().clone(), page, against };
+        candidates.guards = first.through(last).map(guard).collect();
+        Ok((survey, candidates))
     }
 
     pub(crate) async fn space_at(
@@ -173,10 +373,10 @@ impl Freight {
         own: &[Claim],
     ) -> Result<FreeSpace, Error> {
         let pages = (&survey.sheets[..], &survey.views[..]);
-        self.free_space(&survey.header, survey.site.resource(), pages, candidates.span, own).await
+        self.free_space(&survey.header, survey.site.resource(), pages, candidates.reach(), own).await
     }
 
-    /// One take of the best door that is free, or else [`Error::Taken`].
+    /// One take of the earliest start and the best door that are free, or else [`Error::Taken`].
     pub(crate) async fn take_door(
         &self,
         tx: &Tx,
@@ -188,10 +388,12 @@ impl Freight {
         if let Some(claims) = space.take_best(tx, id, &candidates.wishes(&space))? {
             return Ok(claims);
         }
-        let Candidates { schedule, span, doors } = candidates;
+        let Candidates { schedule, starts, .. } = candidates;
         let mut in_the_way = survey.stretches_in(space.views());
         in_the_way.retain(|each| {
-            each.span.overlaps(Span::of_claim(*span)) && doors.iter().any(|(_, lane)| *lane == each.lane)
+            starts
+                .iter()
+                .any(|(span, lanes)| each.span.overlaps(Span::of_claim(*span)) && lanes.contains(&each.lane))
         });
         // This may be the caller's own earlier try, which it must not book a second time elsewhere.
         let first = match in_the_way.iter().min_by_key(|each| (each.holder != self.broker_id(), each.state)) {
@@ -202,9 +404,14 @@ impl Freight {
                 };
                 format!("{whose} has door {} at {}", first.door, first.span.start.in_zone(&schedule.zone))
             }
+            None if starts[0].1.is_empty() => "another appointment of this request needs the door".into(),
             None => "the door is held".into(),
         };
-        let why = if doors.len() > 1 { format!("every door is taken, and {first}") } else { first };
+        let why = match &starts[..] {
+            [_, _, ..] => format!("every start in that window is taken, and {first}"),
+            [(_, lanes)] if lanes.len() > 1 => format!("every door is taken, and {first}"),
+            _ => first,
+        };
         Err(Error::Taken(self.taken(why, in_the_way.iter().map(|each| each.holder).collect()).await?))
     }
 }

@@ -1,5 +1,6 @@
 //! Making a facility, and editing its plan.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use client::{Evidence, Tx};
@@ -14,7 +15,8 @@ use crate::error::require;
 use crate::freight::{from_row, to_value};
 use crate::model::clocks;
 use crate::model::name::Name;
-use crate::model::plan::Schedule;
+use crate::model::number::set_or_removed;
+use crate::model::plan::{LoadType, Schedule};
 use crate::model::zone::ZoneRules;
 use crate::ops::frozen;
 use crate::ops::repeat::Dated;
@@ -57,6 +59,26 @@ pub struct PlanChanges {
     pub close: Vec<Closure>,
     /// Whether to drop all of the plan's closures first.
     pub reopen: bool,
+    /// As in a plan. Null removes it.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 4294967295u32)]
+    #[serde(deserialize_with = "set_or_removed", skip_serializing_if = "Option::is_none")]
+    pub limit_per_day: Option<Option<u32>>,
+    /// As in a plan. Null removes it.
+    #[schema(value_type = Option<u32>, maximum = 52559999)]
+    #[serde(deserialize_with = "set_or_removed", skip_serializing_if = "Option::is_none")]
+    pub min_notice_minutes: Option<Option<u32>>,
+    /// As in a plan. Null removes it.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 36500)]
+    #[serde(deserialize_with = "set_or_removed", skip_serializing_if = "Option::is_none")]
+    pub max_days_ahead: Option<Option<u32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub requires_approval: Option<bool>,
+    /// All of the door types.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub door_types: Option<BTreeMap<String, Vec<String>>>,
+    /// All of the load types.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load_types: Option<BTreeMap<String, LoadType>>,
 }
 
 /// One request to save a plan.
@@ -101,14 +123,24 @@ impl PlanChanges {
             doors: doors.unwrap_or(old.doors),
             hours: hours.unwrap_or(old.hours),
             closures: close,
+            limit_per_day: self.limit_per_day.unwrap_or(old.limit_per_day),
+            min_notice_minutes: self.min_notice_minutes.unwrap_or(old.min_notice_minutes),
+            max_days_ahead: self.max_days_ahead.unwrap_or(old.max_days_ahead),
+            requires_approval: self.requires_approval.unwrap_or(old.requires_approval),
+            door_types: self.door_types.clone().unwrap_or_default(),
+            load_types: self.load_types.clone().unwrap_or(old.load_types),
         })
     }
 
     pub(crate) fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
         let mut new = self.applied(id, old)?.tidied(old.map_or(&[], |old| &old.doors))?;
         let name = |door: &String| Name::new("door", door).ok();
+        let has_door = |door: &String| new.doors.iter().any(|listed| name(listed) == name(door));
+        if let Some(old) = old.filter(|_| self.door_types.is_none()) {
+            new.door_types = old.door_types.clone();
+            new.door_types.values_mut().for_each(|doors| doors.retain(has_door));
+        }
         let stays = |closure: &&Closure| {
-            let has_door = |door| new.doors.iter().any(|listed| name(listed) == name(door));
             !self.reopen && closure.door.as_ref().is_none_or(has_door) && !new.closures.contains(closure)
         };
         new.closures =

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
+use crate::model::remark::Remark;
 use crate::model::time::{Minute, Span};
 use crate::ops::stranding::Terms;
 use crate::ops::survey::Survey;
@@ -35,6 +36,9 @@ pub struct Holding {
     /// Present, as true, if protocol version 1 let another appointment be booked over some of this time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disputed: bool,
+    /// Which of the plan's limits it was booked in spite of. Only a modified client makes such a booking.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breaks: Option<String>,
 }
 
 /// Consecutive time at one door, with one holder, one id and one state.
@@ -54,9 +58,16 @@ pub fn page_of(claim: &Claim) -> Page {
     Page::of(claim.area.span.start())
 }
 
-/// Whether `entry` is its holder's own change to an appointment.
+pub fn is_confirmation(entry: &Entry) -> bool {
+    matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. })
+}
+
+/// Whether `entry` is part of its holder's own booking, move or cancellation. Only those accept the plan in force.
 pub fn is_holders(entry: &Entry) -> bool {
-    entry.party() == Party::Holder && Notice::in_entry(entry).is_none()
+    entry.party() == Party::Holder
+        && Notice::in_entry(entry).is_none()
+        && Remark::in_entry(entry).is_none()
+        && !is_confirmation(entry)
 }
 
 /// When the holder last changed any of `claims`. That is time 0 if it has not since version 1.
@@ -67,6 +78,16 @@ pub fn last_changed(claims: &[Claim]) -> Time {
         .chain(claims.iter().filter_map(|claim| claim.time))
         .max()
         .unwrap_or_default()
+}
+
+/// The mark that `owner` has left on an appointment's `claims`, and where.
+pub fn mark_of(claims: &[Claim], owner: BrokerId) -> Option<(State, claims::Position)> {
+    let ruled = |entry: &Entry| match Remark::valid_in(entry, owner)? {
+        Remark::Ruling(state, _) if state != State::Evicted => Some((state, entry.position)),
+        _ => None,
+    };
+    let last = claims.iter().flat_map(|claim| &claim.amendments).filter_map(ruled).max_by_key(|(_, at)| *at);
+    last.filter(|(state, _)| *state != State::Booked)
 }
 
 /// What is left of `claim` after some of its `amendments`, whether or not it is a hold that has lapsed.
@@ -112,9 +133,16 @@ impl State {
             (claims::State::Released, _) => Self::Cancelled,
             (claims::State::Evicted, _) => Self::Evicted,
             (claims::State::Lapsed, _) => Self::Lapsed,
-            (_, Some(Party::Holder)) => Self::Held,
-            (_, Some(Party::Owner)) => Self::Requested,
-            (_, None) => Self::Booked,
+            (_, confirmer) => Self::awaiting(confirmer),
+        }
+    }
+
+    /// Of a standing claim that `confirmer`, if anyone, has yet to confirm.
+    pub(crate) fn awaiting(confirmer: Option<Party>) -> Self {
+        match confirmer {
+            Some(Party::Holder) => Self::Held,
+            Some(Party::Owner) => Self::Requested,
+            None => Self::Booked,
         }
     }
 }
@@ -129,6 +157,11 @@ impl Stretch {
 }
 
 impl Survey {
+    /// Whether `party` may add rows about `holder` to `page`, sure that they will count.
+    pub fn has_room(&self, page: Page, holder: BrokerId, party: Party) -> bool {
+        self.page(page).is_some_and(|(sheet, _)| sheet.has_room(holder, party))
+    }
+
     /// Every live claim at a door, queued ones included, in order of start.
     pub fn stretches(&self) -> Vec<Stretch> {
         self.stretches_in(&self.views)
@@ -195,6 +228,8 @@ impl Freight {
         now: Minute,
     ) -> Result<Holding, Error> {
         let Stretch { door, span, holder, state, claims, .. } = stretch;
+        let is_party = [terms.owner, *holder].contains(&self.broker_id());
+        let mark = mark_of(claims, terms.owner).filter(|_| is_party && *state == State::Booked);
         Ok(Holding {
             door: door.to_string(),
             start: span.start.in_zone(&terms.schedule.zone),
@@ -203,7 +238,8 @@ impl Freight {
             id: stretch.id.map(|id| id.to_string()),
             load: None,
             details: None,
-            state: *state,
+            state: mark.map_or(*state, |(mark, _)| mark),
+            breaks: None,
             stranded: terms.strands_stretch(stretch, now),
             disputed: claims.iter().any(|claim| claim.state == claims::State::Disputed),
         })

@@ -68,6 +68,16 @@ pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))
 }
 
+/// What a load that was edited is sealed for. No row has this key, since notes hold that load.
+pub fn edited_load(holder: &str, id: Id) -> Key {
+    key(format!("@{holder}/.freight/edits/{id}"))
+}
+
+/// What the reasons that the owner of `facility` gives `holder` are sealed for. No row has this key either.
+pub fn reasons(holder: &str, facility: &Name) -> Key {
+    key(format!("@{holder}/.freight/reasons/{}", facility.folded()))
+}
+
 /// The seats let only the broker's root key write under `.keys/`.
 pub fn seal_to(broker: &str) -> Key {
     key(format!("@{broker}/.keys/seal-to"))

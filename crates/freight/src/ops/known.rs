@@ -45,6 +45,8 @@ pub struct Known {
     pub pairs: PairKeys,
     /// The text of small loads that version 1 sealed, by a hash of their keys and ciphertexts.
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
+    /// A hash of the load that each of this broker's appointments was booked with.
+    pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
 }
 
 /// An appointment, with its sequence and the height of its facility's plan.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::require;
-use crate::model::name::Id;
+use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::ops::booked::Booked;
 use crate::ops::keys;
@@ -33,6 +33,8 @@ const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 pub struct Load {
     pub load: String,
     pub details: Details,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_type: Option<String>,
 }
 
 fn depth(value: &serde_json::Value) -> usize {
@@ -63,7 +65,8 @@ impl Load {
     }
 
     fn within_limits(load: &str, details: Option<&Details>) -> Result<Self, Error> {
-        let load = Self { load: load.to_owned(), details: details.cloned().unwrap_or_default() };
+        let load =
+            Self { load: load.to_owned(), details: details.cloned().unwrap_or_default(), load_type: None };
         require!(
             !load.load.trim().is_empty() && load.load.len() <= LOAD_BYTES_MAX,
             "a load is named in 1 to {LOAD_BYTES_MAX} bytes: put the rest in its details"
@@ -81,8 +84,29 @@ impl Load {
 
     /// A modified client can seal anything, so what is opened is held to the same limits.
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let Self { load, details } = serde_json::from_slice(text).ok()?;
-        Self::within_limits(&load, Some(&details)).ok()
+        let Self { load, details, load_type } = serde_json::from_slice(text).ok()?;
+        Self::within_limits(&load, Some(&details)).ok()?.of_type(load_type.as_deref()).ok()
+    }
+
+    pub fn of_type(self, load_type: Option<&str>) -> Result<Self, Error> {
+        let name = load_type.map(|name| Name::new("load type", name)).transpose()?;
+        Ok(Self { load_type: name.map(|name| name.folded().into()), ..self })
+    }
+
+    pub fn type_name(&self) -> Option<Name> {
+        Name::new("load type", self.load_type.as_ref()?).ok()
+    }
+
+    /// An owner's reason is sealed and opened as a load of that name is. A blank one is no reason.
+    pub fn of_reason(reason: Option<&str>) -> Result<Option<Self>, Error> {
+        let Some(reason) = reason.map(str::trim).filter(|reason| !reason.is_empty()) else { return Ok(None) };
+        require!(reason.len() <= LOAD_BYTES_MAX, "a reason has at most {LOAD_BYTES_MAX} bytes");
+        Self::new(reason, None).map(Some)
+    }
+
+    /// What a search compares of a load's `name`. Case and the spaces around it do not count.
+    pub fn folded(name: &str) -> String {
+        name.trim().to_lowercase()
     }
 
     pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {
@@ -94,7 +118,7 @@ impl Load {
 
     /// The fields of an answer, which are null for a load that this broker cannot open.
     pub fn split(load: Option<Self>) -> (Option<String>, Option<Details>) {
-        load.map(|Self { load, details }| (load, details)).unzip()
+        load.map(|Self { load, details, .. }| (load, details)).unzip()
     }
 }
 
@@ -147,7 +171,7 @@ impl Freight {
         }
     }
 
-    /// Opens the load of each of `bookings`, which are a holder and its id. A load never changes, so any height since its
+    /// Opens the load that each of `bookings`, which are a holder and its id, was made with. That never changes, so any height since its
     /// booking will do.
     pub(crate) async fn loads(
         &self,

@@ -14,6 +14,7 @@ use proofs::row::Row;
 use proofs::{BrokerId, Height, Key};
 
 use crate::model::name::{Id, Name};
+use crate::model::remark::Remark;
 use crate::ops::booked::{Booked, MovedTo};
 use crate::ops::frozen::{self, Era, Recorded};
 use crate::ops::keys;
@@ -21,6 +22,12 @@ use crate::ops::owner::Title;
 use crate::ops::story::{Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Freight, State};
+
+/// A hostile holder can name any number of empty pages, so beyond this many a facility's are read as one range.
+const RANGES_MAX: usize = 512;
+
+/// Some pages of each of some appointments, by holder and id.
+pub type Sighted = BTreeMap<(BrokerId, Id), BTreeSet<Page>>;
 
 /// What a broker's own rows say of one of its appointments.
 struct Filed {
@@ -86,19 +93,17 @@ impl Freight {
 
     /// Those of `ids` that are this broker's appointments.
     pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<Story>, Error> {
-        let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
-        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
-        let keys =
-            ids.iter().flat_map(|id| places[..each].iter().map(|place| place(self.broker_name(), *id)));
-        let rows = snapshot.get(&Vec::from_iter(keys)).await?;
-        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows.chunks(each)));
-        let filed = rows.iter().filter_map(|(id, rows)| Some((*id, Filed::new(rows)?)));
+        let own = self.broker_id();
+        let rows = self.filing(snapshot, Vec::from_iter(ids.iter().map(|id| (own, *id)))).await?;
+        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows.iter().map(Vec::as_slice)));
+        let filed = rows.iter().filter_map(|(id, rows)| Some(((own, *id), Filed::new(rows)?)));
         let mut stories = self.replay(snapshot, Vec::from_iter(filed)).await?;
         let mut spoilt = rows;
         // An import keeps no deleted row, and no row's position.
         let first = self.client().genesis().founding().v2.first_generation.0;
-        let lacks_pages = |id: &Id| stories.get(id).is_some_and(|story| story.lacks_rows_before(first));
-        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(id)) || lacks_pages(id));
+        let lacks_pages =
+            |id: &Id| stories.get(&(own, *id)).is_some_and(|story| story.lacks_rows_before(first));
+        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(&(own, *id))) || lacks_pages(id));
         if !spoilt.is_empty() {
             let filed = Box::pin(self.refile(snapshot, &spoilt)).await?;
             stories.extend(Box::pin(self.replay(snapshot, filed)).await?);
@@ -106,12 +111,47 @@ impl Freight {
         Ok(stories.into_values().collect())
     }
 
+    /// The appointments that were `sighted` at `facility`. A holder's own rows can add pages to those, and hide none.
+    pub(crate) async fn stories_at(
+        &self,
+        snapshot: &Snapshot,
+        facility: &Name,
+        sighted: Sighted,
+    ) -> Result<Vec<Story>, Error> {
+        let rows = self.filing(snapshot, sighted.keys().copied().collect()).await?;
+        let file = |((whose, mut pages), rows): ((_, BTreeSet<_>), Vec<_>)| {
+            let filed = Filed::new(&rows).filter(|filed| filed.facility == *facility);
+            pages.extend(filed.iter().flat_map(|filed| &filed.pages));
+            let (booked, old) = filed.map(|filed| (filed.booked, filed.old)).unwrap_or_default();
+            (whose, Filed { facility: facility.clone(), pages, booked, old })
+        };
+        let filed = Vec::from_iter(sighted.into_iter().zip(rows).map(file));
+        Ok(self.replay(snapshot, filed).await?.into_values().collect())
+    }
+
+    /// For each of `appointments`, the rows that [`Filed::new`] takes.
+    async fn filing(
+        &self,
+        snapshot: &Snapshot,
+        appointments: Vec<(BrokerId, Id)>,
+    ) -> Result<Vec<Vec<ProvenRow>>, Error> {
+        let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
+        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
+        let mut keys = Vec::new();
+        for (holder, id) in &appointments {
+            let holder = self.client().broker_name(*holder).await?;
+            keys.extend(places[..each].iter().map(|place| place(&holder, *id)));
+        }
+        let mut rows = snapshot.get(&keys).await?.into_iter();
+        Ok(appointments.iter().map(|_| rows.by_ref().take(each).collect()).collect())
+    }
+
     /// Finds the appointments whose own rows are `spoilt` among all of this broker's copies of its claims.
     async fn refile(
         &self,
         snapshot: &Snapshot,
         spoilt: &BTreeMap<Id, &[ProvenRow]>,
-    ) -> Result<Vec<(Id, Filed)>, Error> {
+    ) -> Result<Vec<((BrokerId, Id), Filed)>, Error> {
         let all = Copies(self.broker_id()).own(Page::of(claims::Minute(0))..=Page::LAST);
         let (mut taken, mut filed) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
         for (resource, entry) in
@@ -136,7 +176,7 @@ impl Freight {
             let facility = old.as_ref().map_or(first, |old| &old.facility).clone();
             let pages = claims.values().filter(|(at, _)| *at == facility).map(|(_, page)| *page);
             let pages = pages.chain(old.iter().flat_map(|old| old.span.pages())).collect();
-            filed.push((id, Filed { facility, pages, booked, old }));
+            filed.push(((self.broker_id(), id), Filed { facility, pages, booked, old }));
         }
         Ok(filed)
     }
@@ -145,8 +185,8 @@ impl Freight {
     async fn replay(
         &self,
         snapshot: &Snapshot,
-        filed: Vec<(Id, Filed)>,
-    ) -> Result<BTreeMap<Id, Story>, Error> {
+        filed: Vec<((BrokerId, Id), Filed)>,
+    ) -> Result<BTreeMap<(BrokerId, Id), Story>, Error> {
         let mut facilities = BTreeMap::<_, Vec<_>>::new();
         for (id, filed) in filed {
             facilities.entry(filed.facility.label()).or_default().push((id, filed));
@@ -161,19 +201,28 @@ impl Freight {
             let is_owned = title.is_some();
             let filed = all.iter().map(|(_, filed)| filed).filter(|filed| is_owned || filed.old.is_some());
             let pages = BTreeSet::from_iter(filed.flat_map(|filed| &filed.pages).map(|page| [*page; 2]));
-            wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), Vec::from_iter(pages)));
+            let mut pages = Vec::from_iter(pages);
+            if pages.len() > RANGES_MAX {
+                pages = vec![[pages[0][0], pages[pages.len() - 1][1]]];
+            }
+            wanted.push((title.unwrap_or(Title::unrecorded(id, resource)), pages));
         }
 
         let (mut stories, generation) = (BTreeMap::new(), self.client().genesis().federation().generation.0);
         for (survey, all) in
             self.surveys(snapshot, &wanted, Doors::All).await?.into_iter().zip(facilities.into_values())
         {
-            let old = Vec::from_iter(
-                all.iter().filter_map(|(_, filed)| filed.old_claim(self.broker_id(), &survey)),
-            );
-            let (mut claims, survey) = (self.own_claims(snapshot, &survey, &old).await?, Arc::new(survey));
+            let (mut old, mut claims, survey) =
+                (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new(), Arc::new(survey));
+            for ((holder, _), filed) in &all {
+                old.entry(*holder).or_default().extend(filed.old_claim(*holder, &survey));
+            }
+            for (holder, old) in old {
+                let found = self.claims_of(holder, snapshot, &survey, &old).await?;
+                claims.extend(found.into_iter().map(|(tag, claims)| ((holder, Id::of_tag(tag)), claims)));
+            }
             for (id, Filed { pages, booked, old, .. }) in all {
-                let mut claims = claims.remove(&id.tag()).unwrap_or_default();
+                let mut claims = claims.remove(&id).unwrap_or_default();
                 claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
                 let story = Story::new(id, survey.clone(), (booked, old), claims, generation);
                 stories.extend(story.map(|story| (id, story)));
@@ -182,25 +231,25 @@ impl Freight {
         Ok(stories)
     }
 
-    /// This broker's claims in `survey`, with those that its `old` records stand for in place of its cells.
-    async fn own_claims(
+    /// The claims of `holder` in `survey`, with those that its `old` records stand for in place of its cells.
+    async fn claims_of(
         &self,
+        holder: BrokerId,
         snapshot: &Snapshot,
         survey: &Survey,
         old: &[Old],
     ) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
-        let (own, resource, mut claims) =
-            (self.broker_id(), survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
+        let (resource, mut claims) = (survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
-            let evicted = sheet.evicted(own).map(claims::Target::Claim);
+            let evicted = sheet.evicted(holder).map(claims::Target::Claim);
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
             let mut found = Vec::new();
             if evicted.is_some() || !old.is_empty() {
                 let mut entries =
-                    Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == own).cloned());
+                    Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == holder).cloned());
                 // A page is read without the rows that were evicted, but the holder's copies have them.
                 if evicted.is_some() {
-                    let [signed, by_owner] = Copies(own).at(resource, sheet.page());
+                    let [signed, by_owner] = Copies(holder).at(resource, sheet.page());
                     let by_owner =
                         KeyRange::from(by_owner).sieved(Sieve::first(Limits::PROTOCOL.counted_rows));
                     let rows = Box::pin(snapshot.scan(&[unsieved(signed), by_owner])).await?;
@@ -208,12 +257,25 @@ impl Freight {
                         rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1),
                     );
                 }
+                let is_ruling = |entry: &&Entry| matches!(Remark::in_entry(entry), Some(Remark::Ruling(..)));
+                let rulings =
+                    BTreeMap::from_iter(entries.iter().filter(is_ruling).map(|it| (it.moment(), it.clone())));
                 let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
                     .at(survey.header.time);
-                found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
+                for mut claim in alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned() {
+                    // A bulk eviction has one ruling for the whole page.
+                    let ending = claim.ending().filter(|entry| entry.fact == Fact::Eviction);
+                    if let Some(ruling) = ending.and_then(|entry| rulings.get(&entry.moment()))
+                        && let Err(index) =
+                            claim.amendments.binary_search_by_key(&ruling.position, |it| it.position)
+                    {
+                        claim.amendments.insert(index, ruling.clone());
+                    }
+                    found.push(claim);
+                }
             }
             found.extend(
-                view.claims().iter().filter(|claim| claim.holder == own && is_in_page(claim)).cloned(),
+                view.claims().iter().filter(|claim| claim.holder == holder && is_in_page(claim)).cloned(),
             );
             found.into_iter().for_each(|claim: Claim| claims.entry(claim.tag).or_default().push(claim));
         }

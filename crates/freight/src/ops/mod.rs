@@ -1,11 +1,16 @@
 //! Freight's reads and writes.
 
 pub mod agenda;
+pub mod amending;
 pub mod appointment;
+pub mod bars;
+pub mod batch;
 pub mod board;
 pub mod booked;
 pub mod booking;
+pub mod breaches;
 pub mod changes;
+pub mod dock;
 pub mod doors;
 pub mod facility;
 pub mod follow;
@@ -28,12 +33,14 @@ pub mod pages;
 pub mod portfolio;
 pub mod repeat;
 pub mod run;
+pub mod search;
 pub mod site;
 pub mod story;
 pub mod stranding;
 pub mod survey;
 pub mod taking;
 pub mod trailer;
+pub mod trip;
 pub mod untold;
 pub mod version;
 pub mod write;

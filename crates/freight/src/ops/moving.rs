@@ -1,18 +1,15 @@
 //! Moving and cancelling an appointment. Each amends every live claim of the appointment, and so conflicts with any other
 //! change to it.
 
-use std::sync::Arc;
-
 use client::Tx;
-use futures::future::try_join;
-use proofs::claims::{self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Lane, Note, Wish};
+use proofs::claims::{self, Against, Amendment, Area, Claim, Claims, Edit, Guard, Lane, Note, Party, Wish};
 use proofs::codec::List;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::name::Id;
 use crate::ops::booked::MovedTo;
-use crate::ops::doors::{Candidates, Placing, Wanted};
+use crate::ops::doors::{Placing, Wanted};
 use crate::ops::frozen;
 use crate::ops::holding::page_of;
 use crate::ops::keys;
@@ -72,6 +69,30 @@ fn trim(claim: &Claim, kept: Option<claims::Span>) -> Vec<Edit> {
 }
 
 impl Placed {
+    pub fn why_gone(&self) -> Error {
+        let how = match self.state {
+            State::Cancelled => "been cancelled",
+            State::Lapsed => "lapsed",
+            _ => "lost its door",
+        };
+        Error::Conflict(format!("appointment {} has {how}. Book a new one", self.id))
+    }
+
+    /// Fails unless this newest revision has a live claim.
+    pub fn check_live(&self) -> Result<(), Error> {
+        if self.claims.is_empty() { Err(self.why_gone()) } else { Ok(()) }
+    }
+
+    /// The same `edit` of each live claim.
+    pub fn amend_all(&self, edit: Edit) -> impl Iterator<Item = Amendment> {
+        self.claims.iter().map(move |claim| amend(self.site.resource(), claim, edit.clone()))
+    }
+
+    /// A note on the first live claim. Every move and cancellation amends that claim too, and so conflicts with it.
+    pub fn note(&self, note: Edit) -> Amendment {
+        amend(self.site.resource(), &self.claims[0], note)
+    }
+
     /// The amendments that give up all of the appointment's time but `kept`.
     fn giving_up(&self, kept: Option<claims::Span>) -> impl Iterator<Item = Amendment> {
         let edits = self
@@ -116,7 +137,7 @@ impl Freight {
             written => written?,
         };
         match written {
-            Written::Now((placing, load), receipt) => placing.saved(receipt, load),
+            Written::Now((placing, load), receipt) => placing.saved(receipt.as_deref(), 0, load),
             Written::Earlier(stored, marker) => {
                 let first = match serde_json::from_slice(&stored) {
                     Ok(revision) => repeat::Placement::Revision(id, revision),
@@ -137,20 +158,20 @@ impl Freight {
         let snapshot = &tx.snapshot();
         let story = self.story(snapshot, id).await?;
         let (old, revision) = (story.newest(), story.moments().count());
-        if old.claims.is_empty() {
-            let how = if old.state == State::Cancelled { "been cancelled" } else { "lost its door" };
-            return Err(Error::Conflict(format!("appointment {id} has {how}. Book a new one")));
-        }
+        old.check_live()?;
         self.check_changeable(&old, replaces)?;
 
         // The load is read now, so that nothing can fail once the move is saved.
-        let (wanted, own) = (&wanted.lasting(old.span.minutes()), [Some((self.broker_id(), id))]);
-        let load = self.loads(&own, story.survey.header.height);
-        let (survey, mut loads) =
-            try_join(self.survey(snapshot, old.site.id(), wanted.span(), Doors::Named), load).await?;
-        let published = self.bookable(tx, &survey).await?;
-        let candidates = Candidates::new(&survey, &published, wanted, self.now())?.preferring(&old.door);
-        let (span, (best, lane)) = (candidates.span, &candidates.doors[0]);
+        let (old, load) = self.open_one(old, snapshot).await?;
+        let wanted =
+            &wanted.moving((&old.door, old.span.minutes()), load.as_ref(), old.site.published.as_ref());
+        let survey = self.survey(snapshot, old.site.id(), wanted.span(), Doors::Named).await?;
+        let (survey, candidates) = self.candidates_for(tx, survey, (id, wanted), &[]).await?;
+        let (span, lane) = candidates.best();
+        // All of an appointment's claims lapse together, so a request takes all of its time anew.
+        let hold = old.hold.filter(|hold| hold.confirmer == Party::Holder);
+        let keeps_claims =
+            survey.lane(&old.door) == Some(lane) && hold == old.hold && !candidates.needs_approval();
 
         let mut space = self.space_at(&survey, &candidates, &old.claims).await?;
         // An answer of "taken" rests on the appointment's door and length, too.
@@ -160,17 +181,22 @@ impl Freight {
             page: page_of(claim),
             against,
         }));
-        let (taking, kept) = match old.lacks(&space, *lane, span).filter(|_| *best == old.door) {
+        let (taking, kept) = match old.lacks(&space, lane, span).filter(|_| keeps_claims) {
             Some(parts) => (space.take_each(id, parts)?, Some(span)),
             None => (self.take_door(tx, &survey, space, &candidates, id).await?, None),
         };
         let amendments = list(taking.amendments.iter().cloned().chain(old.giving_up(kept)))?;
-        let deadline = Some(old.span.end.min(wanted.span().start).time());
-        let claims = Arc::new(Claims { amendments, deadline, ..taking });
-        tx.claim(claims.clone());
+        let deadline = old
+            .hold
+            .map(|hold| hold.lapse)
+            .into_iter()
+            .chain([old.span.end.min(wanted.span().start).time()])
+            .min();
+        let claims = Claims { amendments, deadline, ..taking };
+        let placing = Placing::new(id, candidates, claims, hold, old.next_sequence)?;
+        tx.claim(placing.claims.clone());
         self.file_pages(tx, &old, span).await?;
-        let placing = Placing::new(id, &candidates, claims, old.next_sequence);
-        Ok(Decision::storing((placing, loads.remove(0)), &revision))
+        Ok(Decision::storing((placing, load), &revision))
     }
 
     /// Makes sure that the appointment's id leads to each page of `span`.
@@ -223,22 +249,17 @@ impl Freight {
             Ok(Decision::storing((), &()))
         };
         let written = self.write(ask, &BY_CLAIMS, body).await;
-        match written.map_err(|trouble| if trouble.is_past_deadline() { ended(id) } else { trouble })? {
-            Written::Now((), receipt) => Ok(Saved::now((), receipt.as_deref())),
-            // A cancellation is final, so any height since its marker's can bear it out.
-            Written::Earlier(_, marker) => {
-                let height = marker.height;
-                let placed = async { self.find(&self.at_least(height).snapshot().await?, id).await };
-                let placed = Box::pin(placed).await.map_err(|trouble| ask.unverified(trouble))?;
-                if placed.claims.is_empty() { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
-            }
-        }
+        let written =
+            written.map_err(|trouble| if trouble.is_past_deadline() { ended(id) } else { trouble })?;
+        let story = |snapshot| async move { self.story(&snapshot, id).await };
+        self.done((ask, written), story, |it| !it.state.holds_door() && it.state != State::Queued).await
     }
 
-    /// Which of its two deadlines a move has missed.
+    /// Which of its deadlines a move has missed.
     async fn why_late(&self, id: Id) -> Error {
         match async { self.find(&self.at_tip().snapshot().await?, id).await }.await {
             Ok(placed) if placed.span.end <= self.now() => ended(id),
+            Ok(placed) if placed.claims.is_empty() => placed.why_gone(),
             Ok(_) => Error::Invalid(format!("the time that appointment {id} was to move to is in the past")),
             Err(_) => Error::Conflict(format!("it is too late to move appointment {id} to that time")),
         }
@@ -249,6 +270,12 @@ impl Freight {
     fn check_changeable(&self, placed: &Placed, replaces: Option<u64>) -> Result<(), Error> {
         if placed.span.end <= self.now() {
             return Err(ended(placed.id));
+        }
+        if let Some(mark) = placed.remarks.mark {
+            return Err(Error::Conflict(format!(
+                "the facility has marked appointment {} as {mark}, so it can no longer be moved or cancelled",
+                placed.id
+            )));
         }
         self.check_revision(placed, replaces)
     }

@@ -1,7 +1,7 @@
 //! Answering a request whose key has been used. No row of a resource ever changes, so a marker stores only enough to
 //! replay the first answer from the claims. A result that a stolen key has planted is then found to be false.
 
-use client::{Evidence, Tx};
+use client::{Evidence, Snapshot, Tx};
 use proofs::claims::{self, Entry, Moment, Sheet};
 use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
@@ -11,8 +11,9 @@ use crate::model::time::Minute;
 use crate::ops::doors::Wanted;
 use crate::ops::frozen::{Record, Recorded};
 use crate::ops::load::Load;
+use crate::ops::story::{Placed, Story};
 use crate::ops::survey::header_of;
-use crate::ops::write::Ask;
+use crate::ops::write::{Ask, Written};
 use crate::{Appointment, Error, Freight, Saved, Taken};
 
 /// For a result that the caller holds to the claims itself.
@@ -80,6 +81,23 @@ impl Freight {
         Dated { generation, read: header.height.0, time: header.time.0 }
     }
 
+    /// The answer to a write that has no result. A repeat's `story` must have a revision that `bears_out` its marker.
+    pub(crate) async fn done<F: Future<Output = Result<Story, Error>>>(
+        &self,
+        (ask, written): (&Ask<'_>, Written<()>),
+        story: impl FnOnce(Snapshot) -> F,
+        bears_out: impl Fn(&Placed) -> bool,
+    ) -> Result<Saved<()>, Error> {
+        let height = match written {
+            Written::Now((), receipt) => return Ok(Saved::now((), receipt.as_deref())),
+            Written::Earlier(_, marker) => marker.height,
+        };
+        let story = Box::pin(async { story(self.at_least(height).snapshot().await?).await });
+        let story = story.await.map_err(|trouble| ask.unverified(trouble))?;
+        let is_true = (0..story.moments().count()).rev().any(|index| bears_out(&story.revision(index)));
+        if is_true { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
+    }
+
     /// The answer to a booking or a move that was saved at `height`, with what has become of the appointment since.
     pub(crate) async fn placed_earlier(
         &self,
@@ -87,7 +105,7 @@ impl Freight {
         first: Placement,
         wanted: &Wanted,
         height: Height,
-        load: Option<Load>,
+        load: Option<&Load>,
     ) -> Result<Saved<Appointment>, Error> {
         let id = match &first {
             Placement::Revision(id, _) => *id,
@@ -96,28 +114,38 @@ impl Freight {
         let look_up = async {
             let snapshot = &self.snapshot().await?;
             let story = self.stories(snapshot, &[id]).await?.pop();
-            let load = match load {
-                None => {
-                    self.loads(&[Some((self.broker_id(), id))], header_of(snapshot).height).await?.remove(0)
+            let value = match first {
+                Placement::Recorded(old) => {
+                    let load = match load {
+                        None => self
+                            .loads(&[Some((self.broker_id(), id))], header_of(snapshot).height)
+                            .await?
+                            .remove(0),
+                        known => known.cloned(),
+                    };
+                    wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load))
                 }
-                known => known,
+                Placement::Revision(_, nth) => {
+                    match story.as_ref().filter(|story| nth < story.moments().count()) {
+                        Some(story) => {
+                            let (placed, opened) = self.open_one(story.revision(nth), snapshot).await?;
+                            wanted
+                                .is_met_by(&placed.door, placed.span)
+                                .then(|| placed.show(load.cloned().or(opened)))
+                        }
+                        None => None,
+                    }
+                }
             };
-            Ok::<_, Error>((story, load))
+            let Some(story) = story else { return Ok((value, None)) };
+            let (newest, opened) = self.open_one(story.newest(), snapshot).await?;
+            let load = load.filter(|_| newest.remarks.load.is_none()).cloned().or(opened);
+            Ok::<_, Error>((value, Some(newest.check(load, self.now()))))
         };
-        let (story, load) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let value = match first {
-            Placement::Recorded(old) => {
-                wanted.is_met_by(&old.door, old.span).then(|| old.record.show(load.clone()))
-            }
-            Placement::Revision(_, nth) => (story.as_ref().filter(|story| nth < story.moments().count()))
-                .map(|story| story.revision(nth))
-                .filter(|placed| wanted.is_met_by(&placed.door, placed.span))
-                .map(|placed| placed.show(load.clone())),
-        };
+        let (value, current) = look_up.await.map_err(|trouble| trouble.under_key(ask.key()))?;
         let value = value.ok_or_else(|| ask.planted())?;
-        let current = story.map(|story| story.newest().check(load, self.now()));
-        let current =
-            current.filter(|current| current.version != value.version || current.stranded.is_some());
+        let current = current
+            .filter(|now| now.version != value.version || now.stranded.is_some() || !now.state.holds_door());
         Ok(Saved { current, ..Saved::earlier(value, height) })
     }
 }

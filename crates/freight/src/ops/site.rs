@@ -41,6 +41,8 @@ pub struct Facility {
     pub doors: Vec<String>,
     pub hours: Hours,
     pub closures: Vec<Closure>,
+    #[serde(flatten)]
+    pub rules: crate::Rules,
     /// What an edit of this plan `replaces`.
     pub version: u64,
     /// In the answer to an edit that was allowed to strand appointments, those that the plan does not allow.
@@ -179,7 +181,7 @@ impl Site {
 
 impl Facility {
     pub(crate) fn new(Terms { schedule, earlier_clocks, .. }: &Terms, owner: String, version: u64) -> Self {
-        let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
+        let Plan { name, time_zone, slot_minutes, doors, hours, closures, .. } = schedule.plan.clone();
         let (id, stranded) = (schedule.id.to_string(), Vec::new());
         let earlier_time_zones = earlier_clocks.time_zones();
         Self {
@@ -192,6 +194,7 @@ impl Facility {
             doors,
             hours,
             closures,
+            rules: schedule.plan.rules(),
             version,
             stranded,
         }

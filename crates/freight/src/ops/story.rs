@@ -6,16 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Moment, Party, Position, Target};
-use proofs::{Height, Time, Value};
+use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
+use proofs::{BrokerId, Height, Time, Value};
 
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
+use crate::model::remark::Remark;
 use crate::model::time::Span;
 use crate::ops::appointment;
 use crate::ops::booked::Booked;
 use crate::ops::frozen::Recorded;
-use crate::ops::holding::{is_holders, left_after, page_of};
+use crate::ops::holding::{is_confirmation, is_holders, left_after, page_of};
 use crate::ops::site::Site;
 use crate::ops::survey::Survey;
 use crate::ops::version;
@@ -30,6 +31,7 @@ const RELEASES_REPLAYED_MAX: usize = 288;
 
 /// All that has happened to one appointment.
 pub struct Story {
+    holder: BrokerId,
     id: Id,
     pub survey: Arc<Survey>,
     sealed: Option<Value>,
@@ -59,11 +61,59 @@ struct Step {
     is_cut: bool,
     /// The time of the holder's last change.
     changed: Time,
+    /// Which party confirmed a hold.
+    confirmed: Option<Party>,
+    /// The state that the owner gave the appointment.
+    ruled: Option<State>,
+    /// The new sealed load, if the holder edited that.
+    edit: Vec<u8>,
+    remarks: Remarks,
+}
+
+/// What the [remarks](Remark) up to some revision add up to.
+#[derive(Clone, Default)]
+pub struct Remarks {
+    /// Arrived, completed or a no-show.
+    pub mark: Option<State>,
+    pub arrived: Option<Time>,
+    pub completed: Option<Time>,
+    /// The sealed reason of the owner's last ruling.
+    pub reason: Option<Value>,
+    /// The sealed load, if that has been edited.
+    pub load: Option<Value>,
+}
+
+impl Step {
+    /// Whether it confirms, marks or edits. Only a release evicts, whatever a ruling says.
+    fn has_act(&self) -> bool {
+        self.confirmed.is_some() || self.ruled.is_some_and(|it| it != State::Evicted) || !self.edit.is_empty()
+    }
+
+    /// The remarks after this step, whose own have only its reason so far.
+    fn remarks_after(&self, mut remarks: Remarks) -> Remarks {
+        let now = Some(self.moment.time);
+        (remarks.mark, remarks.arrived, remarks.completed) = match self.ruled {
+            Some(State::Booked) => (None, None, None),
+            Some(State::Arrived) => (self.ruled, remarks.arrived.or(now), None),
+            Some(State::Completed) => (self.ruled, remarks.arrived, now),
+            Some(State::NoShow) => (self.ruled, None, None),
+            _ => (remarks.mark, remarks.arrived, remarks.completed),
+        };
+        if self.ruled.is_some() || self.by_holder {
+            remarks.reason = self.remarks.reason.clone();
+        }
+        Remarks { load: sealed(&self.edit).or(remarks.load), ..remarks }
+    }
+}
+
+fn sealed(bytes: &[u8]) -> Option<Value> {
+    Value::new(Some(bytes).filter(|bytes| !bytes.is_empty())?.to_vec()).ok()
 }
 
 /// An appointment as one transaction left it.
 #[derive(Clone)]
 pub struct Placed {
+    pub holder: BrokerId,
     pub id: Id,
     pub site: Arc<Site>,
     /// Where it is, or where it last was if it has ended.
@@ -88,6 +138,11 @@ pub struct Placed {
     /// Its sealed load, or else its record of version 1.
     pub sealed: Option<Value>,
     pub old: Option<Recorded>,
+    /// Present while it is held or requested, and once it has lapsed.
+    pub hold: Option<Hold>,
+    pub remarks: Remarks,
+    /// The owner's reason, once that has been opened.
+    pub reason: Option<String>,
 }
 
 fn made(claim: &Claim) -> Moment {
@@ -112,7 +167,7 @@ pub fn first_stretch(mut areas: Vec<Area>) -> Option<(claims::Lane, Span)> {
 impl Story {
     /// There is none if the appointment has never had a claim, or a record of version 1.
     pub fn new(
-        id: Id,
+        (holder, id): (BrokerId, Id),
         survey: Arc<Survey>,
         (booked, old): (Option<Booked>, Option<Recorded>),
         claims: Vec<Claim>,
@@ -123,15 +178,23 @@ impl Story {
             steps.insert(moment, Step { by_holder: true, has_moved: true, ..Step::default() });
         }
         for claim in &claims {
-            let end = claim.ending().map(|entry| entry.position);
+            let end = claim.ending().map(Entry::moment);
             for entry in
-                claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.position <= end))
+                claim.amendments.iter().take_while(|entry| end.is_none_or(|end| entry.moment() <= end))
             {
                 let notice = Notice::in_entry(entry);
-                let is_owners_note =
-                    matches!(entry.fact, Fact::Amendment { by: Party::Owner, edit: Edit::Note(_), .. });
-                if notice.is_some() || !is_owners_note {
+                let remark = Remark::valid_in(entry, survey.site.resource().owner);
+                let is_note = matches!(entry.fact, Fact::Amendment { edit: Edit::Note(_), .. });
+                if notice.is_some() || remark.is_some() || is_holders(entry) || !is_note {
                     let step = steps.entry(entry.moment()).or_default();
+                    match remark {
+                        Some(Remark::Ruling(state, why)) => {
+                            (step.ruled, step.remarks.reason) = (Some(state), sealed(why))
+                        }
+                        Some(Remark::Load(piece)) => step.edit.extend(piece),
+                        None => {}
+                    }
+                    step.confirmed = step.confirmed.or(is_confirmation(entry).then(|| entry.party()));
                     step.by_holder |= is_holders(entry);
                     step.has_moved |= is_release(entry);
                     step.notice = notice.or(step.notice.take());
@@ -149,6 +212,7 @@ impl Story {
         };
         let releases = claims.iter().map(releases).collect();
         let mut story = Self {
+            holder,
             id,
             survey,
             sealed: booked.map(|booked| booked.sealed),
@@ -162,9 +226,11 @@ impl Story {
         for (moment, mut step) in steps {
             // The owner and the holder may both note one edit.
             let is_known = story.steps.last().is_some_and(|last| says_stranded(last) == says_stranded(&step));
-            if is_known && step.notice.is_some() && !step.by_holder && !step.has_moved {
+            if (is_known || step.notice.is_none()) && !step.by_holder && !step.has_moved && !step.has_act() {
                 continue;
             }
+            // An owner evicts its own appointment by rows that it signs as the holder.
+            step.by_holder &= step.ruled.is_none();
             (step.moment, step.sequence) =
                 (moment, story.sequence_in(moment.position.unwrap_or_default().generation));
             match story.steps.last().filter(|_| !step.by_holder) {
@@ -174,6 +240,8 @@ impl Story {
                 }
                 None => (step.notice, step.changed) = (None, moment.time),
             }
+            step.remarks =
+                step.remarks_after(story.steps.last().map(|last| last.remarks.clone()).unwrap_or_default());
             story.steps.push(step);
         }
         (!story.steps.is_empty()).then_some(story)
@@ -221,8 +289,25 @@ impl Story {
         (0..self.steps.len()).map(|index| self.revision(index)).collect()
     }
 
+    /// The appointment as it is, which is its last revision unless that has lapsed since.
     pub fn newest(&self) -> Placed {
-        self.revision(self.steps.len() - 1)
+        self.placed(self.steps.len() - 1)
+    }
+
+    /// No transaction lapses an appointment, so no revision shows that.
+    pub fn revision(&self, index: usize) -> Placed {
+        let placed = self.placed(index);
+        let Some(hold) =
+            placed.hold.filter(|hold| placed.state == State::Lapsed && placed.moment.time < hold.lapse)
+        else {
+            return placed;
+        };
+        let state = State::awaiting(Some(hold.confirmer));
+        Placed {
+            state,
+            version: appointment::version(self.id, &placed.door, placed.span, state, placed.sequence),
+            ..placed
+        }
     }
 
     /// Each claim that had time left after revision `index`, with that time.
@@ -237,25 +322,27 @@ impl Story {
         self.claims.iter().zip(&self.releases).filter_map(left).collect()
     }
 
-    /// The state of `claim`, which was live after revision `index`. Only the whole page can show that it was queued.
-    fn state_of(&self, claim: &Claim, index: usize) -> State {
+    /// The state and the hold of `claim`, which was live after revision `index`. Only the whole page can show that it was queued.
+    fn state_of(&self, claim: &Claim, index: usize) -> (State, Option<Hold>) {
+        let (of, moment) = (|claim: &Claim| (State::of(claim), claim.hold), self.steps[index].moment);
         let is_it = |other: &&Claim| (other.holder, other.target) == (claim.holder, claim.target);
         let Some((sheet, view)) = self.survey.page(page_of(claim)).filter(|_| index + 1 < self.steps.len())
         else {
-            return State::of(claim);
+            return of(claim);
         };
         let overlaps = |other: &Claim| {
             other.area.span.intersection(claim.area.span).is_some()
                 && claim.area.lanes.iter().any(|lane| other.area.lanes.contains(lane))
                 && other.ending().is_none_or(|entry| entry.moment() > made(claim))
         };
-        let is_confirmation =
-            |entry: &Entry| matches!(entry.fact, Fact::Amendment { edit: Edit::Confirm, .. });
         let was_hold = claim.hold.is_some() || claim.amendments.iter().any(is_confirmation);
         if !was_hold && !view.claims().iter().take_while(|other| !is_it(other)).any(overlaps) {
-            return State::Booked;
+            return (State::Booked, None);
         }
-        sheet.replay(self.steps[index].moment).live().find(is_it).map_or(State::Booked, State::of)
+        let confirmed_later = claim.amendments.iter().find(|it| is_confirmation(it) && it.moment() > moment);
+        let confirmer = claim.hold.map(|hold| hold.confirmer).or(confirmed_later.map(Entry::party));
+        // A page is read without the claims that have been evicted in bulk.
+        sheet.replay(moment).live().find(is_it).map_or((State::awaiting(confirmer), claim.hold), of)
     }
 
     /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the
@@ -281,16 +368,23 @@ impl Story {
         is_disputed.then(|| format!("another appointment was booked at door {door} for some of its time"))
     }
 
-    pub fn revision(&self, index: usize) -> Placed {
+    /// An owner must not hide a stranding behind a mark in the same transaction.
+    fn tells_nothing_new(&self, index: usize) -> bool {
+        self.steps[..index].last().is_none_or(|last| last.notice == self.steps[index].notice)
+    }
+
+    fn placed(&self, index: usize) -> Placed {
         let (step, live) = (&self.steps[index], self.live_after(index));
         let stretch = |live: Vec<(_, Vec<Area>)>| {
             first_stretch(live.into_iter().flat_map(|(_, areas)| areas).collect())
         };
-        let state = match live.iter().map(|(claim, _)| self.state_of(claim, index)).max() {
-            Some(state) => state,
-            None if step.by_holder => State::Cancelled,
-            None => State::Evicted,
-        };
+        let (state, hold) =
+            match live.iter().map(|(claim, _)| self.state_of(claim, index)).max_by_key(|it| it.0) {
+                Some((State::Booked, _)) => (step.remarks.mark.unwrap_or_default(), None),
+                Some(found) => found,
+                None if step.by_holder => (State::Cancelled, None),
+                None => (State::Evicted, None),
+            };
         let stretch =
             stretch(live).or_else(|| (0..index).rev().find_map(|earlier| stretch(self.live_after(earlier))));
         let old_door = self.old.as_ref().map(|old| old.door.clone());
@@ -310,6 +404,17 @@ impl Story {
             State::Evicted => ChangeKind::Evicted,
             _ if step.sequence == 0 => ChangeKind::Booked,
             _ if step.by_holder => ChangeKind::Moved,
+            _ if step.has_act() && !step.has_moved && self.tells_nothing_new(index) => {
+                match (step.confirmed, step.ruled) {
+                    (Some(Party::Holder), None) => ChangeKind::Confirmed,
+                    (Some(_), _) => ChangeKind::Approved,
+                    (_, Some(State::Arrived)) => ChangeKind::Arrived,
+                    (_, Some(State::Completed)) => ChangeKind::Completed,
+                    (_, Some(State::NoShow)) => ChangeKind::NoShow,
+                    (_, Some(_)) => ChangeKind::Unmarked,
+                    (None, None) => ChangeKind::Edited,
+                }
+            }
             _ if cut.is_some() || notice.is_some() => ChangeKind::Stranded,
             _ => ChangeKind::Restored,
         };
@@ -318,6 +423,10 @@ impl Story {
             None => appointment::version(self.id, &door, span, state, step.sequence),
         };
         Placed {
+            holder: self.holder,
+            hold,
+            remarks: step.remarks.clone(),
+            reason: None,
             id: self.id,
             site: self.survey.site.clone(),
             loss: self.old_loss(&door, stretch, &mut claims).or(cut),

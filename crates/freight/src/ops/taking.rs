@@ -10,9 +10,10 @@ use proofs::claims::{
 };
 use proofs::codec::List;
 use proofs::transaction::BadTransaction;
-use proofs::{BrokerId, CertifiedHeader};
+use proofs::{BrokerId, CertifiedHeader, Key, Value};
 
 use crate::model::name::Id;
+use crate::model::time;
 use crate::ops::booked::Booked;
 use crate::ops::holding::page_of;
 use crate::ops::keys;
@@ -96,18 +97,14 @@ impl Freight {
         header: &CertifiedHeader,
         resource: &Resource,
         (sheets, views): (&[claims::Sheet], &[View]),
-        span: Span,
+        span: time::Span,
         own: &[Claim],
     ) -> Result<FreeSpace, Error> {
         if !sheets.iter().all(|sheet| sheet.has_room(self.broker_id(), claims::Party::Holder)) {
-            return Err(Error::Conflict(format!(
-                "{} has made so many bookings and changes at {} for that day that it can now only cancel there",
-                self.broker_name(),
-                resource.name
-            )));
+            return Err(self.can_only_cancel(resource));
         }
         let is_in_the_way =
-            |claim: &&Claim| claim.live.iter().any(|area| area.span.intersection(span).is_some());
+            |claim: &&Claim| claim.live.iter().any(|area| time::Span::of_claim(area.span).overlaps(span));
         let in_the_way = views.iter().flat_map(View::live).filter(is_in_the_way);
         let mut evicted = BTreeSet::from_iter(in_the_way.map(|claim| (page_of(claim), claim.holder)));
         let brokers = evicted.iter().map(|(_, holder)| *holder).chain([resource.owner]).collect();
@@ -134,6 +131,14 @@ impl Freight {
         Ok(FreeSpace { resource: resource.clone(), views, evictions, grounds: Vec::new() })
     }
 
+    pub(crate) fn can_only_cancel(&self, resource: &Resource) -> Error {
+        Error::Conflict(format!(
+            "{} has made so many bookings and changes at {} for that day that it can now only cancel there",
+            self.broker_name(),
+            resource.name
+        ))
+    }
+
     /// Fetches all that [`Self::record`] reads, and gives the broker's sealing key. The client fetches the record of a
     /// request that has a key. Any other names its `likely_id`, if it can.
     pub(crate) async fn prepare_record(
@@ -145,14 +150,29 @@ impl Freight {
     ) -> Result<SealingKey, Error> {
         let (own, owner) = (self.broker_name(), self.name_of(title.resource.owner).await?);
         let [ours, theirs] = [own, &owner].map(keys::sealing_terms);
-        let record = likely_id.filter(|_| ask.key.is_none()).map(|id| keys::record(own, id));
+        let record = likely_id.filter(|_| ask.naming_key().is_none()).map(|id| keys::record(own, id));
         try_join3(tx.prefetch_shared(&ours), tx.prefetch_shared(&theirs), tx.prefetch(record.as_slice()))
             .await?;
         self.present_key(tx, ask).await
     }
 
+    /// Seals `load` to this broker and the owner of `title`, or of its `run`, for `place`.
+    pub(crate) async fn seal_to_owner(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        (load, place): (&Load, &Key),
+        (title, run): (&Title, Option<Page>),
+    ) -> Result<Value, Error> {
+        let owner = title.resource.owner;
+        self.check_made_by_owner(&tx.snapshot(), title, run).await?;
+        let own = self.present_key(tx, ask).await?;
+        self.check_recent(tx, &self.client().broker_name(owner).await?).await?;
+        Ok(load.seal(place, &self.known().pairs, &own, self.recipient(tx, owner).await?))
+    }
+
     /// Seals the load of the new booking `id`, which makes one take. Returns its record, which the client stores as the
-    /// marker of a request that has a key.
+    /// marker of a request that has a key and makes one booking. Any other record is written here.
     pub(crate) async fn record(
         &self,
         tx: &Tx,
@@ -162,15 +182,12 @@ impl Freight {
         (title, claims): (&Title, &Claims),
     ) -> Result<Vec<u8>, Error> {
         let (Take { resource, wishes, .. }, place) = (&claims.takes[0], keys::record(self.broker_name(), id));
-        let owner = self.client().broker_name(resource.owner).await?;
         let run = (resource.name.kind == Kind::Trailer).then(|| Page::of(wishes[0].span().start()));
-        self.check_made_by_owner(&tx.snapshot(), title, run).await?;
-        let own = self.present_key(tx, ask).await?;
-        self.check_recent(tx, &owner).await?;
-        let sealed = load.seal(&place, &self.known().pairs, &own, self.recipient(tx, resource.owner).await?);
-        let pages = list(wishes[0].span().pages().map(|(page, _)| page))?;
+        let sealed = self.seal_to_owner(tx, ask, (load, &place), (title, run)).await?;
+        let pages = wishes.iter().flat_map(|wish| wish.span().pages()).map(|(page, _)| page);
+        let pages = list(BTreeSet::from_iter(pages))?;
         let record = Booked { tag: id.tag(), name: resource.name.clone(), pages, sealed }.to_result();
-        if ask.key.is_none() {
+        if ask.naming_key().is_none() {
             if tx.was_written(&place).await? {
                 return Err(Error::Conflict(format!(
                     "the id {id}, which was drawn at random, is in use. Ask anew"

@@ -68,7 +68,7 @@ fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Resul
 
 impl Which {
     /// What a request key knows the run by.
-    fn canonical(&self) -> String {
+    pub(crate) fn canonical(&self) -> String {
         frozen::run_key(&self.trailer, self.page).to_string()
     }
 
@@ -232,49 +232,62 @@ impl Freight {
                 Some(old_id(stored).is_none_or(|id| count(id) == usize::from(pallets)))
             },
         };
-        let space = |id: Id, pallets| {
-            let (load, details) = Load::split(Some(load.clone()));
-            Space { id: Some(id.to_string()), holder: self.broker_name().into(), pallets, load, details }
-        };
-        let body = |tx: Tx| Box::pin(async move { self.decide_space(&tx, ask, which, pallets, load).await });
+        let body =
+            |tx: Tx| Box::pin(async move { Ok(self.decide_space(&tx, ask, which, pallets, load).await?.0) });
         match self.write(ask, &evidence, body).await? {
-            Written::Now(id, receipt) => Ok(Saved::now(space(id, pallets), receipt.as_deref())),
+            Written::Now(id, receipt) => {
+                Ok(Saved::now(self.own_space(id, pallets, load), receipt.as_deref()))
+            }
             Written::Earlier(stored, marker) => {
                 let old =
                     of_version_1(&stored).transpose().map_err(Error::Taken)?.as_deref().and_then(Id::parse);
                 let id = old.or(Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)));
                 let id = id.ok_or_else(|| ask.planted())?;
-                let survey = async { self.offered(&self.snapshot().await?, which).await };
-                let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
-                let view = survey.view.without(|claim| !self.is_own(claim, id));
-                if old.is_none()
-                    && view.claims().is_empty()
-                    && survey.sheet.evicted(self.broker_id()).is_none()
-                {
-                    return Err(ask.planted());
-                }
-                let current =
-                    Some(sold(&view) as u16).filter(|left| *left != pallets).map(|left| space(id, left));
-                Ok(Saved { current, ..Saved::earlier(space(id, pallets), marker.height) })
+                self.space_earlier(ask, (which, pallets, load), (id, old.is_some()), marker.height).await
             }
         }
     }
 
-    async fn decide_space(
+    pub(crate) fn own_space(&self, id: Id, pallets: u16, load: &Load) -> Space {
+        let (load, details) = Load::split(Some(load.clone()));
+        Space { id: Some(id.to_string()), holder: self.broker_name().into(), pallets, load, details }
+    }
+
+    /// The answer to a request for pallets that was saved at `height` as booking `id`, with what has become of that since.
+    pub(crate) async fn space_earlier(
+        &self,
+        ask: &Ask<'_>,
+        (which, pallets, load): (&Which, u16, &Load),
+        (id, is_of_version_1): (Id, bool),
+        height: Height,
+    ) -> Result<Saved<Space>, Error> {
+        let survey = async { self.offered(&self.snapshot().await?, which).await };
+        let survey = Box::pin(survey).await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let view = survey.view.without(|claim| !self.is_own(claim, id));
+        if !is_of_version_1 && view.claims().is_empty() && survey.sheet.evicted(self.broker_id()).is_none() {
+            return Err(ask.planted());
+        }
+        let space = |pallets| self.own_space(id, pallets, load);
+        let current = Some(sold(&view) as u16).filter(|left| *left != pallets).map(space);
+        Ok(Saved { current, ..Saved::earlier(space(pallets), height) })
+    }
+
+    /// Also gives the claims that it has set.
+    pub(crate) async fn decide_space(
         &self,
         tx: &Tx,
         ask: &Ask<'_>,
         which: &Which,
         pallets: u16,
         load: &Load,
-    ) -> Result<Decision<Id>, Error> {
+    ) -> Result<(Decision<Id>, Arc<Claims>), Error> {
         let (snapshot, random) = (&tx.snapshot(), Id::random());
         let title = self.title(snapshot, &which.trailer, Some(which.page)).await?;
         let title = title.ok_or_else(|| which.not_offered())?;
         let secret = self.prepare_record(tx, ask, &title, Some(random));
         let (secret, survey) =
             try_join(secret, self.run_survey_under(snapshot, which, title.clone())).await?;
-        let id = ask.key.as_ref().map_or(random, |request_key| secret.id_for(request_key));
+        let id = ask.naming_key().map_or(random, |request_key| secret.id_for(request_key));
         let (run, resource, span) =
             (self.run(which, &survey).await?, &survey.title.resource, which.page.span());
         if self.had_booked(std::slice::from_ref(&survey.view), Span::of_claim(span)) {
@@ -286,7 +299,7 @@ impl Freight {
         // Every lane that is held counts, whatever its number. All clients wish for the same lowest lanes, so those that
         // race cannot together take more than is left.
         let page = (std::slice::from_ref(&survey.sheet), std::slice::from_ref(&survey.view));
-        let mut space = self.free_space(&survey.header, resource, page, span, &[]).await?;
+        let mut space = self.free_space(&survey.header, resource, page, Span::of_claim(span), &[]).await?;
         // An answer of "taken" says how many are left.
         space.rest_on([Guard { resource: resource.clone(), page: which.page, against: Against::AnyRow }]);
         let left = usize::from(run.pallets).saturating_sub(sold(&space.views()[0]));
@@ -302,7 +315,8 @@ impl Freight {
         }
         let claims = Arc::new(claims);
         tx.claim(claims.clone());
-        Ok(Decision { value: id, stored: self.record(tx, ask, id, load, (&survey.title, &claims)).await? })
+        let stored = self.record(tx, ask, id, load, (&survey.title, &claims)).await?;
+        Ok((Decision { value: id, stored }, claims))
     }
 
     /// Gives back all the pallets of this broker's booking `id`, unless the run's day is past.

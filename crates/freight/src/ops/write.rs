@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::freight::json;
 use crate::ops::outdated::Parsing;
+use crate::ops::repeat::BY_CLAIMS;
 use crate::{Error, Freight};
 
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
@@ -40,6 +41,8 @@ pub struct Ask<'a> {
     pub as_typed: String,
     /// Whether the request seals a load, or names a marker, under the sealing key.
     pub uses_sealing_key: bool,
+    /// Whether it makes several bookings, whose records then lie apart from its marker.
+    books_several: bool,
     /// The key with the white space that version 1 saved around it, once that has been searched for.
     pub padded_key: OnceLock<Option<String>>,
     /// The answer, unless the request turns out to be a repeat.
@@ -89,9 +92,15 @@ impl<'a> Ask<'a> {
             parsed: parsed.to_string(),
             as_typed: json(as_typed),
             uses_sealing_key,
+            books_several: false,
             padded_key: OnceLock::new(),
             refusal: None,
         })
+    }
+
+    /// A request of a kind that protocol version 1 did not have.
+    pub fn of(request_key: Option<&'a str>, parsed: &impl Serialize) -> Result<Self, Error> {
+        Self::new(request_key, parsed, parsed)
     }
 
     /// With whatever the `parsing` of its fields has found outdated.
@@ -103,6 +112,15 @@ impl<'a> Ask<'a> {
     /// is seen. So the sealing keys must be read under a [`client::Lease`], or else be proved fresh.
     pub fn sealing(self) -> Self {
         Self { uses_sealing_key: true, ..self }
+    }
+
+    pub fn booking_several(self) -> Self {
+        Self { books_several: true, ..self.sealing() }
+    }
+
+    /// The key whose hash is the id of the request's one booking.
+    pub fn naming_key(&self) -> Option<&RequestKey<'a>> {
+        self.key.as_ref().filter(|_| !self.books_several)
     }
 
     pub fn key(&self) -> Option<&str> {
@@ -119,6 +137,13 @@ impl<'a> Ask<'a> {
     pub fn unverified(&self, trouble: Error) -> Error {
         if matches!(trouble, Error::NotFound(_)) { self.planted() } else { trouble.under_key(self.key()) }
     }
+}
+
+/// The request key of transaction `nth` of a request that takes several.
+pub fn key_of_part(request_key: Option<&str>, nth: usize) -> Result<Option<String>, Error> {
+    let Some(key) = request_key.map(RequestKey::parse).transpose()? else { return Ok(None) };
+    let derived = || proofs::Hash::of("part of a request", &(key.as_str(), nth as u64)).to_string();
+    Ok(Some(if nth == 0 { key.as_typed().into() } else { derived() }))
 }
 
 impl<T> Decision<T> {
@@ -212,6 +237,30 @@ impl Freight {
                         || self.client().tip().protocol >= Protocol::V2);
                 Err(refusal.filter(|_| !may_be_overtaken).unwrap_or(trouble.into()))
             }
+        }
+    }
+
+    /// Runs `body` as [`Self::write`] does, and sends nothing that it decides. A refusal is still stored under a request key.
+    pub(crate) async fn rehearse<T, F>(
+        &self,
+        ask: &Ask<'_>,
+        body: impl Fn(Tx) -> F,
+    ) -> Result<Written<T>, Error>
+    where
+        F: Future<Output = Result<Decision<T>, Error>>,
+    {
+        let (body, decided, unsent) =
+            (&body, &Mutex::new(None), &client::Error::unsettled("nothing has been sent"));
+        let stopping = |tx: Tx| async move {
+            let Decision { value, .. } = body(tx).await?;
+            *decided.lock() = Some(value);
+            Err(unsent.clone().into())
+        };
+        match self.write(ask, &BY_CLAIMS, stopping).await {
+            Err(Error::Client(trouble)) if trouble == *unsent => {
+                Ok(Written::Now(decided.lock().take().expect("the last attempt decided"), None))
+            }
+            ended => ended,
         }
     }
 

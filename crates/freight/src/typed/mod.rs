@@ -11,12 +11,16 @@ mod doors;
 mod hours;
 mod instant;
 mod plan;
+mod sheet;
+mod table;
 #[cfg(test)]
 mod tests;
 
 pub use day::{is_relative, parse_day, with_date};
 pub use hours::WEEK;
 pub use instant::TypedTime;
+pub(crate) use sheet::{SheetRow, read_sheet};
+pub use table::{RowTest, Table};
 
 use crate::Error;
 use crate::error::quoted;

@@ -35,24 +35,33 @@ impl Freight {
 impl Plan {
     /// A name among `stored_doors` stays one door, however much it looks like a range.
     pub(crate) fn tidied(&self, stored_doors: &[String]) -> Result<Self, Error> {
-        let name = |door: &String| Name::new("door", door).ok();
-        let (stored, mut doors) = (Vec::from_iter(stored_doors.iter().filter_map(name)), Vec::new());
-        for door in &self.doors {
-            match name(door).is_some_and(|door| stored.contains(&door)) {
-                true => doors.push(door.clone()),
-                false => doors.extend(doors::expand(door)?),
-            }
-            require!(doors.len() <= DOORS_MAX, "a facility has 1 to {DOORS_MAX} doors");
-        }
+        let doors = expand_all(&self.doors, stored_doors)?;
+        let typed = |(name, some): (&String, &Vec<String>)| Ok((name.clone(), expand_all(some, &doors)?));
+        let door_types = self.door_types.iter().map(typed).collect::<Result<_, Error>>()?;
         let zone = parse_zone(&self.time_zone)?;
         Ok(Self {
             time_zone: zone.iana_name().unwrap_or_default().to_owned(),
-            doors: doors.iter().map(|door| door_spelling(door)).collect::<Result<_, _>>()?,
+            doors,
+            door_types,
             hours: self.hours.tidied()?,
             closures: self.closures.iter().map(|closure| closure.tidied(&zone)).collect::<Result<_, _>>()?,
             ..self.clone()
         })
     }
+}
+
+/// Each door that is `typed`, with ranges spelled out. A name among `known` is no range.
+fn expand_all(typed: &[String], known: &[String]) -> Result<Vec<String>, Error> {
+    let name = |door: &String| Name::new("door", door).ok();
+    let (known, mut doors) = (Vec::from_iter(known.iter().filter_map(name)), Vec::new());
+    for door in typed {
+        match name(door).is_some_and(|door| known.contains(&door)) {
+            true => doors.push(door.clone()),
+            false => doors.extend(doors::expand(door)?),
+        }
+        require!(doors.len() <= DOORS_MAX, "a facility has 1 to {DOORS_MAX} doors");
+    }
+    doors.iter().map(|door| door_spelling(door)).collect()
 }
 
 fn door_spelling(door: &str) -> Result<String, Error> {

@@ -1,6 +1,7 @@
 //! This broker's appointments.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Extension, Path, Query, State};
@@ -9,14 +10,15 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use freight::{
-    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, MoveRequest,
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, Batch,
+    BatchRequest, LoadChanges, MoveRequest, Search, Trip, TripRequest,
 };
 use futures::{Stream, StreamExt, stream};
 use proofs::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{FreightAnswer, OnDay};
+use super::FreightAnswer;
 use crate::body::{Body, Room};
 use crate::cursor::{Ids, Start, event};
 use crate::memory::hold;
@@ -24,7 +26,7 @@ use crate::once::Once;
 use crate::reads::Since;
 use crate::refusal::Refusal;
 use crate::shapes::{Ending, Problem};
-use crate::{Reply, Shared};
+use crate::{Gateway, Reply, Shared};
 
 #[derive(Deserialize, IntoParams)]
 pub struct WhichRevision {
@@ -32,23 +34,112 @@ pub struct WhichRevision {
     height: Option<u64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+pub struct Checks {
+    /// Also look for other appointments of the same load at that time, at any facility. The answer then takes longer.
+    #[serde(default)]
+    #[param(required = false)]
+    warn: bool,
+}
+
+fn in_words(
+    Appointment { id, facility, door, start, minutes, state, lapses_at, .. }: &Appointment,
+) -> String {
+    let who = if *state == freight::State::Held { "you confirm it" } else { "the facility approves it" };
+    let condition =
+        lapses_at.as_ref().map(|time| format!(", {state} until {time} unless {who}")).unwrap_or_default();
+    format!("{id}: door {door} at {facility}, {start} for {minutes} minutes{condition}")
+}
+
 fn placed(verb: &str, appointment: Appointment) -> FreightAnswer {
-    let Appointment { id, facility, door, start, minutes, .. } = &appointment;
-    let message = format!("{verb} {id}: door {door} at {facility}, {start} for {minutes} minutes");
+    let message = format!("{verb} {}", in_words(&appointment));
     FreightAnswer { appointment: Some(appointment), ..FreightAnswer::new(Ending::Booked, message) }
 }
 
 /// Book a door, or the first that is free.
-#[utoipa::path(post, path = "/v1/appointments", params(Once), request_body = AppointmentRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+#[utoipa::path(post, path = "/v1/appointments", params(Checks, Once), request_body = AppointmentRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
 pub async fn book_appointment(
     State(gateway): Shared,
+    Query(Checks { warn }): Query<Checks>,
     headers: HeaderMap,
     Body(request): Body<AppointmentRequest>,
 ) -> Reply<FreightAnswer> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    FreightAnswer::of(freight.book(&request, once.key.as_deref()).await, |appointment| {
-        placed("Booked", appointment)
-    })
+    let booked = freight.book(&request, once.key.as_deref()).await;
+    let mut answer = FreightAnswer::of(booked, |appointment| placed("Booked", appointment))?.0;
+    if let Some(booked) = answer.current.as_ref().or(answer.appointment.as_ref()).filter(|_| warn) {
+        answer.warnings = Box::pin(freight.warnings(booked)).await;
+        answer.message.extend(answer.warnings.iter().map(|warning| format!(" Warning: {warning}")));
+    }
+    Ok(Json(answer))
+}
+
+/// Book several appointments, and perhaps trailer space, all or nothing.
+#[utoipa::path(post, path = "/v1/trips", params(Once), request_body = TripRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn book_trip(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Body(request): Body<TripRequest>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::of(
+        freight.book_trip(&request, once.key.as_deref()).await,
+        |Trip { appointments, space }| {
+            let pallets = space
+                .iter()
+                .map(|it| format!("{}: {} pallets", it.id.as_deref().unwrap_or_default(), it.pallets));
+            let message = format!(
+                "Booked {}",
+                Vec::from_iter(appointments.iter().map(in_words).chain(pallets)).join("; ")
+            );
+            FreightAnswer { appointments, space, ..FreightAnswer::new(Ending::Booked, message) }
+        },
+    )
+}
+
+/// Book each row of a list or a spreadsheet, once or in several weeks.
+///
+/// Sent again with no `Idempotency-Key`, it books only what is missing. Under a key, each row keeps its first result.
+#[utoipa::path(
+    post,
+    path = "/v1/appointment-batches",
+    params(Once),
+    request_body = BatchRequest,
+    responses(
+        (status = 200, description = "What became of each row", body = Batch),
+        (status = 504, description = "Some rows may be booked: send it again", body = Problem)
+    )
+)]
+pub async fn book_batch(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Body(batch): Body<BatchRequest>,
+) -> Reply<Batch> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    Ok(Json(freight.book_batch(&batch, once.key.as_deref()).await?))
+}
+
+/// Make a held appointment permanent. One that has lapsed gets 409.
+#[utoipa::path(post, path = "/v1/appointments/{id}/confirm", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn confirm_appointment(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::done(freight.confirm(&id, once.key.as_deref()).await, format!("Confirmed {id}"))
+}
+
+/// Change an appointment's load or its details.
+#[utoipa::path(patch, path = "/v1/appointments/{id}", params(Once), request_body = LoadChanges, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn edit_appointment(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    Body(changes): Body<LoadChanges>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::done(freight.edit_load(&id, &changes, once.key.as_deref()).await, format!("Edited {id}"))
 }
 
 /// Move an appointment. Unless the result is `booked` or `unknown`, it stands as it was.
@@ -83,17 +174,17 @@ pub async fn cancel_appointment(
 ) -> Reply<FreightAnswer> {
     let (once, freight) = gateway.freight_for(&headers).await?;
     let cancelled = freight.cancel(&id, replaces, once.key.as_deref()).await;
-    FreightAnswer::of(cancelled, |()| FreightAnswer::new(Ending::Done, format!("Cancelled {id}")))
+    FreightAnswer::done(cancelled, format!("Cancelled {id}"))
 }
 
-/// This broker's appointments that start on one day, at every facility.
-#[utoipa::path(get, path = "/v1/appointments", params(OnDay, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
+/// This broker's appointments that start on one day or carry one load, at every facility.
+#[utoipa::path(get, path = "/v1/appointments", params(Search, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
 pub async fn list_appointments(
     State(gateway): Shared,
     Query(since): Query<Since>,
-    Query(on): Query<OnDay>,
+    Query(search): Query<Search>,
 ) -> Reply<Appointments> {
-    Ok(Json(gateway.freight_since(since).await?.appointments(&on.day).await?))
+    Ok(Json(gateway.freight_since(since).await?.search(&search).await?))
 }
 
 /// This broker's appointments that have not ended and cannot be kept, on any day. Each one's `stranded` says why.
@@ -105,7 +196,7 @@ pub async fn stranded_appointments(
     Ok(Json(gateway.freight_since(since).await?.stranded_appointments().await?))
 }
 
-/// One of this broker's appointments, which may have been cancelled.
+/// One of this broker's appointments, in any state.
 #[utoipa::path(get, path = "/v1/appointments/{id}", params(Since), responses((status = 200, description = "The appointment", body = Appointment)))]
 pub async fn get_appointment(
     State(gateway): Shared,
@@ -153,8 +244,19 @@ pub async fn appointment_changes(
     Extension(room): Extension<Room>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
+    follow(gateway, None, start, room, headers).await
+}
+
+/// The events of this broker's own feed, or else of its facility `visitors_at`.
+pub async fn follow(
+    gateway: Arc<Gateway>,
+    visitors_at: Option<String>,
+    start: Start,
+    room: Room,
+    headers: HeaderMap,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let (freight, (from, doubt)) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
-    let feed = freight.changes(gateway.client().await?.vouched_place(from));
+    let feed = freight.feed(visitors_at.as_deref(), gateway.client().await?.vouched_place(from)).await?;
     let later = stream::unfold(Some((feed, room)), async |feed| {
         let (mut feed, room) = feed?;
         let next = async {

@@ -1,6 +1,7 @@
 //! The routes for facilities, appointments and trailer space. Each is one call to the freight crate.
 
 mod appointments;
+mod dock;
 mod facilities;
 pub mod lease;
 mod trailers;
@@ -38,6 +39,18 @@ pub struct FreightAnswer {
     /// The appointment that was booked or moved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub appointment: Option<Appointment>,
+    /// The appointments of a trip, in the order that they were asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub appointments: Vec<Appointment>,
+    /// For a repeated trip, its appointments as they are now, if any part has changed since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub current_appointments: Vec<Appointment>,
+    /// With `warn`, each other appointment that the same load has at that time, in words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+    /// How many of a broker's appointments were evicted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evicted: Option<usize>,
     /// The trailer space that was booked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub space: Option<Space>,
@@ -110,12 +123,28 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(facilities::facility_day))
         .routes(routes!(facilities::facility_changes))
         .routes(routes!(appointments::list_appointments, appointments::book_appointment))
-        .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
+        .routes(routes!(
+            appointments::get_appointment,
+            appointments::cancel_appointment,
+            appointments::edit_appointment
+        ))
         .routes(routes!(appointments::stranded_appointments))
         .routes(routes!(appointments::move_appointment))
         .routes(routes!(appointments::appointment_history))
         .routes(routes!(appointments::appointment_receipt))
         .routes(routes!(appointments::appointment_changes))
+        .routes(routes!(appointments::confirm_appointment))
+        .routes(routes!(appointments::book_trip))
+        .routes(routes!(appointments::book_batch))
+        .routes(routes!(dock::list_visits))
+        .routes(routes!(dock::get_visit))
+        .routes(routes!(dock::set_state))
+        .routes(routes!(dock::evict_broker))
+        .routes(routes!(dock::visit_changes))
+        .routes(routes!(dock::report))
+        .routes(routes!(dock::report_csv))
+        .routes(routes!(dock::list_barred))
+        .routes(routes!(dock::bar, dock::lift_bar))
         .routes(routes!(trailers::list_trailers))
         .routes(routes!(trailers::get_trailer, trailers::put_trailer))
         .routes(routes!(trailers::book_space))
@@ -140,12 +169,36 @@ impl FreightAnswer {
     pub fn new(result: Ending, message: String) -> Self {
         let (appointment, space, current, current_space, holders, height, ticket, repeat) =
             Default::default();
-        Self { result, message, appointment, space, current, current_space, holders, height, ticket, repeat }
+        let (appointments, current_appointments, warnings, evicted) = Default::default();
+        Self {
+            result,
+            message,
+            appointments,
+            current_appointments,
+            warnings,
+            evicted,
+            appointment,
+            space,
+            current,
+            current_space,
+            holders,
+            height,
+            ticket,
+            repeat,
+        }
     }
 
     /// What a repeat is told first, if this answer has the booking as it now is.
     fn what_became_of_it(&self) -> String {
         let since = match (&self.appointment, &self.space) {
+            _ if !self.appointments.is_empty() => {
+                let states = self
+                    .appointments
+                    .iter()
+                    .map(|it| format!("{} is {} at door {}, {}", it.id, it.state, it.door, it.start));
+                let pallets = self.space.iter().map(|it| format!("it has {} pallets", it.pallets));
+                format!("has since been changed: {}", Vec::from_iter(states.chain(pallets)).join("; "))
+            }
             (Some(Appointment { state: State::Cancelled, .. }), _) => {
                 "has since been cancelled, and has no door".into()
             }
@@ -163,6 +216,11 @@ impl FreightAnswer {
         format!("This booking {since}. The first answer was:")
     }
 
+    /// The answer to a write that has no result.
+    fn done(written: Result<Saved<()>, Error>, message: String) -> Reply<Self> {
+        Self::of(written, |()| Self::new(Ending::Done, message.clone()))
+    }
+
     /// `tell` says what a saved write did, in a sentence without its full stop.
     fn of<T>(written: Result<Saved<T>, Error>, tell: impl Fn(T) -> Self) -> Reply<Self> {
         let error = match written {
@@ -177,6 +235,7 @@ impl FreightAnswer {
                 };
                 if let Some(now) = current.map(tell) {
                     answer.message = format!("{} {}", now.what_became_of_it(), answer.message);
+                    answer.current_appointments = now.appointments;
                     (answer.current, answer.current_space) = (now.appointment, now.space);
                 }
                 return Ok(Json(Self { height, repeat: is_repeat, ..answer }));

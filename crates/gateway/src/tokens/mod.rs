@@ -18,7 +18,7 @@ use utoipa::ToSchema;
 use self::revocations::Revocations;
 use self::sessions::Sessions;
 use crate::body::Body;
-use crate::grant::{CALENDAR_PREFIX, Grant, check_name, digest, new_secret};
+use crate::grant::{Grant, check_name, digest, new_secret};
 pub use crate::grant::{Revoked, Scope, Token};
 use crate::refusal::Refusal;
 use crate::stored::Stored;
@@ -62,6 +62,10 @@ pub struct Me {
     broker: String,
     /// Whether the token may write, and this peer too. A kiosk's peer may not.
     may_write: bool,
+    /// Whether it may also edit facilities and trailers, and approve, evict and bar.
+    may_manage: bool,
+    /// Whether it may mark appointments at the broker's facilities.
+    may_mark: bool,
 }
 
 /// The tokens that a gateway accepts.
@@ -81,9 +85,7 @@ impl Tokens {
         let by_digest = Stored::<Grant>::open(file)?;
         for (digest, grant) in by_digest.rows().iter_mut() {
             (grant.digest, grant.is_from_disk) = (digest.clone(), true);
-            if digest.starts_with(CALENDAR_PREFIX) {
-                grant.token.scope = Scope::Calendar;
-            }
+            grant.token.scope = Scope::of_prefix(digest).unwrap_or(grant.token.scope);
         }
         Ok(Self { owner: Grant::new(token, owner, String::new()), by_digest, revocations, sessions })
     }
@@ -142,8 +144,10 @@ pub(super) fn drop_revoked(tokens: &Tokens, webhooks: &webhooks::Webhooks, logge
 pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> Json<Me> {
     let (Token { name, scope, .. }, node) = (grant.token, gateway.peer.status().node);
     let peer_may_write = !node.seems_revoked && node.enrolled.is_some_and(|own| own.entry.peer.may_write);
-    let may_write = peer_may_write && scope >= Scope::Book;
-    Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write })
+    let may_write = peer_may_write && scope >= Scope::Dispatch;
+    let may_manage = peer_may_write && scope >= Scope::Book;
+    let may_mark = may_manage || peer_may_write && scope == Scope::Gate;
+    Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write, may_manage, may_mark })
 }
 
 /// List the named tokens.
@@ -165,7 +169,7 @@ pub async fn create_token(
 ) -> Reply<Issued> {
     check_name(&name)?;
     gateway.tokens.revocations.check_room()?;
-    let secret = new_secret(if scope == Scope::Calendar { CALENDAR_PREFIX } else { PREFIX });
+    let secret = new_secret(scope.prefix().unwrap_or(PREFIX));
     gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
         if by.revoked.is_cancelled() {

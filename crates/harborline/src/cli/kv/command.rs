@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use encoding_rs::Encoding;
 use proofs::{Folder, Key, Value};
 
 use super::{How, HowFresh, HowOnce};
@@ -66,14 +65,8 @@ pub enum Command {
     /// Book every row of a CSV file with the columns `key` and `value`, and print a result for each
     #[command(after_help = "Example:\n  harborline book-csv monday.csv --dry-run")]
     BookCsv {
-        file: PathBuf,
-        /// The file's encoding, if it has no byte order mark. Excel's plain "CSV" is often windows-1252
-        #[arg(long, default_value = "utf-8")]
-        #[arg(value_parser = |label: &str| Encoding::for_label(label.as_bytes()).ok_or("there is no such encoding"))]
-        encoding: &'static Encoding,
-        /// Say what would happen now, and change nothing
-        #[arg(long)]
-        dry_run: bool,
+        #[command(flatten)]
+        file: super::sheet::File,
         #[command(flatten)]
         how: How,
     },

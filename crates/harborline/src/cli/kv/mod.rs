@@ -94,8 +94,8 @@ pub fn run(command: Command) -> ExitCode {
             how.answer(&answer)
                 .map(|code| if answer.result == Ending::Failed { ExitCode::from(3) } else { code })
         }),
-        Command::BookCsv { file, encoding, dry_run, how } => {
-            how.run(|gateway| sheet::run(gateway, file, encoding, *dry_run, how))
+        Command::BookCsv { file, how } => {
+            how.run(|gateway| sheet::run(gateway, file, how))
         }
         Command::Status { wait, how } => {
             let is_well = wait.map_or(Ok(true), |seconds| {

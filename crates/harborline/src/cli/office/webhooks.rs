@@ -11,6 +11,9 @@ pub enum Command {
     Add {
         name: String,
         url: String,
+        /// Post the changes to every broker's appointments at this facility of yours, in place of your own
+        #[arg(long)]
+        facility: Option<String>,
         #[command(flatten)]
         whose: Whose,
     },
@@ -38,8 +41,12 @@ fn say_secret(webhook: Webhook) -> Result<()> {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add { name, url, whose } => {
-            say_secret(whose.gateway()?.manage("POST", "/v1/webhooks", &NewWebhook { name, url })?)?;
+        Command::Add { name, url, facility, whose } => {
+            say_secret(whose.gateway()?.manage(
+                "POST",
+                "/v1/webhooks",
+                &NewWebhook { name, url, facility },
+            )?)?;
         }
         Command::Rotate(Named { name, whose }) => {
             say_secret(whose.gateway()?.manage("POST", &format!("/v1/webhooks/{name}/rotate"), &())?)?;

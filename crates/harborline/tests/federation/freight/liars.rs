@@ -19,7 +19,7 @@ use crate::upgrade::fixture::Version1;
 
 impl Federation {
     /// Has `broker` claim `lane` of b0's facility F or trailer T, for all of [`DAY`].
-    fn seize(&self, broker: usize, kind: Kind, lane: Lane, id: &str) {
+    pub(super) fn seize(&self, broker: usize, kind: Kind, lane: Lane, id: &str) {
         let name = Name::new(kind, if kind == Kind::Facility { "f" } else { "t" }).unwrap();
         let take = Take {
             resource: Resource { name, owner: BrokerId(0) },

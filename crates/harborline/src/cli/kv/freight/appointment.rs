@@ -4,14 +4,15 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use freight::{
-    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, MoveRequest, State,
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
+    Details, LoadChanges, MoveRequest, State, TripRequest,
 };
 use gateway::shapes::Problem;
 use proofs::Time;
 
-use super::{Sealed, listing, listing_on, load_in_words, target, when};
+use super::{Sealed, batch, listing, listing_on, load_in_words, target, when};
 use crate::cli::kv::{How, HowFresh, HowOnce, Remote};
 
 #[derive(Debug, clap::Subcommand)]
@@ -25,13 +26,61 @@ pub enum Command {
         facility: String,
         /// A day, and a time by the facility's clocks as in 8:00 or 2:00 PM, or an RFC 3339 time
         start: String,
-        #[arg(long)]
-        minutes: u32,
+        #[arg(long, required_unless_present = "load_type")]
+        minutes: Option<u32>,
         /// [default: the first that is free]
         #[arg(long)]
         door: Option<String>,
         #[command(flatten)]
         sealed: Sealed,
+        /// One of the facility's types of load, which gives the length and the doors that will do
+        #[arg(long)]
+        load_type: Option<String>,
+        /// Take the earliest start that is free, up to this day and time
+        #[arg(long, value_name = "TIME")]
+        latest_start: Option<String>,
+        /// Only hold the door. The hold lapses after so long, unless `confirm` makes it permanent
+        #[arg(long, value_name = "SECONDS")]
+        hold_seconds: Option<u32>,
+        /// Book the same time in this many weeks running. Run again, it books only the weeks that are missing
+        #[arg(long)]
+        weeks: Option<u32>,
+        /// Say what would happen now, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Book each row of a spreadsheet, and print a result for each. Run again, it books only what is missing
+    #[command(
+        after_help = "The columns are facility, start and load, and perhaps day, minutes, door, load_type, latest_start and \
+        hold_seconds.\nEvery other column goes into the details.\n\nExample:\n  harborline appointment import week.csv --dry-run"
+    )]
+    Import(batch::Import),
+    /// Book several appointments, and perhaps trailer space, all or nothing
+    Trip {
+        /// A JSON file, as `POST /v1/trips` takes it
+        file: PathBuf,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Make a held appointment permanent
+    Confirm {
+        id: String,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Change an appointment's load or its details
+    Edit {
+        id: String,
+        #[arg(long, required_unless_present = "details")]
+        load: Option<String>,
+        /// All of the details, as a JSON object
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Details>(text))]
+        details: Option<Details>,
+        /// Refuse unless its `version`, which `show --json` prints, is still this
+        #[arg(long, value_name = "VERSION")]
+        replaces: Option<u64>,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -62,10 +111,10 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// List your firm's appointments on one day, at every facility
+    /// List your firm's appointments on one day or for one load, at every facility
     List {
-        #[arg(default_value = "today")]
-        day: String,
+        #[command(flatten)]
+        search: Search,
         #[command(flatten)]
         how: HowFresh,
     },
@@ -101,25 +150,88 @@ pub enum Command {
     },
 }
 
+/// Which appointments to list.
+#[derive(Debug, clap::Args)]
+pub struct Search {
+    /// [default: today, or any day with --load]
+    day: Option<String>,
+    /// Only those that carry this load
+    #[arg(long)]
+    load: Option<String>,
+    /// Also those that were cancelled, and holds that have lapsed
+    #[arg(long)]
+    cancelled: bool,
+}
+
+impl Search {
+    pub fn list(self, gateway: &Remote, path: &str, how: &How) -> Result<ExitCode> {
+        let day =
+            self.day.as_deref().or(self.load.is_none().then_some("today")).map(when::day_here).transpose()?;
+        let query =
+            [("day", day.clone()), ("load", self.load), ("cancelled", self.cancelled.then(|| "true".into()))];
+        let all: Appointments = gateway.get(path, &query)?;
+        let lines = all.appointments.iter().map(in_words);
+        how.show(
+            &all,
+            match day {
+                Some(day) => listing_on(&day, lines, all.height),
+                None => listing(lines, all.height),
+            },
+        )
+    }
+}
+
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Book { facility, start, minutes, door, sealed: Sealed { load, details }, how } => {
-            how.run(|gateway| {
-                let request = AppointmentRequest { facility, start, minutes, load, door, details };
-                how.at_time(
-                    gateway,
-                    &request.start,
-                    || Ok(request.facility.clone()),
-                    |start| {
-                        how.book(
-                            gateway,
-                            ("POST", "/v1/appointments"),
-                            &AppointmentRequest { start, ..request.clone() },
-                        )
-                    },
-                )
+        Command::Book {
+            facility,
+            start,
+            minutes,
+            door,
+            sealed,
+            load_type,
+            latest_start,
+            hold_seconds,
+            weeks,
+            dry_run,
+            how,
+        } => {
+            let (Sealed { load, details }, minutes) = (sealed, minutes.unwrap_or_default());
+            let request = AppointmentRequest {
+                facility,
+                start,
+                minutes,
+                load,
+                door,
+                details,
+                latest_start,
+                hold_seconds,
+                load_type,
+            };
+            how.run(|gateway| match weeks.is_some() || dry_run {
+                true => batch::series(gateway, request, weeks, dry_run, &how),
+                false => book(gateway, &request, &how),
             })
         }
+        Command::Import(import) => import.run(),
+        Command::Trip { file, how } => how.run(|gateway| {
+            let read = || anyhow::Ok(serde_json::from_slice::<TripRequest>(&std::fs::read(&file)?)?);
+            how.book(
+                gateway,
+                ("POST", "/v1/trips"),
+                &read().with_context(|| format!("cannot read {}", file.display()))?,
+            )
+        }),
+        Command::Confirm { id, how } => {
+            how.run(|gateway| how.book(gateway, ("POST", &target(&["appointments", &id, "confirm"])), &()))
+        }
+        Command::Edit { id, load, details, replaces, how } => how.run(|gateway| {
+            how.book(
+                gateway,
+                ("PATCH", &target(&["appointments", &id])),
+                &LoadChanges { load, details, replaces },
+            )
+        }),
         Command::Move { id, start, minutes, door, replaces, how } => how.run(|gateway| {
             let target = target(&["appointments", &id, "move"]);
             how.at_time(
@@ -139,11 +251,7 @@ pub fn run(command: Command) -> ExitCode {
             let query = replaces.map(|version| format!("?replaces={version}")).unwrap_or_default();
             how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
-        Command::List { day, how } => how.run(|gateway| {
-            let day = when::day_here(&day)?;
-            let all: Appointments = gateway.get("/v1/appointments", &[("day", Some(day.clone()))])?;
-            how.show(&all, listing_on(&day, all.appointments.iter().map(in_words), all.height))
-        }),
+        Command::List { search, how } => how.run(|gateway| search.list(gateway, "/v1/appointments", &how)),
         Command::Show { id, how } => how.run(|gateway| {
             let appointment = get(gateway, &id)?;
             how.show(&appointment, in_words(&appointment))
@@ -169,7 +277,23 @@ pub fn run(command: Command) -> ExitCode {
                 format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
             how.saved(&serde_json::json!({ "file": file }), words)
         }),
-        Command::Watch { from, how } => how.run(|gateway| watch(gateway, from.clone(), &how)),
+        Command::Watch { from, how } => {
+            how.run(|gateway| watch(gateway, "/v1/appointment-changes", from, &how))
+        }
+    }
+}
+
+fn book(gateway: &Remote, request: &AppointmentRequest, how: &HowOnce) -> Result<ExitCode> {
+    let facility = || Ok(request.facility.clone());
+    let until = |latest_start: Option<String>| {
+        how.at_time(gateway, &request.start, facility, |start| {
+            let request = AppointmentRequest { start, latest_start: latest_start.clone(), ..request.clone() };
+            how.book(gateway, ("POST", "/v1/appointments?warn=true"), &request)
+        })
+    };
+    match &request.latest_start {
+        Some(typed) => how.at_time(gateway, typed, facility, |latest| until(Some(latest))),
+        None => until(None),
     }
 }
 
@@ -177,10 +301,9 @@ fn get(gateway: &Remote, id: &str) -> Result<Appointment> {
     gateway.get(&format!("/v1/appointments/{id}"), &[])
 }
 
-fn watch(gateway: &Remote, from: Option<String>, how: &How) -> Result<ExitCode> {
+pub fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> Result<ExitCode> {
     let query = [("from", from)];
-    let (events, mut resume) =
-        (BufReader::new(gateway.follow("/v1/appointment-changes", &query)?), String::new());
+    let (events, mut resume) = (BufReader::new(gateway.follow(path, &query)?), String::new());
     for line in events.lines().map_while(Result::ok) {
         if let Some(id) = line.strip_prefix("id: ") {
             resume = format!(" with --from {id}");
@@ -198,13 +321,23 @@ fn watch(gateway: &Remote, from: Option<String>, how: &How) -> Result<ExitCode> 
     bail!("the watch has ended: start it again{resume}")
 }
 
-fn in_words(appointment: &Appointment) -> String {
+pub fn in_words(appointment: &Appointment) -> String {
     let Appointment { id, facility, door, start, minutes, load, details, stranded, .. } = appointment;
     let state = match (appointment.state, appointment.change) {
-        (State::Booked | State::Cancelled | State::Evicted, change) => change.to_string(),
+        (State::Booked, change @ (ChangeKind::Moved | ChangeKind::Stranded | ChangeKind::Restored)) => {
+            change.to_string()
+        }
         (state, _) => state.to_string(),
     };
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
     let load = load_in_words(load.as_deref(), details.as_ref());
-    format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}")
+    let Appointment { holder, lapses_at, reason, .. } = appointment;
+    let more = [
+        ("for", holder.clone()),
+        ("until", lapses_at.clone()),
+        ("reason:", reason.as_ref().map(|it| format!("{it:?}"))),
+    ];
+    let more =
+        String::from_iter(more.into_iter().filter_map(|(word, text)| Some(format!("  {word} {}", text?))));
+    format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}{more}")
 }

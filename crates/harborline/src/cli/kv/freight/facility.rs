@@ -6,7 +6,7 @@ use anyhow::Result;
 use freight::typed::{WEEK, with_date};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, PlanChanges, State};
 
-use super::{Over, listing, listing_on, load_in_words, target, when};
+use super::{Over, dock, listing, listing_on, load_in_words, rules, target, when};
 use crate::cli::kv::{HowFresh, HowOnce};
 
 #[derive(Debug, clap::Subcommand)]
@@ -39,6 +39,8 @@ pub enum Command {
         /// Drop all of its closures, but for those that --closed gives
         #[arg(long)]
         reopen: bool,
+        #[command(flatten)]
+        rules: rules::Flags,
         /// Save the plan even if it does not allow some appointments that are booked, and list those
         #[arg(long)]
         strand: bool,
@@ -79,6 +81,8 @@ pub enum Command {
         #[command(flatten)]
         how: HowFresh,
     },
+    #[command(flatten)]
+    Dock(dock::Command),
 }
 
 /// One `--hours`.
@@ -113,18 +117,29 @@ pub fn run(command: Command) -> ExitCode {
             hours,
             closed,
             reopen,
+            rules,
             strand,
             over,
             how,
         } => {
             let hours = hours.as_deref().map(week);
-            let changes = PlanChanges { name, time_zone, slot_minutes, doors, hours, close: closed, reopen };
+            let changes = PlanChanges {
+                name,
+                time_zone,
+                slot_minutes,
+                doors,
+                hours,
+                close: closed,
+                reopen,
+                ..rules.into()
+            };
             let target =
                 format!("{}?strand={strand}&replaces={}", target(&["facilities", &id]), over.replaces);
             let show =
                 |facility: Facility| how.how.saved(&facility, format!("Saved. {}", in_words(&facility)));
             how.run(|gateway| how.send(gateway, ("PATCH", &target), &changes, show))
         }
+        Command::Dock(command) => dock::run(command),
         Command::List { how } => how.run(|gateway| {
             let all: Facilities = gateway.get("/v1/facilities", &[])?;
             let lines = (all.facilities.iter()).map(|each| {
@@ -164,10 +179,16 @@ fn holding_in_words(holding: &Holding) -> String {
         State::Queued => "  QUEUED: it has no door",
         State::Cancelled => "  CANCELLED LATE",
         _ if *disputed => "  DISPUTED: another was booked for some of this time",
+        State::Held => "  HELD",
+        State::Requested => "  REQUESTED",
+        State::Arrived => "  ARRIVED",
+        State::Completed => "  COMPLETED",
+        State::NoShow => "  NO-SHOW",
         _ => "",
     };
     let load = load_in_words(load.as_deref(), details.as_ref());
-    format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}")
+    let breaks = holding.breaks.as_ref().map(|why| format!("  AGAINST THE PLAN: {why}")).unwrap_or_default();
+    format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}{breaks}")
 }
 
 fn in_words(facility: &Facility) -> String {
@@ -192,6 +213,7 @@ fn in_words(facility: &Facility) -> String {
         let what = door.as_ref().map_or("Closed".into(), |door| format!("Door {door:?} is closed"));
         lines.push(format!("{what} from {start} to {end}."));
     }
+    lines.extend(rules::in_words(&facility.rules));
     lines.extend(stranded.iter().map(holding_in_words));
     lines.join("\n")
 }

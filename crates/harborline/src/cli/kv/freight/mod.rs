@@ -1,7 +1,10 @@
 //! The commands for facilities, appointments and trailer space.
 
 mod appointment;
+mod batch;
+mod dock;
 mod facility;
+mod rules;
 mod trailer;
 mod when;
 
@@ -24,15 +27,15 @@ use super::{HowOnce, Remote};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make and edit facilities, and see who holds their doors
+    /// Make and edit facilities, see who holds their doors, and mark, evict or bar visitors
     #[command(subcommand, after_help = "Example:\n  harborline facility day ORD-17 tomorrow")]
-    Facility(facility::Command),
+    Facility(Box<facility::Command>),
     /// Book, move and cancel appointments at a facility's doors
     #[command(
         subcommand,
         after_help = "Example:\n  harborline appointment book ORD-17 'tomorrow 08:00' --minutes 90 --load L123"
     )]
-    Appointment(appointment::Command),
+    Appointment(Box<appointment::Command>),
     /// Offer and book space on trailers
     #[command(
         subcommand,
@@ -62,8 +65,8 @@ pub struct Over {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Facility(command) => facility::run(command),
-        Command::Appointment(command) => appointment::run(command),
+        Command::Facility(command) => facility::run(*command),
+        Command::Appointment(command) => appointment::run(*command),
         Command::Trailer(command) => trailer::run(command),
     }
 }

@@ -4,11 +4,12 @@
 pub mod table;
 
 use std::io::stdout;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use encoding_rs::Encoding;
+use freight::RowResult as Verdict;
 use gateway::shapes::{Booking, Content, Ending, Reading, Row, Status};
 use operator::terminal::printable;
 use proofs::registry::{Registry, Right, Topic};
@@ -21,20 +22,24 @@ use super::{How, Remote};
 
 const ROWS_AT_ONCE: usize = 64;
 
-/// From best to worst, since the worst gives the exit code.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Verdict {
-    Booked,
-    /// This broker had it already, with the same value.
-    Already,
-    /// In a dry run, it would have been booked.
-    Free,
-    Taken,
-    Denied,
-    Invalid,
-    Failed,
-    Unknown,
+/// A CSV file, and what to do with it.
+#[derive(Debug, clap::Args)]
+pub struct File {
+    file: PathBuf,
+    /// The file's encoding, if it has no byte order mark. Excel's plain "CSV" is often windows-1252
+    #[arg(long, default_value = "utf-8")]
+    #[arg(value_parser = |label: &str| Encoding::for_label(label.as_bytes()).ok_or("there is no such encoding"))]
+    encoding: &'static Encoding,
+    /// Say what would happen now, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+impl File {
+    pub fn read<T>(&self, parse: fn(&[u8], &'static Encoding) -> Result<T>) -> Result<T> {
+        let unread = || format!("nothing changed: cannot read {}", self.file.display());
+        parse(&std::fs::read(&self.file).with_context(unread)?, self.encoding).with_context(unread)
+    }
 }
 
 #[derive(Serialize)]
@@ -53,18 +58,10 @@ struct Clerk<'a> {
     dry_run: Option<(Registry, BrokerId)>,
 }
 
-pub fn run(
-    gateway: &Remote,
-    file: &Path,
-    encoding: &'static Encoding,
-    is_dry_run: bool,
-    how: &How,
-) -> Result<ExitCode> {
-    let unread = || format!("nothing changed: cannot read {}", file.display());
-    let rows = table::read(&std::fs::read(file).with_context(unread)?, encoding).with_context(unread)?;
-
+pub fn run(gateway: &Remote, file: &File, how: &How) -> Result<ExitCode> {
+    let rows = file.read(table::read)?;
     let Status { broker, .. } = gateway.get("/v1/status", &[])?;
-    let dry_run = is_dry_run.then(|| rights(&how.whose.dir, &broker)).transpose()?;
+    let dry_run = file.dry_run.then(|| rights(&how.whose.dir, &broker)).transpose()?;
     let clerk = Clerk { gateway, broker, dry_run };
     let judge = |row: &SheetRow| {
         let (result, message) = match &row.booking {
@@ -95,18 +92,22 @@ pub fn run(
         }
         _ = out.flush();
     }
-    Ok(ExitCode::from(match worst {
+    Ok(exit_code(worst, has_booked))
+}
+
+pub fn exit_code(worst: Verdict, has_booked: bool) -> ExitCode {
+    ExitCode::from(match worst {
         Verdict::Booked | Verdict::Already | Verdict::Free => 0,
         Verdict::Invalid | Verdict::Failed | Verdict::Denied if has_booked => 6,
         Verdict::Invalid | Verdict::Failed => 1,
         Verdict::Taken => 3,
         Verdict::Unknown => 4,
         Verdict::Denied => 5,
-    }))
+    })
 }
 
 /// `text` as a cell that no spreadsheet runs as a formula. A key such as `@acme/loads/1` calls nothing, and is left alone.
-fn text_cell(text: &str) -> String {
+pub fn text_cell(text: &str) -> String {
     let is_formula = text.starts_with(['=', '+', '-']) || text.starts_with('@') && text.contains(['(', '|']);
     format!("{}{}", if is_formula { "'" } else { "" }, printable(text))
 }

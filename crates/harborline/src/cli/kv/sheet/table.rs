@@ -3,13 +3,11 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result, bail, ensure};
-use csv::StringRecord;
+use anyhow::{Error, Result, bail, ensure};
 use encoding_rs::Encoding;
+use freight::typed::Table;
 use proofs::{Key, Value};
 use unicode_normalization::UnicodeNormalization;
-
-const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
 pub struct SheetRow {
     /// As a spreadsheet counts them.
@@ -19,181 +17,47 @@ pub struct SheetRow {
     pub booking: Result<(Key, Value)>,
 }
 
-/// The row that names the columns. Whatever is above it is a title.
-struct Header {
-    /// From 1.
-    line: usize,
-    /// Where its line starts in the text.
-    offset: usize,
-    separator: char,
-}
-
-struct Columns {
-    count: usize,
-    key: usize,
-    value: usize,
-    separator: char,
-}
-
 /// A byte order mark, which Excel writes for UTF-8 and UTF-16, overrules `encoding`.
-pub fn read(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<SheetRow>> {
+pub fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
     let (text, encoding, is_malformed) = encoding.decode(bytes);
     if let Some(at) = text.find(|each| each == '\0' || is_malformed && each == char::REPLACEMENT_CHARACTER) {
         bail!(
             "line {} is not {} text. Save the sheet as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252",
-            lines(&text[..at]).count(),
+            text[..at].replace("\r\n", "\n").split(['\r', '\n']).count(),
             encoding.name()
         );
     }
-    let header = Header::find(&text)?;
-    let (title, table) = (&text[..header.offset], tidy_quotes(&text, &header)?);
-    let mut records = records(&table, header.separator);
-    let columns = Columns::of(&records.next().context("the header cannot be read")??, header.separator)?;
-    if let Some(above) = lines(title).position(|(_, line)| columns.key_in(line).is_some()) {
-        bail!(
-            "row {} looks like a booking, but is above the row that names the columns. Move it down",
-            above + 1
-        );
-    }
+    Ok(text.into())
+}
 
-    // Excel takes a first line of `sep=;` as an instruction, and shows no row for it.
-    let first = header.line + usize::from(!title.starts_with("sep="));
+pub fn read(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<SheetRow>> {
+    let table = Table::read(&decode(bytes, encoding)?, &["key", "value"], &is_booking).map_err(Error::msg)?;
+    let [keys, values] =
+        ["key", "value"].map(|name| table.column(name).ok().flatten().expect("it is required"));
     let (mut rows, mut first_with_key) = (Vec::new(), HashMap::new());
-    for (number, record) in (first..).zip(records) {
-        let mut record = record?;
-        ensure!(
-            columns.is_one_row(&record),
-            "a quoted field in row {number} goes on into what may be another row. Remove the stray quote or, if it is \
-             one field, its line break"
-        );
-        // Spaces around a cell cannot be seen in a spreadsheet, so they do not count.
-        record.trim();
-        if record.iter().all(str::is_empty) {
-            continue;
-        }
-        let key = String::from_iter(record.get(columns.key).unwrap_or_default().nfc());
-        let twin =
-            Some(*first_with_key.entry(key.clone()).or_insert(number)).filter(|first| *first != number);
-        rows.push(SheetRow { number, booking: columns.booking(&record, &key, twin), key });
+    for (number, record) in &table.rows {
+        let key = String::from_iter(record.get(keys).unwrap_or_default().nfc());
+        let first = *first_with_key.entry(key.clone()).or_insert(number);
+        let booking = || {
+            table.check_width(record).map_err(Error::msg)?;
+            ensure!(first == number || key.is_empty(), "row {first} has the same key");
+            let key = Key::new(&key)?;
+            client::check_bookable(&key)?;
+            ensure!(!record[values].is_empty(), "its value is empty: name the load");
+            Ok((key, record[values].parse()?))
+        };
+        rows.push(SheetRow { number: *number, booking: booking(), key });
     }
     Ok(rows)
 }
 
-/// Each line and its offset, whether lines end in LF, CRLF or CR.
-fn lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    let ends = text.match_indices(['\r', '\n']).filter(|(at, _)| !text[*at..].starts_with("\r\n"));
-    let starts = [0].into_iter().chain(ends.map(|(at, _)| at + 1));
-    starts.map(|start| (start, text[start..].split(['\r', '\n']).next().unwrap_or_default()))
-}
-
-fn records(text: &str, separator: char) -> impl Iterator<Item = csv::Result<StringRecord>> {
-    let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(separator as u8).has_headers(false).flexible(true);
-    reader.from_reader(text.as_bytes()).into_records()
-}
-
-/// The cells of one line, as they would be if its quotes meant nothing.
-fn bare_cells(line: &str, separator: char) -> impl Iterator<Item = &str> {
-    line.split(separator).map(|cell| cell.trim_matches(|each: char| each == '"' || each.is_whitespace()))
-}
-
-impl Header {
-    fn find(text: &str) -> Result<Self> {
-        for (line, (offset, cells)) in (1..).zip(lines(text)) {
-            let has =
-                |separator, name| bare_cells(cells, separator).any(|cell| cell.eq_ignore_ascii_case(name));
-            if let Some(separator) =
-                SEPARATORS.into_iter().find(|each| has(*each, "key") && has(*each, "value"))
-            {
-                return Ok(Self { line, offset, separator });
-            }
-        }
-        bail!(
-            "a row must name the columns `key` and `value`, with a comma, a semicolon or a tab between them"
-        )
-    }
-}
-
-/// The text from the header on, in a form that the CSV reader cannot misread. Left to itself, the reader takes a quote
-/// after a space for text, takes all the rows after a stray quote for one field, and does not count empty lines.
-fn tidy_quotes(text: &str, header: &Header) -> Result<String> {
-    let edges = [header.separator, '\r', '\n'];
-    let is_space = |each: char| each.is_whitespace() && !edges.contains(&each);
-    let (mut rest, mut tidy) = (&text[header.offset..], String::new());
-    while !rest.is_empty() {
-        rest = rest.trim_start_matches(is_space);
-        let (opens, mut is_quoted) = (rest.starts_with('"'), false);
-        let length = rest.find(|each| {
-            is_quoted ^= opens && each == '"';
-            if opens { !is_quoted && each != '"' } else { edges.contains(&each) }
-        });
-        let (field, after) = rest.split_at(length.unwrap_or(rest.len()));
-        let after = after.trim_start_matches(is_space);
-        if is_quoted || !(after.is_empty() || after.starts_with(edges)) {
-            let line = lines(&text[..text.len() - rest.len()]).count();
-            bail!("a quote opens a field on line {line}, and none closes it at that field's end");
-        }
-        let (edge, after) = after.split_at(if after.starts_with("\r\n") { 2 } else { after.len().min(1) });
-        tidy.extend([if field.is_empty() { "\"\"" } else { field }, edge]);
-        rest = after;
-    }
-    Ok(tidy)
-}
-
-impl Columns {
-    fn of(header: &StringRecord, separator: char) -> Result<Self> {
-        let place = |name: &str| match Vec::from_iter(
-            (0..header.len()).filter(|at| header[*at].trim().eq_ignore_ascii_case(name)),
-        )[..]
-        {
-            [only] => Ok(only),
-            [one, other, ..] => {
-                bail!("columns {} and {} are both named `{name}`: rename one", one + 1, other + 1)
-            }
-            [] => {
-                bail!("the names of the columns are quoted as one cell: give `key` and `value` a column each")
-            }
-        };
-        let columns = Self { count: header.len(), key: place("key")?, value: place("value")?, separator };
-        ensure!(
-            columns.is_one_row(header),
-            "a quoted name of a column goes on into a row. Remove the stray quote"
-        );
-        Ok(columns)
-    }
-
-    /// The key that `line` would book, if it could be a row by itself. Dates and `c/o Acme` are not taken for keys.
-    fn key_in<'a>(&self, line: &'a str) -> Option<&'a str> {
-        bare_cells(line, self.separator).nth(self.value).filter(|value| !value.is_empty())?;
-        let key = bare_cells(line, self.separator).nth(self.key)?;
-        let (namespace, _) = key.split_once('/')?;
-        let is_prose = namespace.contains(' ') || namespace.len() == 1 && key.contains(' ');
-        (!is_prose && namespace.contains(char::is_alphabetic)).then_some(key)
-    }
-
-    /// A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
-    fn is_one_row(&self, record: &StringRecord) -> bool {
-        let text = Vec::from_iter(record).join(&self.separator.to_string());
-        let mut keys = lines(&text).filter_map(|(_, line)| self.key_in(line));
-        !text.contains(['\r', '\n']) || keys.all(|key| record.get(self.key).map(str::trim) == Some(key))
-    }
-
-    /// `twin` is an earlier row with the same key.
-    fn booking(&self, record: &StringRecord, key: &str, twin: Option<usize>) -> Result<(Key, Value)> {
-        ensure!(
-            record.len() == self.count,
-            "it has {} fields, and the header has {}",
-            record.len(),
-            self.count
-        );
-        if let Some(twin) = twin.filter(|_| !key.is_empty()) {
-            bail!("row {twin} has the same key");
-        }
-        let key = Key::new(key)?;
-        client::check_bookable(&key)?;
-        ensure!(!record[self.value].is_empty(), "its value is empty: name the load");
-        Ok((key, record[self.value].parse()?))
-    }
+/// Whether `cells` could be a key and a value. Dates and `c/o Acme` are not taken for keys.
+fn is_booking(cells: &[&str]) -> bool {
+    let is_namespace = |(namespace, _): (&str, _)| {
+        let is_prose = namespace.contains(' ') || namespace.len() == 1 && cells[0].contains(' ');
+        !is_prose && namespace.contains(char::is_alphabetic)
+    };
+    !cells[1].is_empty() && cells[0].split_once('/').is_some_and(is_namespace)
 }
 
 #[cfg(test)]

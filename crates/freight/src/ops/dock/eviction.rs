@@ -1,0 +1,170 @@
+//! Evicting all that one broker has to come at a facility.
+//!
+//! One row sweeps a whole page, and no later row of the holder's conflicts with it, so a hoarder cannot hold it up. A page that
+//! also has the broker's record, such as a visit that is over, gets a release for each other claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::Tx;
+use proofs::BrokerId;
+use proofs::claims::{Amendment, Change, Claim, Claims, Edit, Page, Party, Resource, Tag, Target};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::visits::Dock;
+use crate::model::remark::Remark;
+use crate::model::time::{DAY_MINUTES, Minute, Span};
+use crate::ops::holding::mark_of;
+use crate::ops::load::Load;
+use crate::ops::repeat::BY_CLAIMS;
+use crate::ops::survey::{Doors, Survey};
+use crate::ops::taking::list;
+use crate::ops::write::{Ask, Decision, Written, key_of_part};
+use crate::{Error, Saved, State};
+
+/// About how many rulings one transaction has. Each comes with one release or one sweep.
+const RULINGS_AT_ONCE: usize = 256;
+
+/// Whose appointments are to go.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EvictionRequest {
+    #[schema(example = "bolt")]
+    pub broker: String,
+    /// Up to 200 bytes, which are sealed to the owner and that broker.
+    pub reason: Option<String>,
+}
+
+/// What an eviction came to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Evicted {
+    /// How many appointments it found, and evicted.
+    pub evicted: usize,
+}
+
+/// What is to be evicted.
+struct Hoard {
+    resource: Resource,
+    holder: BrokerId,
+    pages: BTreeMap<Page, Doomed>,
+}
+
+/// What is to be evicted in one page.
+struct Doomed {
+    claims: Vec<(Target, Tag)>,
+    is_swept: bool,
+}
+
+/// What a marker keeps of one transaction: how many appointments it evicted, and the day of the next page, if any is left.
+type Progress = (usize, Option<u32>);
+
+impl Hoard {
+    fn new(survey: &Survey, holder: BrokerId, now: Minute) -> Self {
+        let (resource, mut appointments) = (survey.site.resource().clone(), BTreeMap::<_, Vec<Claim>>::new());
+        for claim in survey.views.iter().flat_map(|view| view.live()).filter(|claim| claim.holder == holder) {
+            appointments.entry(claim.tag).or_default().push(claim.clone());
+        }
+        let is_to_come = |claim: &Claim| claim.live.iter().any(|area| Span::of_claim(area.span).end > now);
+        appointments.retain(|_, claims| claims.iter().any(is_to_come));
+        let marks = BTreeMap::from_iter(
+            appointments.iter().map(|(tag, claims)| (tag, mark_of(claims, resource.owner))),
+        );
+        // A modified client can add claims to an appointment that is marked, so a mark spares only the earlier ones.
+        let is_doomed = |claim: &&Claim| {
+            marks
+                .get(&claim.tag)
+                .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
+        };
+        let mut pages = BTreeMap::new();
+        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+            let own = view.live().filter(|claim| claim.holder == holder);
+            let claims = Vec::from_iter(own.clone().filter(is_doomed).map(|claim| (claim.target, claim.tag)));
+            let has_record = claims.len() < own.count() || view.page() <= now.page();
+            let is_flooded = claims.len() > RULINGS_AT_ONCE || !sheet.has_room(holder, Party::Owner);
+            if !claims.is_empty() {
+                pages.insert(view.page(), Doomed { claims, is_swept: is_flooded || !has_record });
+            }
+        }
+        Self { resource, holder, pages }
+    }
+
+    /// One transaction's amendments, from the page of day `from` on.
+    fn amendments(&self, from: u32, ruling: &Edit) -> (Vec<Amendment>, Progress) {
+        let (mut amendments, mut tags) = (Vec::new(), BTreeSet::new());
+        for (page, Doomed { claims, is_swept }) in self.pages.iter().filter(|(page, _)| page.day() >= from) {
+            if amendments.len() >= 2 * RULINGS_AT_ONCE {
+                claims.iter().for_each(|(_, tag)| _ = tags.remove(tag));
+                return (amendments, (tags.len(), Some(page.day())));
+            }
+            for (target, _) in &claims[..if *is_swept { 1 } else { claims.len() }] {
+                let ending = if *is_swept { Change::Evict } else { Change::Of(*target, Edit::Release(None)) };
+                amendments.extend([ending, Change::Of(*target, ruling.clone())].map(|change| Amendment {
+                    resource: self.resource.clone(),
+                    page: *page,
+                    holder: self.holder,
+                    change,
+                    is_guarded: false,
+                }));
+            }
+            tags.extend(claims.iter().map(|(_, tag)| *tag));
+        }
+        (amendments, (tags.len(), None))
+    }
+}
+
+impl Dock {
+    /// Evicts each appointment that a broker has here which has not ended or been marked. Bar the broker first, or it can book
+    /// and move meanwhile. Each 256 days take one transaction.
+    pub async fn evict_all(
+        &self,
+        EvictionRequest { broker, reason }: &EvictionRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Evicted>, Error> {
+        let reason = &Load::of_reason(reason.as_deref())?;
+        let request = ("evict all", self.id.folded(), Load::folded(broker), reason);
+        key_of_part(request_key, 0)?;
+        let hoard = &match Box::pin(self.hoard(broker)).await {
+            Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
+            found => found,
+        };
+        let (mut all, mut next, mut nth) = (Saved::now(Evicted { evicted: 0 }, None), Some(0), 0);
+        while let Some(from) = next {
+            let key = key_of_part(request_key, nth)?;
+            let ask = &Ask::of(key.as_deref(), &request)?.sealing();
+            let body = |tx: Tx| {
+                Box::pin(async move {
+                    let hoard = hoard.as_ref().map_err(Error::clone)?;
+                    let reason = self.seal_reason(&tx, ask, hoard.holder, reason.as_ref()).await?;
+                    let (amendments, progress) =
+                        hoard.amendments(from, &Remark::ruling(State::Evicted, reason.as_ref()));
+                    if !amendments.is_empty() {
+                        tx.claim(Claims { amendments: list(amendments)?, ..Claims::default() });
+                    }
+                    Ok(Decision::storing(progress, &progress))
+                })
+            };
+            let part: Saved<Progress> = match self.freight.write(ask, &BY_CLAIMS, body).await {
+                Err(trouble) if nth > 0 => {
+                    return Err(Error::unfinished(&format!("some days are left: {trouble}")));
+                }
+                Ok(Written::Now(progress, receipt)) => Saved::now(progress, receipt.as_deref()),
+                written => written?.stored(ask)?.0,
+            };
+            let (evicted, later) = part.value;
+            if later.is_some_and(|later| later <= from) {
+                return Err(ask.planted());
+            }
+            (next, nth) = (later, nth + 1);
+            all = part.with(Evicted { evicted: all.value.evicted.saturating_add(evicted) });
+        }
+        Ok(all)
+    }
+
+    /// A hoarder can fill more pages than a transaction has time to read, so they are read before it.
+    async fn hoard(&self, broker: &str) -> Result<Hoard, Error> {
+        let (freight, snapshot) = (&self.freight, &self.freight.snapshot().await?);
+        let (title, holder) = (self.owned(snapshot).await?, freight.broker_named(broker).await?);
+        let wanted = [(title, vec![[freight.now().minus(DAY_MINUTES).page(), Page::LAST]])];
+        Ok(Hoard::new(&freight.surveys(snapshot, &wanted, Doors::All).await?[0], holder, freight.now()))
+    }
+}

@@ -1,0 +1,127 @@
+//! Following every change to the appointments at one facility. One watch of the facility's folder misses no revision.
+
+use std::collections::BTreeSet;
+
+use client::{Changes, Errand, Place};
+use proofs::Height;
+use proofs::claims::{Entry, Fact};
+
+use super::visits::{Dock, by_appointment};
+use crate::{Appointment, AppointmentChange, AppointmentChanges, ChangeFeed, Error, FacilityWatch, Freight};
+
+/// A place in the changes to a facility's appointments. An error or a cancelled call loses no change.
+pub struct VisitFeed {
+    dock: Dock,
+    watch: FacilityWatch,
+    /// Rows that the watch has passed and that have not been told yet, with a place that they follow.
+    pending: Option<(Place, Changes)>,
+    telling: Errand<Result<Vec<AppointmentChange>, Error>>,
+}
+
+/// A broker's own feed, or that of one of its facilities. Its methods are those of [`ChangeFeed`].
+pub enum Feed {
+    Own(Box<ChangeFeed>),
+    Visits(Box<VisitFeed>),
+}
+
+impl Freight {
+    /// Follows this broker's appointments after `from`, or else every broker's at its facility `visitors_at`.
+    pub async fn feed(&self, visitors_at: Option<&str>, from: Place) -> Result<Feed, Error> {
+        Ok(match visitors_at {
+            Some(facility) => Feed::Visits(self.dock(facility)?.changes(from).await?.into()),
+            None => Feed::Own(self.changes(from).into()),
+        })
+    }
+}
+
+impl Dock {
+    /// Follows the changes after `from`, as [`Freight::changes`] does. Each has the sequence that its holder sees.
+    pub async fn changes(&self, from: Place) -> Result<VisitFeed, Error> {
+        let is_owned = || async { self.owned(&self.freight.at_tip().snapshot().await?).await };
+        // Only a fresh read shows that there is no such facility, and only one that seems not to exist needs that.
+        if let Err(Error::NotFound(_)) = is_owned().await {
+            self.freight.client().fresh_height().await?;
+        }
+        is_owned().await?;
+        let watch = self.freight.watch_facility(self.id.folded(), from)?;
+        Ok(VisitFeed { dock: self.clone(), watch, pending: None, telling: Errand::default() })
+    }
+
+    /// The revisions that some rows of the facility's folder made.
+    async fn revisions(self, Changes { rows, to }: Changes) -> Result<Vec<AppointmentChange>, Error> {
+        let entries = Vec::from_iter(rows.iter().filter_map(Entry::parse).map(|(_, entry)| entry));
+        let moments = BTreeSet::from_iter(entries.iter().map(Entry::moment));
+        let touched = BTreeSet::from_iter(entries.iter().map(|entry| {
+            let target = match entry.fact {
+                Fact::Claim { .. } => Some(proofs::claims::Target::Claim(entry.position)),
+                Fact::Amendment { target, .. } => Some(target),
+                Fact::Eviction => None,
+            };
+            (entry.page, entry.holder, target)
+        }));
+        let pages = BTreeSet::from_iter(entries.iter().map(|entry| [entry.page; 2]));
+        let snapshot = &self.freight.at_least(to.height()).snapshot().await?;
+        let (_, mut sightings) = self.sightings(snapshot, Vec::from_iter(pages)).await?;
+        sightings.retain(|it| {
+            [Some(it.target), None].iter().any(|target| touched.contains(&(it.page, it.holder, *target)))
+        });
+        let stories = self.stories(snapshot, by_appointment(sightings)).await?;
+        let mut changes = Vec::new();
+        for (holder, change) in self.freight.changes_made(&stories, &moments, to.height()).await? {
+            let appointment =
+                Appointment { holder: Some(self.freight.name_of(holder).await?), ..change.appointment };
+            changes.push(AppointmentChange { appointment, ..change });
+        }
+        Ok(changes)
+    }
+}
+
+impl VisitFeed {
+    /// The cursor to store: every change up to this place has been returned.
+    pub fn place(&self) -> Place {
+        self.pending.as_ref().map_or(self.watch.place(), |(from, _)| *from)
+    }
+
+    /// Waits for at least one change.
+    pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
+        loop {
+            if self.pending.is_none() {
+                self.pending = Some((self.watch.place(), self.watch.next().await?));
+            }
+            let (_, rows) = self.pending.clone().expect("the watch has given rows");
+            let height = rows.to.height().0;
+            let changes = self.telling.finish(self.dock.clone().revisions(rows)).await?;
+            self.pending = None;
+            if !changes.is_empty() {
+                return Ok(AppointmentChanges { height, changes });
+            }
+        }
+    }
+}
+
+impl Feed {
+    pub fn place(&self) -> Place {
+        match self {
+            Self::Own(feed) => feed.place(),
+            Self::Visits(feed) => feed.place(),
+        }
+    }
+
+    pub fn height(&self) -> Height {
+        self.place().height()
+    }
+
+    pub async fn next(&mut self) -> Result<AppointmentChanges, Error> {
+        match self {
+            Self::Own(feed) => feed.next().await,
+            Self::Visits(feed) => feed.next().await,
+        }
+    }
+
+    pub async fn kept_bytes(&mut self) -> Result<usize, Error> {
+        match self {
+            Self::Own(feed) => feed.kept_bytes().await,
+            Self::Visits(_) => Ok(0),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! An owner's work at one of its facilities: finding visitors, ruling on their appointments, and following and summing them up.
+
+mod eviction;
+mod feed;
+mod report;
+mod ruling;
+mod visits;
+
+pub use eviction::{Evicted, EvictionRequest};
+pub use feed::{Feed, VisitFeed};
+pub use report::{BrokerReport, Report};
+pub use ruling::Ruling;
+pub use visits::{Dock, Whereabouts};

@@ -1,0 +1,133 @@
+//! Approving, marking or evicting one appointment. Seats copy the ruling to its holder in the same transaction.
+
+use client::Tx;
+use proofs::claims::{Claims, Edit, Party};
+use proofs::{BrokerId, Value};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::visits::Dock;
+use crate::error::require;
+use crate::model::remark::{RULED, Remark};
+use crate::model::time::parse_day;
+use crate::ops::holding::page_of;
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::repeat::BY_CLAIMS;
+use crate::ops::story::Story;
+use crate::ops::taking::list;
+use crate::ops::write::{Ask, Decision};
+use crate::{Error, Saved, State};
+
+/// The state that an owner gives an appointment at its facility.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Ruling {
+    /// `booked` approves a request, or takes a mark back. `evicted` frees the door, and so also declines a request.
+    #[schema(value_type = String, pattern = "^(booked|arrived|completed|no_show|evicted)$", example = "arrived")]
+    pub state: State,
+    /// Up to 200 bytes, which are sealed to the owner and the holder.
+    pub reason: Option<String>,
+    /// The broker that booked it. That is needed only if a modified client has copied the id.
+    pub holder: Option<String>,
+    /// The day on which it starts. Only that day is then read, which is quicker at a busy facility.
+    pub day: Option<String>,
+}
+
+impl Dock {
+    /// Approves, marks or evicts the appointment `id`. One that is in that state already is left as it is.
+    pub async fn rule(
+        &self,
+        id: &str,
+        Ruling { state, reason, holder, day }: &Ruling,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        require!(
+            RULED.contains(state),
+            "an owner can make an appointment booked, arrived, completed, no_show or evicted"
+        );
+        let (id, reason) = (self.parse_id(id)?, &Load::of_reason(reason.as_deref())?);
+        let (day, holder) = (day.as_deref().map(parse_day).transpose()?, holder.as_deref().map(Load::folded));
+        let ask = Ask::of(request_key, &("rule", self.id.folded(), id.to_string(), state, reason, &holder))?;
+        let ask = &if reason.is_some() { ask.sealing() } else { ask };
+
+        // A rival can fill more pages than a transaction has time to search.
+        let snapshot = &self.freight.snapshot().await.map_err(|trouble| trouble.under_key(ask.key()))?;
+        let sighted = &match self.locate(snapshot, id, holder.as_deref(), day).await {
+            Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(ask.key())),
+            located => located,
+        };
+        let story = |snapshot| async move {
+            self.story(&snapshot, id, sighted.as_ref().map_err(Error::clone)?).await
+        };
+        let body = |tx: Tx| {
+            Box::pin(async move {
+                let story = story(tx.snapshot()).await?;
+                self.decide_ruling(&tx, ask, &story, *state, reason.as_ref())
+                    .await
+                    .map(|()| Decision::storing((), &()))
+            })
+        };
+        let written = self.freight.write(ask, &BY_CLAIMS, body).await?;
+        self.freight.done((ask, written), story, |placed| placed.state == *state).await
+    }
+
+    async fn decide_ruling(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        story: &Story,
+        state: State,
+        reason: Option<&Load>,
+    ) -> Result<(), Error> {
+        let placed = story.newest();
+        let refuse = |why: &str| Err(Error::Conflict(format!("appointment {} {why}", placed.id)));
+        let edit = match (placed.state, state) {
+            (old, new) if old == new => return Ok(tx.require_fresh()?),
+            (old, _) if placed.claims.is_empty() => return refuse(&format!("is {old}, and has no door")),
+            (old, State::Evicted) if old == State::Completed || placed.span.end <= self.freight.now() => {
+                return refuse("is over, so it can no longer be evicted");
+            }
+            (_, State::Evicted) => Some(Edit::Release(None)),
+            (State::Requested, State::Booked) => Some(Edit::Confirm),
+            (State::Requested, _) => return refuse("has not been approved. Make it booked first"),
+            (old @ (State::Held | State::Queued | State::Lapsed), _) => {
+                return refuse(&format!("is {old}, so it can only be evicted"));
+            }
+            _ => None,
+        };
+        if !placed
+            .claims
+            .iter()
+            .all(|claim| story.survey.has_room(page_of(claim), placed.holder, Party::Owner))
+        {
+            return refuse(
+                "is on a day with too many rulings about its holder. Evict all of that broker's appointments",
+            );
+        }
+        let reason = self.seal_reason(tx, ask, placed.holder, reason).await?;
+        let ruling = placed.note(Remark::ruling(state, reason.as_ref()));
+        let amendments =
+            list([ruling].into_iter().chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))))?;
+        tx.claim(Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() });
+        Ok(())
+    }
+
+    /// A `holder` that has announced an unusable key cannot read the reason, and is evicted all the same.
+    pub(super) async fn seal_reason(
+        &self,
+        tx: &Tx,
+        ask: &Ask<'_>,
+        holder: BrokerId,
+        reason: Option<&Load>,
+    ) -> Result<Option<Value>, Error> {
+        let (Some(reason), freight) = (reason, &self.freight) else { return Ok(None) };
+        let (own, name) = (freight.present_key(tx, ask).await?, freight.name_of(holder).await?);
+        freight.check_recent(tx, &name).await?;
+        let other = match freight.recipient(tx, holder).await {
+            Err(Error::Conflict(_)) => own.public(),
+            key => key?,
+        };
+        Ok(Some(reason.seal(&keys::reasons(&name, &self.id), &freight.known().pairs, &own, other)))
+    }
+}

@@ -1,0 +1,192 @@
+//! Finding the appointments at a facility, whoever holds them. Its pages name each one, whatever its holder has filed.
+
+use std::collections::BTreeSet;
+
+use client::Snapshot;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::BrokerId;
+use proofs::claims::{Entry, Fact, Page, Target, View};
+use proofs::read::Sieve;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use crate::error::quoted;
+use crate::model::name::{Id, Name};
+use crate::model::time::{DAY_MINUTES, Span, parse_day};
+use crate::ops::holding::page_of;
+use crate::ops::lookup::Sighted;
+use crate::ops::owner::Title;
+use crate::ops::site::no_facility;
+use crate::ops::story::Story;
+use crate::ops::survey::{Doors, Survey, counted};
+use crate::{Appointment, Appointments, Error, Freight, Search};
+
+/// One facility, as its owner works with it. Every method fails with [`Error::NotOwner`] for any other broker.
+#[derive(Clone)]
+pub struct Dock {
+    pub(super) freight: Freight,
+    pub(super) id: Name,
+}
+
+/// Where to look for a visitor's appointment. Its id alone will do, unless a modified client has copied that.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Whereabouts {
+    /// The broker that booked it.
+    pub holder: Option<String>,
+    /// The day on which it starts. Only that day is then read.
+    pub day: Option<String>,
+}
+
+/// A claim that has ever been made, and the appointment that it was for.
+pub(super) struct Sighting {
+    pub holder: BrokerId,
+    pub id: Id,
+    pub page: Page,
+    pub target: Target,
+}
+
+pub(super) fn by_appointment(sightings: impl IntoIterator<Item = Sighting>) -> Sighted {
+    let mut sighted = Sighted::new();
+    for Sighting { holder, id, page, .. } in sightings {
+        sighted.entry((holder, id)).or_default().insert(page);
+    }
+    sighted
+}
+
+/// The first and the last page that those days touch, by any clocks.
+pub(super) fn pages_of(days: [Date; 2]) -> [Page; 2] {
+    let [first, last] = days.map(|day| Span::of_day(day, &TimeZone::UTC));
+    Span { start: first.start.minus(14 * 60), end: last.end.plus(12 * 60) }.pages()
+}
+
+impl Freight {
+    /// This broker's facility `id`.
+    pub fn dock(&self, id: &str) -> Result<Dock, Error> {
+        Ok(Dock { freight: self.clone(), id: Name::new("facility", id)? })
+    }
+}
+
+impl Dock {
+    /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
+    pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
+        Ok(search.narrow(self.list(search.parse_day()?.map(|day| [day; 2]), search.cancelled).await?))
+    }
+
+    /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
+    pub async fn visits_on(&self, first: Date, last: Date) -> Result<Appointments, Error> {
+        let (first, last) = (parse_day(&first.to_string())?, parse_day(&last.to_string())?);
+        self.list(Some([first, last.max(first)]), false).await
+    }
+
+    async fn list(&self, days: Option<[Date; 2]>, has_cancelled: bool) -> Result<Appointments, Error> {
+        let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
+        let (_, sightings) =
+            self.sightings(snapshot, vec![days.map_or([since.page(), Page::LAST], pages_of)]).await?;
+        let mut found = Vec::from_iter(
+            self.stories(snapshot, by_appointment(sightings)).await?.iter().map(Story::newest),
+        );
+        found.retain(|it| {
+            days.map_or(it.span.end > since, |[first, last]| (first..=last).contains(&it.day()))
+        });
+        found.retain(|it| has_cancelled || it.is_listed());
+        self.freight.listing(snapshot, found, days.as_ref().map(|[first, _]| first), true).await
+    }
+
+    /// One appointment here, in any state.
+    pub async fn visit(&self, id: &str, whereabouts: &Whereabouts) -> Result<Appointment, Error> {
+        let (id, day) = (self.parse_id(id)?, whereabouts.day.as_deref().map(parse_day).transpose()?);
+        let snapshot = &self.freight.snapshot().await?;
+        let sighted = self.locate(snapshot, id, whereabouts.holder.as_deref(), day).await?;
+        let found = vec![self.story(snapshot, id, &sighted).await?.newest()];
+        Ok(self.freight.listing(snapshot, found, None, true).await?.appointments.remove(0))
+    }
+
+    fn no_visit(&self, id: &str) -> Error {
+        Error::NotFound(format!("{} has no appointment {}", self.id, quoted(id)))
+    }
+
+    pub(super) fn parse_id(&self, id: &str) -> Result<Id, Error> {
+        Id::parse(id).ok_or_else(|| self.no_visit(id))
+    }
+
+    pub(super) async fn owned(&self, snapshot: &Snapshot) -> Result<Title, Error> {
+        let title =
+            self.freight.title(snapshot, &self.id, None).await?.ok_or_else(|| no_facility(&self.id))?;
+        self.freight.check_owner(format!("facility {}", self.id), title.resource.owner).await.map(|()| title)
+    }
+
+    /// A survey of some `ranges` of pages, and every claim there that has an id.
+    pub(super) async fn sightings(
+        &self,
+        snapshot: &Snapshot,
+        ranges: Vec<[Page; 2]>,
+    ) -> Result<(Survey, Vec<Sighting>), Error> {
+        let wanted = [(self.owned(snapshot).await?, ranges)];
+        let survey = Box::pin(self.freight.surveys(snapshot, &wanted, Doors::All)).await?.remove(0);
+        let claims = survey.views.iter().flat_map(View::claims);
+        let mut all =
+            BTreeSet::from_iter(claims.map(|claim| (claim.holder, claim.tag, page_of(claim), claim.target)));
+        // A survey lacks the claims that were evicted in bulk.
+        let swept =
+            survey.sheets.iter().filter(|sheet| sheet.counted().iter().any(|it| it.fact == Fact::Eviction));
+        let swept = Vec::from_iter(
+            swept.map(|sheet| counted(survey.site.resource(), [sheet.page(); 2], 0, Sieve::first)),
+        );
+        for (_, entry) in
+            snapshot.scan(&swept).await?.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse)
+        {
+            if let Fact::Claim { tag, .. } = entry.fact {
+                all.insert((entry.holder, tag, entry.page, Target::Claim(entry.position)));
+            }
+        }
+        let sighting =
+            |(holder, tag, page, target)| Some(Sighting { holder, id: Id::in_tag(tag)?, page, target });
+        Ok((survey, all.into_iter().filter_map(sighting).collect()))
+    }
+
+    /// The holder and the pages of appointment `id`. The days to come are searched before those that are past.
+    pub(super) async fn locate(
+        &self,
+        snapshot: &Snapshot,
+        id: Id,
+        holder: Option<&str>,
+        day: Option<Date>,
+    ) -> Result<Sighted, Error> {
+        let recent = self.freight.now().minus(2 * DAY_MINUTES).page();
+        for pages in
+            day.map_or(vec![[recent, Page::LAST], [Page::FIRST, recent]], |day| vec![pages_of([day; 2])])
+        {
+            let (_, mut sightings) = self.sightings(snapshot, vec![pages]).await?;
+            sightings.retain(|it| it.id == id);
+            let (mut found, mut names) = (Sighted::new(), Vec::new());
+            for (whose, pages) in by_appointment(sightings) {
+                let name = self.freight.name_of(whose.0).await?;
+                if holder.is_none_or(|holder| holder.trim().eq_ignore_ascii_case(&name)) {
+                    found.insert(whose, pages);
+                    names.push(name);
+                }
+            }
+            match &names[..] {
+                [] => {}
+                [_] => return Ok(found),
+                [one, other, ..] => {
+                    return Err(Error::Conflict(format!(
+                        "{one} and {other} both have an appointment {id}: name its `holder`"
+                    )));
+                }
+            }
+        }
+        Err(self.no_visit(&id.to_string()))
+    }
+
+    pub(super) async fn stories(&self, snapshot: &Snapshot, sighted: Sighted) -> Result<Vec<Story>, Error> {
+        Box::pin(self.freight.stories_at(snapshot, &self.id, sighted)).await
+    }
+
+    /// The story of the appointment `id` that has been [located](Self::locate).
+    pub(super) async fn story(&self, snapshot: &Snapshot, id: Id, sighted: &Sighted) -> Result<Story, Error> {
+        self.stories(snapshot, sighted.clone()).await?.pop().ok_or_else(|| self.no_visit(&id.to_string()))
+    }
+}

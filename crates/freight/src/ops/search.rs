@@ -1,0 +1,171 @@
+//! Finding this broker's appointments by their load.
+//!
+//! No row indexes loads, since that would make every booking larger. A search lists the broker's copies of its claims, and
+//! opens each record that this handle has not opened before.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::At;
+use proofs::claims::{Copies, Entry, Fact, Kind, Page, Target};
+use proofs::{Hash, Height};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use crate::error::{quoted, require};
+use crate::model::name::Id;
+use crate::model::remark::Remark;
+use crate::model::time::{Minute, Span, parse_day};
+use crate::ops::frozen::{self, Recorded};
+use crate::ops::keys;
+use crate::ops::load::Load;
+use crate::ops::story::Story;
+use crate::ops::survey::header_of;
+use crate::{Appointment, Appointments, Error, Freight};
+
+/// Loads may be large, so a search holds only this many at a time.
+const OPENED_AT_ONCE: usize = 2048;
+
+/// Which appointments to list. It names a day, a load or both.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// Those that start on this day, by each facility's own clocks.
+    #[param(example = "2027-01-04")]
+    pub day: Option<String>,
+    /// Those that carry this load. Case and the spaces around it do not count.
+    #[param(pattern = r"[^\s\x85]")]
+    pub load: Option<String>,
+    /// Also those that were cancelled, and holds that have lapsed.
+    #[serde(default)]
+    #[param(required = false)]
+    pub cancelled: bool,
+}
+
+impl Search {
+    pub(crate) fn parse_day(&self) -> Result<Option<jiff::civil::Date>, Error> {
+        require!(self.day.is_some() || self.load.is_some(), "name a day, a load or both");
+        require!(
+            self.load.as_ref().is_none_or(|load| !load.trim().is_empty()),
+            "the load to look for is blank"
+        );
+        self.day.as_deref().map(parse_day).transpose()
+    }
+
+    /// Leaves those of `all` that carry the load, if one is named.
+    pub(crate) fn narrow(&self, mut all: Appointments) -> Appointments {
+        if let Some(wanted) = self.load.as_deref().map(Load::folded) {
+            all.appointments.retain(|it| it.load.as_deref().is_some_and(|load| Load::folded(load) == wanted));
+        }
+        all
+    }
+}
+
+fn fingerprint(load: &str) -> u64 {
+    Hash::of("load", &Load::folded(load)).number()
+}
+
+impl Freight {
+    /// This broker's appointments that `search` asks for, at every facility.
+    pub async fn search(&self, search: &Search) -> Result<Appointments, Error> {
+        let Some(day) = search.parse_day()? else {
+            return self.search_pages(search, [Page::FIRST, Page::LAST]).await;
+        };
+        let (snapshot, days) = (&self.snapshot().await?, &BTreeSet::from([day]));
+        Ok(search.narrow(self.list(snapshot, None, days, search.cancelled, |_| true).await?))
+    }
+
+    /// A warning for each other appointment that has a door for the same load while `booked` does. It is for after a
+    /// booking, which must not then fail, so trouble in looking is a warning too.
+    pub async fn warnings(&self, booked: &Appointment) -> Vec<String> {
+        let span = |it: &Appointment| Some(Span::new(Minute::stored(&it.start)?, it.minutes));
+        let Some((load, own)) = booked.load.as_deref().zip(span(booked)) else { return Vec::new() };
+        let search = Search { load: Some(load.into()), ..Search::default() };
+        let found = match self.at_tip().search_pages(&search, own.pages()).await {
+            Ok(found) => found.appointments.into_iter(),
+            Err(_) => {
+                return vec![format!("Load {} could not be checked for other appointments.", quoted(load))];
+            }
+        };
+        let overlaps = |it: &Appointment| {
+            it.id != booked.id && it.state.holds_door() && span(it).is_some_and(|it| it.overlaps(own))
+        };
+        let warning = |Appointment { id, facility, door, start, .. }| {
+            format!(
+                "Load {} also has appointment {id} at that time: door {door} at {facility}, {start}.",
+                quoted(load)
+            )
+        };
+        found.filter(overlaps).map(warning).collect()
+    }
+
+    /// Searches by load among the appointments that have had a claim in the `pages` from one to another.
+    async fn search_pages(&self, search: &Search, pages: [Page; 2]) -> Result<Appointments, Error> {
+        let (snapshot, wanted) = (&self.snapshot().await?, search.load.as_deref().map(fingerprint));
+        // The list is complete at the height of this read. Opening many loads may outlast that snapshot.
+        let any_key = &[keys::seal_to(self.broker_name())];
+        snapshot.rows(any_key).await?;
+        let (height, known) = (header_of(snapshot).height, &self.known().load_fingerprints);
+        let (mut likely, mut unread) = (Vec::new(), Vec::new());
+        for (id, may_be_edited) in self.ids_in(pages, height).await? {
+            match known.get(&id.tag()) {
+                first if may_be_edited || first == wanted => likely.push(id),
+                None => unread.push(id),
+                Some(_) => {}
+            }
+        }
+        for some in unread.chunks(OPENED_AT_ONCE) {
+            let bookings = Vec::from_iter(some.iter().map(|id| Some((self.broker_id(), *id))));
+            for (id, load) in some.iter().zip(self.loads(&bookings, height).await?) {
+                let first = load.map(|load| fingerprint(&load.load));
+                first.into_iter().for_each(|first| known.put(id.tag(), first));
+                likely.extend((first == wanted).then_some(*id));
+            }
+        }
+        let snapshot = &self.at_least(height).snapshot().await?;
+        snapshot.rows(any_key).await?;
+        let mut found = Vec::from_iter(self.stories(snapshot, &likely).await?.iter().map(Story::newest));
+        found.retain(|it| search.cancelled || it.is_listed());
+        Ok(Appointments {
+            height: height.0,
+            ..search.narrow(self.listing(snapshot, found, None, false).await?)
+        })
+    }
+
+    /// Each appointment that had had a claim in those pages by `height`, and whether its load may have been edited.
+    async fn ids_in(&self, [first, last]: [Page; 2], height: Height) -> Result<BTreeMap<Id, bool>, Error> {
+        let (own, at) = (Copies(self.broker_id()).own(first..=last), At::AtLeast(height));
+        let keep = |row| {
+            let (_, entry) =
+                Entry::parse_copy(&row).filter(|(resource, _)| resource.name.kind == Kind::Facility)?;
+            match (&entry.fact, Remark::in_entry(&entry)) {
+                (Fact::Claim { tag, .. }, _) => Some((Target::Claim(entry.position), Some(*tag))),
+                (Fact::Amendment { target, .. }, Some(Remark::Load(_))) => Some((*target, None)),
+                _ => None,
+            }
+        };
+        let (mut rows, _) =
+            self.client().sift(&own.folder, Some((&own.after, &own.before)), at, keep).await?;
+        if self.client().may_have_old_rows() {
+            let is_within = |old: &Recorded| first <= old.span.pages()[1] && old.span.pages()[0] <= last;
+            let keep = |row| {
+                Recorded::parse(&row)
+                    .filter(is_within)
+                    .map(|old| (Target::Old(old.id.tag()), Some(old.id.tag())))
+            };
+            rows.extend(self.client().sift(&frozen::records(self.broker_name()), None, at, keep).await?.0);
+        }
+        let edited =
+            BTreeSet::from_iter(rows.iter().filter(|(_, tag)| tag.is_none()).map(|(target, _)| *target));
+        let mut ids = BTreeMap::<_, bool>::new();
+        for (target, id) in rows.iter().filter_map(|(target, tag)| Some((target, Id::in_tag((*tag)?)?))) {
+            *ids.entry(id).or_default() |= edited.contains(target);
+        }
+        if [first, last] != [Page::FIRST, Page::LAST] {
+            // One that has been moved may have been edited in another page.
+            let moves = Vec::from_iter(ids.keys().map(|id| keys::pages(self.broker_name(), *id)));
+            let moves = self.at_least(height).snapshot().await?.rows(&moves).await?;
+            ids.values_mut().zip(moves).for_each(|(may_be_edited, moved)| *may_be_edited |= moved.is_some());
+        }
+        Ok(ids)
+    }
+}

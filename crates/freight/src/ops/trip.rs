@@ -1,0 +1,201 @@
+//! Several appointments and trailer space, in one transaction that has a take and a record for each.
+
+use client::Tx;
+use futures::future::{try_join, try_join_all};
+use proofs::Height;
+use proofs::claims::{Claims, TAKES_MAX};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::require;
+use crate::model::name::Id;
+use crate::ops::booking::Order;
+use crate::ops::doors::Placing;
+use crate::ops::load::Load;
+use crate::ops::repeat::{BY_CLAIMS, Placement};
+use crate::ops::run::Which;
+use crate::ops::site::no_facility;
+use crate::ops::survey::{Doors, Survey};
+use crate::ops::taking::list;
+use crate::ops::write::{Ask, Decision, Written};
+use crate::{Appointment, AppointmentRequest, Details, Error, Freight, Saved, Space, Taken};
+
+/// What is to be booked together, all or nothing. That is ten bookings at most.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TripRequest {
+    #[schema(min_items = 1, max_items = 10)]
+    pub appointments: Vec<AppointmentRequest>,
+    pub space: Option<TripSpace>,
+}
+
+/// Pallets on one run of a trailer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TripSpace {
+    #[schema(example = "T7")]
+    pub trailer: String,
+    #[schema(example = "2027-01-04")]
+    pub day: String,
+    #[schema(minimum = 1, maximum = 1000, example = 4)]
+    #[serde(deserialize_with = "crate::model::number::whole")]
+    pub pallets: u16,
+    /// Without it, the first appointment's.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+/// What was booked together. From then on each is moved or cancelled by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trip {
+    /// In the order that they were asked for.
+    pub appointments: Vec<Appointment>,
+    pub space: Option<Space>,
+}
+
+struct Legs {
+    orders: Vec<Order>,
+    pallets: Option<(Which, u16, Load)>,
+}
+
+/// What a request key's marker keeps: the ids of the appointments, in order, and of the space.
+type Stored = (Vec<String>, Option<String>);
+
+/// Each appointment in the order that was asked for, with the number of its take, and the id of the space.
+type Decided = (Vec<(usize, Placing)>, Option<Id>);
+
+/// Says which of a trip's appointments a refusal is about.
+fn about(index: usize) -> impl Fn(Error) -> Error {
+    move |error| {
+        let named = |why| format!("for appointment {} of the trip, {why}", index + 1);
+        match error {
+            Error::Taken(Taken { why, holders }) => Error::Taken(Taken { why: named(why), holders }),
+            Error::Invalid(why) => Error::Invalid(named(why)),
+            Error::Conflict(why) => Error::Conflict(named(why)),
+            other => other,
+        }
+    }
+}
+
+impl Freight {
+    /// Books all of a trip, or nothing. Fails with [`Error::Taken`] if any part of it is not free.
+    pub async fn book_trip(
+        &self,
+        TripRequest { appointments, space }: &TripRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Trip>, Error> {
+        require!(
+            !appointments.is_empty() && appointments.len() + space.iter().len() <= TAKES_MAX,
+            "a trip has at least one appointment, and at most {TAKES_MAX} bookings with its trailer space"
+        );
+        let parse = |(index, request)| Order::parse(request, &mut self.parsing(None)).map_err(about(index));
+        let orders = appointments.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let pallets = |TripSpace { trailer, day, pallets, load, details }: &TripSpace| {
+            require!(*pallets > 0, "book at least one pallet");
+            let load = Load::new(load.as_ref().unwrap_or(&appointments[0].load), details.as_ref())?;
+            Ok((Which::new(trailer, day)?, *pallets, load))
+        };
+        let legs = &Legs { orders, pallets: space.as_ref().map(pallets).transpose()? };
+        let run = legs.pallets.as_ref().map(|(which, pallets, load)| (which.canonical(), pallets, load));
+        let parsed = ("book trip", Vec::from_iter(legs.orders.iter().map(Order::canonical)), run);
+        let ask = &Ask::of(request_key, &parsed)?.booking_several();
+
+        let body = |tx: Tx| Box::pin(async move { self.decide_trip(&tx, ask, legs).await });
+        match self.write(ask, &BY_CLAIMS, body).await? {
+            Written::Now((placings, space), receipt) => {
+                let saved = |((nth, placing), order): (&(usize, Placing), &Order)| {
+                    Ok(placing.saved(receipt.as_deref(), *nth, Some(order.load.clone()))?.value)
+                };
+                let appointments =
+                    placings.iter().zip(&legs.orders).map(saved).collect::<Result<_, Error>>()?;
+                let space = space
+                    .zip(legs.pallets.as_ref())
+                    .map(|(id, (_, pallets, load))| self.own_space(id, *pallets, load));
+                Ok(Saved::now(Trip { appointments, space }, receipt.as_deref()))
+            }
+            Written::Earlier(stored, marker) => {
+                let stored = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
+                Box::pin(self.trip_earlier(ask, legs, stored, marker.height)).await
+            }
+        }
+    }
+
+    async fn decide_trip(&self, tx: &Tx, ask: &Ask<'_>, legs: &Legs) -> Result<Decision<Decided>, Error> {
+        let reads = Vec::from_iter(legs.orders.iter().map(|order| self.read_leg(tx, ask, order)));
+        let mut read = Vec::from_iter(try_join_all(reads).await?.into_iter().enumerate());
+        read.sort_by_key(|(index, _)| legs.orders[*index].wanted.freedom());
+        let (mut indexes, mut planned) = (Vec::new(), Vec::new());
+        for (index, (id, survey)) in read {
+            let (order, title) = (&legs.orders[index], survey.site.title.clone());
+            let placing = self.place(tx, survey, (id, order), &planned, false).await.map_err(about(index))?;
+            self.record(tx, ask, id, &order.load, (&title, &placing.claims)).await?;
+            indexes.push(index);
+            planned.push(placing);
+        }
+        let (mut parts, mut space) = (Vec::from_iter(planned.iter().map(|it| it.claims.clone())), None);
+        if let Some((which, pallets, load)) = &legs.pallets {
+            let (decision, claims) = self.decide_space(tx, ask, which, *pallets, load).await?;
+            space = Some(decision.value);
+            parts.push(claims);
+        }
+        tx.claim(Claims {
+            takes: list(parts.iter().flat_map(|part| part.takes.iter().cloned()))?,
+            amendments: list(parts.iter().flat_map(|part| part.amendments.iter().cloned()))?,
+            guards: list(parts.iter().flat_map(|part| part.guards.iter().cloned()))?,
+            ..Claims::default()
+        });
+        let mut placings = Vec::from_iter(planned.into_iter().enumerate());
+        placings.sort_by_key(|(nth, _)| indexes[*nth]);
+        let stored: Stored =
+            (placings.iter().map(|(_, it)| it.id.to_string()).collect(), space.map(|id| id.to_string()));
+        Ok(Decision::storing((placings, space), &stored))
+    }
+
+    /// Draws an id for `order`, and fetches all that deciding it reads.
+    async fn read_leg(&self, tx: &Tx, ask: &Ask<'_>, order: &Order) -> Result<(Id, Survey), Error> {
+        let (snapshot, facility, id) = (&tx.snapshot(), &order.facility, Id::random());
+        let title = self.title(snapshot, facility, None).await?.ok_or_else(|| no_facility(facility))?;
+        self.check_clock(tx, order)?;
+        let survey = self.survey(snapshot, facility, order.wanted.span(), Doors::Named);
+        Ok((id, try_join(self.prepare_record(tx, ask, &title, Some(id)), survey).await?.1))
+    }
+
+    async fn trip_earlier(
+        &self,
+        ask: &Ask<'_>,
+        legs: &Legs,
+        (ids, space): Stored,
+        height: Height,
+    ) -> Result<Saved<Trip>, Error> {
+        let id = |stored: Option<&String>| stored.and_then(|id| Id::parse(id)).ok_or_else(|| ask.planted());
+        let mut looks = Vec::new();
+        for (index, order) in legs.orders.iter().enumerate() {
+            let first = Placement::Revision(id(ids.get(index))?, 0);
+            looks.push(self.placed_earlier(ask, first, &order.wanted, height, Some(&order.load)));
+        }
+        let placed = try_join_all(looks).await?;
+        let space = match &legs.pallets {
+            Some((which, pallets, load)) => Some(
+                self.space_earlier(ask, (which, *pallets, load), (id(space.as_ref())?, false), height)
+                    .await?,
+            ),
+            None => None,
+        };
+        let has_changed =
+            placed.iter().any(|it| it.current.is_some()) || space.iter().any(|it| it.current.is_some());
+        let current = has_changed.then(|| Trip {
+            appointments: placed.iter().map(as_now).collect(),
+            space: space.as_ref().map(as_now),
+        });
+        let first = Trip {
+            appointments: placed.into_iter().map(|it| it.value).collect(),
+            space: space.map(|it| it.value),
+        };
+        Ok(Saved { current, ..Saved::earlier(first, height) })
+    }
+}
+
+fn as_now<T: Clone>(saved: &Saved<T>) -> T {
+    saved.current.as_ref().unwrap_or(&saved.value).clone()
+}

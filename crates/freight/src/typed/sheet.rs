@@ -1,0 +1,61 @@
+//! From a spreadsheet of appointments to requests.
+
+use csv::StringRecord;
+
+use super::Table;
+use crate::error::{quoted, require};
+use crate::{AppointmentRequest, Details, Error};
+
+const COLUMNS: [&str; 9] =
+    ["facility", "start", "load", "day", "minutes", "door", "load_type", "latest_start", "hold_seconds"];
+
+/// One row that is not blank.
+pub struct SheetRow {
+    /// As a spreadsheet counts them.
+    pub number: usize,
+    /// Its times are as they were typed.
+    pub request: Result<AppointmentRequest, Error>,
+}
+
+/// Every named column that is not a field of a request goes into the details.
+pub fn read_sheet(text: &str) -> Result<Vec<SheetRow>, Error> {
+    let is_booking = |cells: &[&str]| !cells.contains(&"") && cells[1].contains(':');
+    let table = Table::read(text.trim_start_matches('\u{feff}'), &COLUMNS[..3], &is_booking)
+        .map_err(Error::Invalid)?;
+    let mut details = Vec::from_iter(table.header.iter().enumerate().filter(|(_, name)| !name.is_empty()));
+    for (_, name) in &details {
+        table.column(&name.replace(' ', "_")).map_err(Error::Invalid)?;
+    }
+    let columns = COLUMNS.map(|name| table.column(name).ok().flatten());
+    details.retain(|(at, _)| !columns.contains(&Some(*at)));
+    let request = |record: &StringRecord| {
+        table.check_width(record).map_err(Error::Invalid)?;
+        let is_named = |(cell, name): (&str, &str)| cell.is_empty() || !name.is_empty();
+        require!(record.iter().zip(&table.header).all(is_named), "it has a cell in a column with no name");
+        let cell = |at: usize| Some(record[at].to_owned()).filter(|cell| !cell.is_empty());
+        let [facility, start, load, day, minutes, door, load_type, latest_start, hold_seconds] =
+            columns.map(|at| cell(at?));
+        let on_day = |time: String| day.as_ref().map(|day| format!("{day} {time}")).unwrap_or(time);
+        let number = |text: String| {
+            text.parse().map_err(|_| Error::Invalid(format!("{} is not a whole number", quoted(&text))))
+        };
+        Ok(AppointmentRequest {
+            facility: facility.unwrap_or_default(),
+            start: start.map(on_day).unwrap_or_default(),
+            minutes: minutes.map(number).transpose()?.unwrap_or_default(),
+            load: load.unwrap_or_default(),
+            door,
+            details: Some(Details::from_iter(
+                details.iter().filter_map(|(at, name)| Some(((*name).into(), cell(*at)?.into()))),
+            )),
+            latest_start: latest_start.map(on_day),
+            hold_seconds: hold_seconds.map(number).transpose()?,
+            load_type,
+        })
+    };
+    Ok(table
+        .rows
+        .iter()
+        .map(|(number, record)| SheetRow { number: *number, request: request(record) })
+        .collect())
+}

@@ -1,0 +1,187 @@
+//! An owner's work: its visitors, its rulings on them, and whom it bars. At another broker's facility, each route gives 403.
+
+use axum::Json;
+use axum::extract::{Extension, Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use client::RequestKey;
+use freight::State::{Arrived, Completed, NoShow};
+use freight::{
+    Appointment, Appointments, Barred, Evicted, EvictionRequest, Report, Ruling, Search, Whereabouts,
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::FreightAnswer;
+use super::appointments::follow;
+use crate::body::{Body, Room};
+use crate::cursor::Start;
+use crate::grant::{Grant, Scope};
+use crate::once::Once;
+use crate::reads::Since;
+use crate::refusal::Refusal;
+use crate::shapes::Ending;
+use crate::{Reply, Shared};
+
+#[derive(Deserialize, IntoParams)]
+pub struct Days {
+    /// The first day, by the facility's clocks.
+    #[param(example = "2027-01-04")]
+    from: String,
+    /// The last day, at most 365 days later. Without it, the first.
+    to: Option<String>,
+}
+
+/// Every broker's appointments at this broker's facility, on one day or for one load.
+///
+/// Without a day, a load is looked for from 24 hours ago on.
+#[utoipa::path(get, path = "/v1/facilities/{id}/appointments", params(Search, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
+pub async fn list_visits(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+    Query(search): Query<Search>,
+) -> Reply<Appointments> {
+    Ok(Json(gateway.freight_since(since).await?.dock(&id)?.visits(&search).await?))
+}
+
+/// One appointment at this broker's facility, in any state.
+#[utoipa::path(get, path = "/v1/facilities/{id}/appointments/{appointment}", params(Whereabouts, Since), responses((status = 200, description = "The appointment", body = Appointment)))]
+pub async fn get_visit(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path((id, appointment)): Path<(String, String)>,
+    Query(whereabouts): Query<Whereabouts>,
+) -> Reply<Appointment> {
+    Ok(Json(gateway.freight_since(since).await?.dock(&id)?.visit(&appointment, &whereabouts).await?))
+}
+
+/// Approve, mark or evict an appointment at this broker's facility. Its holder is told.
+///
+/// A token of scope `gate` may give only the states `arrived`, `completed` and `no_show`.
+#[utoipa::path(post, path = "/v1/facilities/{id}/appointments/{appointment}/state", params(Once), request_body = Ruling, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn set_state(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Path((id, appointment)): Path<(String, String)>,
+    headers: HeaderMap,
+    Body(ruling): Body<Ruling>,
+) -> Reply<FreightAnswer> {
+    let (Once { mut key }, freight) = gateway.freight_for(&headers).await?;
+    if by.token.scope == Scope::Gate {
+        if ![Arrived, Completed, NoShow].contains(&ruling.state) {
+            let why = format!(
+                "token {} has scope gate, and can only mark arrived, completed or no_show",
+                by.token.name
+            );
+            return Err(Refusal(StatusCode::FORBIDDEN, why));
+        }
+        // A kiosk must not use up, or test for, the request keys of its firm's bookings.
+        key = key.as_deref().map(RequestKey::parse).transpose()?.map(|key| format!("gate\0{}", key.as_str()));
+    }
+    let ruled = freight.dock(&id)?.rule(&appointment, &ruling, key.as_deref()).await;
+    FreightAnswer::done(ruled, format!("Appointment {appointment} was set to {}", ruling.state))
+}
+
+/// Evict each of one broker's appointments here that has not ended or been marked.
+///
+/// Bar the broker first, or it can book again.
+#[utoipa::path(post, path = "/v1/facilities/{id}/evictions", params(Once), request_body = EvictionRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn evict_broker(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    Body(request): Body<EvictionRequest>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::of(
+        freight.dock(&id)?.evict_all(&request, once.key.as_deref()).await,
+        |Evicted { evicted }| {
+            let message = match evicted {
+                0 => format!("{} has nothing left to evict", request.broker.trim()),
+                _ => format!("Evicted {evicted} of {}'s appointments", request.broker.trim()),
+            };
+            FreightAnswer { evicted: Some(evicted), ..FreightAnswer::new(Ending::Done, message) }
+        },
+    )
+}
+
+/// Follow every change to the appointments at this broker's facility.
+///
+/// The events are those of `/v1/appointment-changes`, and each appointment names its `holder`.
+#[utoipa::path(
+    get,
+    path = "/v1/facilities/{id}/appointment-changes",
+    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
+    responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
+)]
+pub async fn visit_changes(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(start): Query<Start>,
+    Extension(room): Extension<Room>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    follow(gateway, Some(id), start, room, headers).await
+}
+
+/// Each broker's dwell, late cancellations and no-shows at this broker's facility.
+#[utoipa::path(get, path = "/v1/facilities/{id}/report", params(Days, Since), responses((status = 200, description = "A line for each broker", body = Report)))]
+pub async fn report(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+    Query(Days { from, to }): Query<Days>,
+) -> Reply<Report> {
+    Ok(Json(
+        gateway.freight_since(since).await?.dock(&id)?.report(&from, to.as_ref().unwrap_or(&from)).await?,
+    ))
+}
+
+/// The same report, for a spreadsheet.
+#[utoipa::path(get, path = "/v1/facilities/{id}/report.csv", params(Days, Since), responses((status = 200, description = "A row for each broker", content_type = "text/csv", body = String)))]
+pub async fn report_csv(
+    gateway: Shared,
+    since: Query<Since>,
+    id: Path<String>,
+    days: Query<Days>,
+) -> Result<impl IntoResponse, Refusal> {
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], report(gateway, since, id, days).await?.to_csv()))
+}
+
+/// The brokers that this one has barred.
+#[utoipa::path(get, path = "/v1/barred", responses((status = 200, description = "Their names", body = Barred)))]
+pub async fn list_barred(State(gateway): Shared) -> Reply<Barred> {
+    Ok(Json(gateway.freight_since(Since { min_height: None }).await?.barred().await?))
+}
+
+/// Bar a broker from all of this broker's facilities and trailers.
+///
+/// Its bookings, moves and cancellations there are then `denied`. What it has booked stands until that is evicted.
+#[utoipa::path(put, path = "/v1/barred/{broker}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn bar(
+    State(gateway): Shared,
+    Path(broker): Path<String>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::done(
+        freight.set_barred(&broker, true, once.key.as_deref()).await,
+        format!("Barred {broker}"),
+    )
+}
+
+/// Lift a bar.
+#[utoipa::path(delete, path = "/v1/barred/{broker}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn lift_bar(
+    State(gateway): Shared,
+    Path(broker): Path<String>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    FreightAnswer::done(
+        freight.set_barred(&broker, false, once.key.as_deref()).await,
+        format!("Lifted the bar on {broker}"),
+    )
+}

@@ -1,0 +1,105 @@
+//! `harborline appointment import`, and `book` for several weeks.
+
+use std::io::stdout;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use freight::typed::with_date;
+use freight::{Appointment, AppointmentRequest, Batch, BatchRequest, BatchRow, RowResult};
+use operator::remote::Unsettled;
+
+use super::when;
+use crate::cli::kv::sheet::{File, exit_code, table, text_cell};
+use crate::cli::kv::{HowOnce, Remote};
+
+/// Progress is told after so many bookings.
+const STEP: usize = 500;
+
+#[derive(Debug, clap::Args)]
+pub struct Import {
+    #[command(flatten)]
+    file: File,
+    /// Book each row in this many weeks running
+    #[arg(long)]
+    weeks: Option<u32>,
+    #[command(flatten)]
+    how: HowOnce,
+}
+
+impl Import {
+    pub fn run(self) -> ExitCode {
+        let Self { file, weeks, how } = self;
+        how.run(|gateway| {
+            let (csv, dry_run) = (Some(file.read(table::decode)?), file.dry_run);
+            send(gateway, BatchRequest { csv, weeks, dry_run, ..BatchRequest::default() }, &how)
+        })
+    }
+}
+
+pub fn series(
+    gateway: &Remote,
+    mut request: AppointmentRequest,
+    weeks: Option<u32>,
+    dry_run: bool,
+    how: &HowOnce,
+) -> Result<ExitCode> {
+    for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
+        *time = with_date(time, when::today());
+    }
+    send(
+        gateway,
+        BatchRequest { appointments: vec![request], weeks, dry_run, ..BatchRequest::default() },
+        how,
+    )
+}
+
+fn send(gateway: &Remote, mut request: BatchRequest, how: &HowOnce) -> Result<ExitCode> {
+    // A dry run must see every row, to tell which want the same door.
+    request.limit = (!request.dry_run).then_some(STEP);
+    let mut rows = Vec::new();
+    let ended = loop {
+        match gateway.send::<Batch>("POST", "/v1/appointment-batches", how.request_key.as_deref(), &request) {
+            Ok(Ok(batch)) => {
+                rows.extend(batch.rows);
+                if rows.len() >= batch.total {
+                    break Ok(());
+                }
+                warn!("{} of {} done", rows.len(), batch.total);
+                request.offset = rows.len();
+            }
+            Err(refusal) if rows.is_empty() => return Err(refusal),
+            Err(why) => break Err(format!("{why:#}")),
+            Ok(Err(why)) => break Err(why.to_string()),
+        }
+    };
+    rows.sort_by_key(|it| (it.row, it.week));
+    // The exit code must tell the truth even if no one reads the words.
+    _ = print(&rows, how);
+    ended.map_err(|why| {
+        Unsettled(format!("Not confirmed, but for {} bookings: {why}. Run this again.", rows.len()))
+    })?;
+    let results = rows.iter().map(|row| row.result);
+    Ok(exit_code(
+        results.clone().max().unwrap_or(RowResult::Booked),
+        results.min() == Some(RowResult::Booked),
+    ))
+}
+
+fn print(rows: &[BatchRow], how: &HowOnce) -> Result<()> {
+    if how.how.json {
+        rows.iter().for_each(|row| say!("{}", serde_json::json!(row)));
+        return Ok(());
+    }
+    let mut out = csv::Writer::from_writer(stdout());
+    out.write_record(["row", "week", "result", "id", "facility", "door", "start", "load", "message"])?;
+    for BatchRow { row, week, result, message, appointment } in rows.iter().cloned() {
+        let Appointment { id, facility, door, start, load, .. } = appointment.unwrap_or_default();
+        out.serialize((
+            row,
+            week,
+            result,
+            [id, facility, door, start, load.unwrap_or_default(), message].map(|text| text_cell(&text)),
+        ))?;
+    }
+    Ok(out.flush()?)
+}

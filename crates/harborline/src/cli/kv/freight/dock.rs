@@ -1,0 +1,153 @@
+//! The commands of `harborline facility` that only a facility's owner can run.
+
+use std::process::ExitCode;
+
+use freight::{Barred, EvictionRequest, Report, Ruling, State};
+
+use super::appointment::{Search, watch};
+use super::{target, when};
+use crate::cli::kv::{How, HowFresh, HowOnce};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List every broker's appointments at your facility, on one day or for one load
+    #[command(after_help = "Example:\n  harborline facility visits ORD-17 --load L123")]
+    Visits {
+        facility: String,
+        #[command(flatten)]
+        search: Search,
+        #[command(flatten)]
+        how: HowFresh,
+    },
+    /// Approve a requested appointment, or take a mark back
+    Approve(Visit),
+    /// Mark an appointment as arrived, completed or a no-show
+    #[command(after_help = "Example:\n  harborline facility mark ORD-17 \"$ID\" arrived")]
+    Mark {
+        #[command(flatten)]
+        visit: Visit,
+        mark: Mark,
+    },
+    /// Take one appointment's door back, or decline a request. Its holder is told
+    Evict(Visit),
+    /// Evict each of one broker's appointments that has not ended or been marked. Bar the broker first
+    #[command(
+        after_help = "Example:\n  harborline facility evict-all ORD-17 bolt --reason 'Doors booked with no loads'"
+    )]
+    EvictAll {
+        facility: String,
+        holder: String,
+        /// Only your firm and the holder can read it
+        #[arg(long)]
+        reason: Option<String>,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Deny a broker all bookings and changes at your facilities and trailers
+    Bar(Whom),
+    /// Lift a bar
+    Unbar(Whom),
+    /// List the brokers that you have barred
+    Barred(How),
+    /// Print each broker's dwell, late cancellations and no-shows, as CSV
+    #[command(after_help = "Example:\n  harborline facility report ORD-17 2027-01-01 2027-01-31")]
+    Report {
+        facility: String,
+        #[arg(default_value = "today")]
+        from: String,
+        /// [default: the same day]
+        to: Option<String>,
+        #[command(flatten)]
+        how: HowFresh,
+    },
+    /// Print every change to the appointments at your facility
+    Watch {
+        facility: String,
+        /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
+        #[arg(long)]
+        from: Option<String>,
+        #[command(flatten)]
+        how: How,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Visit {
+    facility: String,
+    id: String,
+    /// Only your firm and the holder can read it
+    #[arg(long)]
+    reason: Option<String>,
+    /// The broker that booked it, if two have that id
+    #[arg(long)]
+    holder: Option<String>,
+    #[command(flatten)]
+    how: HowOnce,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Whom {
+    /// The other broker's name
+    name: String,
+    #[command(flatten)]
+    how: HowOnce,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Mark {
+    Arrived,
+    Completed,
+    #[value(alias = "no_show")]
+    NoShow,
+}
+
+impl Visit {
+    fn rule(self, state: State) -> ExitCode {
+        let Self { facility, id, reason, holder, how } = self;
+        let target = target(&["facilities", &facility, "appointments", &id, "state"]);
+        how.run(|gateway| how.book(gateway, ("POST", &target), &Ruling { state, reason, holder, day: None }))
+    }
+}
+
+impl Whom {
+    fn send(&self, method: &str) -> ExitCode {
+        self.how.run(|gateway| self.how.book(gateway, (method, &target(&["barred", &self.name])), &()))
+    }
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Visits { facility, search, how } => {
+            how.run(|gateway| search.list(gateway, &format!("/v1/facilities/{facility}/appointments"), &how))
+        }
+        Command::Approve(visit) => visit.rule(State::Booked),
+        Command::Mark { visit, mark: Mark::Arrived } => visit.rule(State::Arrived),
+        Command::Mark { visit, mark: Mark::Completed } => visit.rule(State::Completed),
+        Command::Mark { visit, mark: Mark::NoShow } => visit.rule(State::NoShow),
+        Command::Evict(visit) => visit.rule(State::Evicted),
+        Command::EvictAll { facility, holder, reason, how } => how.run(|gateway| {
+            let target = target(&["facilities", &facility, "evictions"]);
+            how.book(gateway, ("POST", &target), &EvictionRequest { broker: holder, reason })
+        }),
+        Command::Bar(whom) => whom.send("PUT"),
+        Command::Unbar(whom) => whom.send("DELETE"),
+        Command::Barred(how) => how.run(|gateway| {
+            let all: Barred = gateway.get("/v1/barred", &[])?;
+            how.show(
+                &all,
+                if all.barred.is_empty() { "No broker is barred.".into() } else { all.barred.join("\n") },
+            )
+        }),
+        Command::Report { facility, from, to, how } => how.run(|gateway| {
+            let query = [
+                ("from", Some(when::day_here(&from)?)),
+                ("to", to.as_deref().map(when::day_here).transpose()?),
+            ];
+            let report: Report = gateway.get(&format!("/v1/facilities/{facility}/report"), &query)?;
+            how.show(&report, report.to_csv().trim_end().into())
+        }),
+        Command::Watch { facility, from, how } => how.run(|gateway| {
+            watch(gateway, &format!("/v1/facilities/{facility}/appointment-changes"), from, &how)
+        }),
+    }
+}

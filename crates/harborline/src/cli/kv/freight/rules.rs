@@ -1,0 +1,95 @@
+//! The flags of `facility put` that set a plan's limits and types, and those in words.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use freight::{LoadType, PlanChanges, Rules};
+
+#[derive(Debug, clap::Args)]
+pub struct Flags {
+    /// How many appointments one broker may have on one day, or `none`
+    #[arg(long, value_name = "COUNT", value_parser = limit)]
+    limit_per_day: Option<OrNone<u32>>,
+    /// How long before its start an appointment must be booked, or `none`
+    #[arg(long, value_name = "MINUTES", value_parser = limit)]
+    min_notice_minutes: Option<OrNone<u32>>,
+    /// How far ahead an appointment may be booked, or `none`
+    #[arg(long, value_name = "DAYS", value_parser = limit)]
+    max_days_ahead: Option<OrNone<u32>>,
+    /// Whether other brokers' bookings are only requests until you approve them
+    #[arg(long, value_name = "BOOL")]
+    requires_approval: Option<bool>,
+    /// The doors of one type, as in reefer=R1-R4,D9. Give it for each of its types, or give `none`
+    #[arg(long, value_name = "TYPE=DOORS", value_parser = door_type)]
+    door_type: Option<Vec<OrNone<(String, Vec<String>)>>>,
+    /// The length of one type of load and any door types that it needs, as in frozen=90@reefer. Give it for each, or give `none`
+    #[arg(long, value_name = "TYPE=MINUTES", value_parser = load_type)]
+    load_type: Option<Vec<OrNone<(String, LoadType)>>>,
+}
+
+/// A value, unless the word `none` was typed.
+#[derive(Clone, Debug)]
+struct OrNone<T>(Option<T>);
+
+fn or_none<T>(text: &str, parse: impl FnOnce() -> Result<T>) -> Result<OrNone<T>> {
+    (text != "none").then(parse).transpose().map(OrNone)
+}
+
+fn names(list: &str) -> Vec<String> {
+    list.split_terminator(',').map(Into::into).collect()
+}
+
+fn limit(text: &str) -> Result<OrNone<u32>> {
+    or_none(text, || Ok(text.parse()?))
+}
+
+fn door_type(text: &str) -> Result<OrNone<(String, Vec<String>)>> {
+    or_none(text, || {
+        text.split_once('=')
+            .map(|(name, doors)| (name.into(), names(doors)))
+            .context("write it as in reefer=R1-R4")
+    })
+}
+
+fn load_type(text: &str) -> Result<OrNone<(String, LoadType)>> {
+    or_none(text, || {
+        let (name, needs) = text.split_once('=').context("write it as in frozen=90@reefer")?;
+        let (minutes, door_types) = needs.split_once('@').unwrap_or((needs, ""));
+        Ok((name.into(), LoadType { minutes: minutes.parse()?, door_types: names(door_types) }))
+    })
+}
+
+fn all<T>(typed: Vec<OrNone<(String, T)>>) -> BTreeMap<String, T> {
+    typed.into_iter().filter_map(|each| each.0).collect()
+}
+
+impl From<Flags> for PlanChanges {
+    fn from(flags: Flags) -> Self {
+        Self {
+            limit_per_day: flags.limit_per_day.map(|it| it.0),
+            min_notice_minutes: flags.min_notice_minutes.map(|it| it.0),
+            max_days_ahead: flags.max_days_ahead.map(|it| it.0),
+            requires_approval: flags.requires_approval,
+            door_types: flags.door_type.map(all),
+            load_types: flags.load_type.map(all),
+            ..Self::default()
+        }
+    }
+}
+
+pub fn in_words(rules: &Rules) -> impl Iterator<Item = String> {
+    let limits = [
+        rules.limit_per_day.map(|count| format!("Each broker may book {count} a day.")),
+        rules.min_notice_minutes.map(|minutes| format!("It needs {minutes} minutes' notice.")),
+        rules.max_days_ahead.map(|days| format!("It takes bookings up to {days} days ahead.")),
+        rules.requires_approval.then(|| "Its owner approves each booking.".into()),
+    ];
+    let doors =
+        rules.door_types.iter().map(|(name, doors)| format!("Doors of type {name}: {}.", doors.join(", ")));
+    let loads = rules.load_types.iter().map(|(name, LoadType { minutes, door_types })| {
+        let which =
+            if door_types.is_empty() { "any".into() } else { format!("a {}", door_types.join(" or ")) };
+        format!("A load of type {name} takes {minutes} minutes at {which} door.")
+    });
+    limits.into_iter().flatten().chain(doors).chain(loads)
+}

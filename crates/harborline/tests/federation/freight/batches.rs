@@ -1,0 +1,100 @@
+//! Spreadsheets of appointments, and weekly series.
+
+use serde_json::{Value, json};
+
+use super::{DAY, always_open, at, columns, plan, wish, with};
+use crate::harness::Federation;
+
+impl Federation {
+    /// Imports `sheet`, which must end with the exit `code`, and gives the results.
+    #[track_caller]
+    fn import(&self, sheet: &str, flags: &str, code: i32) -> Value {
+        std::fs::write(self.path("sheet.csv"), sheet).unwrap();
+        let ran = self.run(&format!("appointment import sheet.csv --json {flags}"));
+        assert_eq!(ran.code, Some(code), "{ran:?}");
+        ran.out.lines().map(|line| line.parse::<Value>().unwrap()).collect()
+    }
+}
+
+#[test]
+fn each_row_of_a_sheet_gets_its_result_and_a_second_run_books_only_what_is_missing() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [acme, owner] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let rivals = owner.appoint(wish("F", "12:00", 60, "L0"));
+    let sheet = format!(
+        "Week 1\nFacility;Day;Start;Minutes;Load;Door;Driver\nF;{DAY};8:00;60;L1;;Sam\nf;{DAY};8:00 AM;60;L2;A;\n;;;;;;\n\
+         F;{DAY};12:00;60;L3;A;\nF;{DAY};8:00;sixty;L4;;\nG;{DAY};8:00;60;L5;;\nF;{DAY};08:00;60;L1;;Sam\n"
+    );
+    let results = |first: &str, second: &str, third: &str| {
+        json!([[3, first], [4, second], [6, third], [7, "invalid"], [8, "invalid"], [9, "invalid"]])
+    };
+    assert_eq!(
+        columns(&federation.import(&sheet, "--dry-run", 1), &["row", "result"]),
+        results("free", "free", "taken")
+    );
+    assert_eq!(acme.lists(&format!("/v1/appointments?day={DAY}&cancelled=true"), &["id"]), json!([]));
+    let first = federation.import(&sheet, "", 6);
+    assert_eq!(columns(&first, &["row", "result"]), results("booked", "booked", "taken"));
+    let booked = acme.lists(&format!("/v1/appointments?day={DAY}"), &["door", "load", "details"]);
+    assert_eq!(booked, json!([["A", "L2", {}], ["B", "L1", {"Driver": "Sam"}]]));
+
+    let id = |row: usize| first[row]["appointment"]["id"].as_str().unwrap();
+    acme.post(&format!("/v1/appointments/{}/move", id(0)), json!({"start": "2100-01-11T08:00:00-06:00"}));
+    acme.expect(200, &format!("DELETE /v1/appointments/{}", id(1)), Value::Null);
+    owner.expect(200, &format!("DELETE /v1/appointments/{rivals}"), Value::Null);
+    assert_eq!(
+        columns(&federation.import(&sheet, "--dry-run", 1), &["row", "result"]),
+        results("already", "free", "free")
+    );
+    assert_eq!(
+        columns(&federation.import(&sheet, "", 6), &["row", "result"]),
+        results("already", "booked", "booked")
+    );
+
+    let crowd = json!({"appointments": (["L6", "L7", "L8"].map(|load| wish("F", "15:00", 60, load)))});
+    let foreseen = acme.post("/v1/appointment-batches", with(crowd.clone(), json!({"dry_run": true})));
+    assert_eq!(columns(&foreseen["rows"], &["result"]), json!([["free"], ["free"], ["taken"]]));
+    for result in ["booked", "already"] {
+        let rows = acme.once("crowd", "POST /v1/appointment-batches", &crowd)["rows"].clone();
+        assert_eq!(
+            rows.as_array().unwrap().iter().filter(|row| row["result"] == result).count(),
+            2,
+            "{rows}"
+        );
+    }
+    let swallowing = format!("facility,start,load\nF,{0},\"L1\nF,{0},L2 53\"\n", at("08:00"));
+    acme.refuses(422, "POST /v1/appointment-batches", json!({"csv": swallowing}), "stray quote");
+    acme.refuses(422, "POST /v1/appointment-batches", json!({"csv": "key,value\n"}), "must name the columns");
+}
+
+#[test]
+fn a_thousand_rows_are_each_booked_once() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    federation.peers[1].expect(
+        200,
+        "PUT /v1/facilities/F",
+        with(always_open("UTC", 30), json!({"doors": ["1-20"]})),
+    );
+    let rows =
+        (0..1000).map(|row| format!("F,2100-01-0{} {:02}:00,60,L{row}\n", 1 + row / 200, 8 + row % 10));
+    let sheet = format!("facility,start,minutes,load\n{}", String::from_iter(rows));
+    for (flags, result) in [("--dry-run", "free"), ("", "booked"), ("", "already")] {
+        assert_eq!(columns(&federation.import(&sheet, flags, 0), &["result"]), json!(vec![[result]; 1000]));
+    }
+    let report = federation.peers[1].get("/v1/facilities/F/report?from=2100-01-01&to=2100-01-31");
+    assert_eq!(columns(&report["brokers"], &["broker", "appointments"]), json!([["b0", 1000]]));
+}
+
+#[test]
+fn a_weekly_series_keeps_its_time_of_day_when_the_clocks_change_and_can_be_made_longer() {
+    let federation = Federation::start("--peers 1 --shards 2");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let series = "appointment book F 2100-03-08T08:00:00-06:00 --minutes 60 --load =milk --weeks";
+    federation.run(&format!("{series} 2")).says(0, ",F,A,2100-03-15T08:00:00-05:00,'=milk,");
+    federation.run(&format!("{series} 3")).says(0, "\n1,2,already,");
+    let starts =
+        json!([["2100-03-08T08:00:00-06:00"], ["2100-03-15T08:00:00-05:00"], ["2100-03-22T08:00:00-05:00"]]);
+    assert_eq!(acme.lists("/v1/appointments?load=%3Dmilk", &["start"]), starts);
+}

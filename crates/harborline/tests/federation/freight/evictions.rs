@@ -1,0 +1,123 @@
+//! An owner ends hoarding, and the holder always learns of it.
+
+use serde_json::{Value, json};
+
+use super::{DAY, always_open, columns, in_days, plan, ruling_on, wish};
+use crate::harness::{Federation, has};
+
+#[test]
+fn an_eviction_and_its_sealed_reason_reach_the_holders_list_feed_and_calendar() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let [owner, acme, bolt] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let overnight = json!({"facility": "F", "start": in_days(2, "23:30"), "minutes": 60, "load": "L1"});
+    let id = acme.once("L1", "POST /v1/appointments", &overnight)["appointment"]["id"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    let evict = json!({"state": "evicted", "reason": "Leaking roof"});
+    for other in [acme, bolt] {
+        other.refuses(403, &ruling_on(&id), evict.clone(), "belongs to b0");
+    }
+    owner.refuses(404, &ruling_on(&"1".repeat(20)), evict.clone(), "has no appointment");
+    owner.refuses(422, &ruling_on(&id), json!({"state": "cancelled"}), "an owner can make");
+    owner.refuses(422, &ruling_on(&id), json!({"state": "evicted", "reason": "x".repeat(201)}), "200 bytes");
+    for repeat in [false, true] {
+        has(&owner.once("out", &ruling_on(&id), &evict), json!({"result": "done", "repeat": repeat}));
+    }
+    owner.rule(&id, "evicted");
+    owner.refuses(409, &ruling_on(&id), json!({"state": "booked"}), "is evicted");
+
+    let (day, fields) = (&in_days(2, "")[..10], ["state", "change", "sequence", "reason"]);
+    let evicted = json!(["evicted", "evicted", 1, "Leaking roof"]);
+    assert_eq!(acme.lists(&format!("/v1/appointments?day={day}"), &fields), json!([evicted]));
+    for (peer, feed) in [(acme, "/v1"), (owner, "/v1/facilities/F")] {
+        let changes = peer.feeds(&format!("{feed}/appointment-changes?from=0"), 2, &fields);
+        assert_eq!(changes, json!([["booked", "booked", 0, null], evicted]));
+    }
+    let calendar = acme.download("/v1/calendar.ics").replace("\r\n ", "");
+    assert!(calendar.contains("SUMMARY:EVICTED") && calendar.contains("Leaking roof"), "{calendar}");
+    has(&acme.once("L1", "POST /v1/appointments", &overnight)["current"], evict.clone());
+    let rows = bolt.get("/v1/folders/~facility/f/A/")["rows"].clone();
+    for value in rows.as_array().unwrap().iter().map(|row| &row["value"]) {
+        let decode = |text| base64::Engine::decode(&base64::prelude::BASE64_STANDARD, text).unwrap();
+        let bytes = value["base64"].as_str().map_or(value.to_string().into_bytes(), decode);
+        assert!(!String::from_utf8_lossy(&bytes).contains("Leaking"));
+    }
+
+    // The door is free, and an owner can evict itself too.
+    let own = owner.appoint(overnight);
+    federation.run(&format!("facility evict F {own} --reason Mistake")).says(0, "evicted");
+    has(&owner.get(&format!("/v1/appointments/{own}")), json!({"state": "evicted", "reason": "Mistake"}));
+}
+
+#[test]
+fn evicting_a_broker_frees_all_its_days_and_spares_its_record_and_its_later_bookings() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let [owner, hoarder, bolt] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let on =
+        |days, clock| json!({"facility": "F", "start": in_days(days, clock), "minutes": 60, "load": "L"});
+    let series = json!({"appointments": [on(2, "08:00"), on(3, "23:30")], "weeks": 100});
+    assert_eq!(
+        columns(&hoarder.post("/v1/appointment-batches", series)["rows"], &["result"]),
+        json!(vec![["booked"]; 200])
+    );
+    owner.rule(&hoarder.appoint(on(2, "06:00")), "arrived");
+    bolt.appoint(on(3, "10:00"));
+
+    let (before, evict) =
+        (owner.get("/v1/facilities")["height"].clone(), json!({"broker": "b1", "reason": "Hoarding"}));
+    bolt.refuses(403, "POST /v1/facilities/F/evictions", evict.clone(), "belongs to b0");
+    owner.refuses(404, "POST /v1/facilities/F/evictions", json!({"broker": "b9"}), "no broker");
+    has(
+        &owner.once("all", "POST /v1/facilities/F/evictions", &evict),
+        json!({"result": "done", "evicted": 200}),
+    );
+    hoarder.appoint(on(9, "08:00"));
+    has(
+        &owner.once("all", "POST /v1/facilities/F/evictions", &evict),
+        json!({"evicted": 200, "repeat": true}),
+    );
+
+    let mut states = vec![json!(["evicted", "Hoarding"]); 200];
+    states.extend([json!(["arrived", null]), json!(["booked", null])]);
+    let mut listed =
+        hoarder.lists("/v1/appointments?load=L", &["state", "reason"]).as_array().unwrap().clone();
+    listed.sort_by_key(|row| row[1].is_null());
+    assert_eq!(listed, states);
+    for (peer, feed) in [(hoarder, "/v1"), (owner, "/v1/facilities/F")] {
+        let changes =
+            peer.feeds(&format!("{feed}/appointment-changes?from={before}"), 200, &["change", "reason"]);
+        assert_eq!(changes, json!(states[..200]));
+    }
+    let visits = owner
+        .lists(&format!("/v1/facilities/F/appointments?day={}", &in_days(3, "")[..10]), &["holder", "state"]);
+    assert_eq!(visits, json!([["b2", "booked"], ["b1", "evicted"]]));
+    federation.run("facility evict-all F b1").says(0, "Evicted 1 of b1's");
+    federation.run("facility evict-all F b1").says(0, "nothing left");
+}
+
+#[test]
+fn a_barred_broker_is_denied_and_a_repeated_bar_does_not_undo_its_lifting() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let [owner, acme, bolt] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    bolt.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+    acme.appoint(wish("F", "06:00", 60, "L0"));
+    has(&owner.once("bar", "PUT /v1/barred/b1", &Value::Null), json!({"result": "done", "repeat": false}));
+    has(&acme.post("/v1/appointments", wish("F", "08:00", 60, "L1")), json!({"result": "denied"}));
+    acme.appoint(wish("G", "08:00", 60, "L1"));
+    assert_eq!(
+        acme.lists(&format!("/v1/appointments?day={DAY}"), &["state"]),
+        json!([["booked"], ["booked"]])
+    );
+    federation.run("facility barred").says(0, "b1");
+    owner.refuses(404, "PUT /v1/barred/b9", Value::Null, "no broker");
+    owner.refuses(422, "PUT /v1/barred/b0", Value::Null, "itself");
+
+    federation.run("facility unbar b1").says(0, "Lifted");
+    has(&owner.once("bar", "PUT /v1/barred/b1", &Value::Null), json!({"result": "done", "repeat": true}));
+    assert_eq!(owner.get("/v1/barred"), json!({"barred": []}));
+    acme.appoint(wish("F", "08:00", 60, "L2"));
+}

@@ -1,0 +1,139 @@
+//! A kiosk marks visitors, and their facility's owner follows and sums them up.
+
+use proofs::claims::{Kind, Lane};
+use serde_json::{Value, json};
+
+use super::{DAY, always_open, at, columns, in_days, plan, ruling_on, wish};
+use crate::harness::{Federation, has};
+
+#[test]
+fn a_gates_token_finds_and_marks_at_its_own_firms_facilities_and_does_nothing_else() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let [owner, acme, bolt] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    bolt.expect(200, "PUT /v1/facilities/G", plan(&["A"]));
+    let [came, missed, dropped] = [("08:00", "L1"), ("09:00", "L2"), ("10:00", "L3")]
+        .map(|(clock, load)| acme.appoint(wish("F", clock, 60, load)));
+    let (elsewhere, kiosk) = (owner.appoint(wish("G", "08:00", 60, "L1")), federation.token("kiosk", "gate"));
+    acme.expect(200, &format!("DELETE /v1/appointments/{dropped}"), Value::Null);
+
+    assert_eq!(
+        kiosk.lists("/v1/facilities/F/appointments?load=l1", &["id", "holder"]),
+        json!([[came, "b1"]])
+    );
+    has(
+        &kiosk.once("k", &ruling_on(&came), &json!({"state": "arrived", "day": DAY})),
+        json!({"result": "done"}),
+    );
+    has(
+        &owner.once("k", "POST /v1/appointments", &wish("G", "09:00", 60, "L4")),
+        json!({"result": "booked"}),
+    );
+    kiosk.rule(&came, "completed");
+    federation.run(&format!("facility mark F {missed} no-show")).says(0, "no_show");
+    for (request, body) in [
+        (ruling_on(&missed), json!({"state": "evicted"})),
+        (ruling_on(&missed), json!({"state": "booked"})),
+        (format!("POST /v1/facilities/G/appointments/{elsewhere}/state"), json!({"state": "arrived"})),
+        ("GET /v1/facilities/G/appointments?load=L1".into(), Value::Null),
+        ("GET /v1/appointments?load=L1".into(), Value::Null),
+        (format!("GET /v1/facilities/G/day?day={DAY}"), Value::Null),
+        ("GET /v1/calendar.ics".into(), Value::Null),
+        ("POST /v1/appointments".into(), wish("F", "12:00", 60, "L")),
+        ("POST /v1/facilities/F/evictions".into(), json!({"broker": "b1"})),
+        ("POST /v1/transactions".into(), json!({"writes": {"@b0/a": "b"}})),
+    ] {
+        kiosk.expect(403, &request, body);
+    }
+    let dispatcher = federation.token("ann", "dispatch");
+    dispatcher.appoint(wish("G", "12:00", 60, "L5"));
+    for token in [&kiosk, &dispatcher] {
+        token.expect(403, "PUT /v1/facilities/F", plan(&["A"]));
+        token.expect(403, "PATCH /v1/facilities/F", json!({}));
+        token.expect(403, "PUT /v1/barred/b1", Value::Null);
+        token.expect(403, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 1}));
+    }
+    for token in [dispatcher, federation.token("eye", "read")] {
+        token.expect(403, &ruling_on(&missed), json!({"state": "arrived"}));
+    }
+
+    // A no-show cannot erase itself.
+    acme.refuses(409, &format!("DELETE /v1/appointments/{missed}"), Value::Null, "no_show");
+    acme.refuses(
+        409,
+        &format!("POST /v1/appointments/{missed}/move"),
+        json!({"start": at("15:00")}),
+        "no_show",
+    );
+    assert_eq!(
+        acme.lists(&format!("/v1/appointments?day={DAY}"), &["state"]),
+        json!([["completed"], ["no_show"]])
+    );
+    let board = |peer: &crate::harness::Peer| {
+        columns(&peer.get(&format!("/v1/facilities/F/day?day={DAY}"))["holdings"], &["state"])
+    };
+    assert_eq!(
+        [board(owner), board(bolt)],
+        [json!([["completed"], ["no_show"]]), json!([["booked"], ["booked"]])]
+    );
+
+    let line = &owner.get(&format!("/v1/facilities/F/report?from={DAY}"))["brokers"][0];
+    has(
+        line,
+        json!({"broker": "b1", "appointments": 3, "completed": 1, "no_shows": 1, "cancellations": 1, "late_cancellations": 0}),
+    );
+    assert!(line["mean_dwell_minutes"].is_number(), "{line}");
+    let csv = owner.download(&format!("/v1/facilities/F/report.csv?from={DAY}&to=2100-02-01"));
+    assert!(csv.starts_with("broker,appointments,") && csv.contains("\nb1,3,1,1,1,1,0,0,"), "{csv}");
+    federation.run(&format!("facility report F {DAY}")).says(0, &csv);
+    assert_eq!(owner.download("/v1/facilities/F/report.csv?from=2099-01-01").lines().count(), 1);
+    acme.expect(403, &format!("GET /v1/facilities/F/report?from={DAY}"), Value::Null);
+    owner.rule(&missed, "booked");
+    has(&acme.get(&format!("/v1/appointments/{missed}")), json!({"state": "booked", "change": "unmarked"}));
+}
+
+#[test]
+fn an_owners_feed_and_calendar_have_each_revision_as_its_holder_numbers_it() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let id =
+        acme.appoint(json!({"facility": "F", "start": in_days(2, "08:00"), "minutes": 60, "load": "L1"}));
+    acme.expect(200, &format!("PATCH /v1/appointments/{id}"), json!({"load": "L2"}));
+    acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": in_days(20, "08:00")}));
+    owner.rule(&id, "arrived");
+    let changes = json!([["booked", 0, "L1"], ["edited", 1, "L2"], ["moved", 2, "L2"], ["arrived", 3, "L2"]]);
+    for (peer, feed) in [(acme, "/v1"), (owner, "/v1/facilities/F")] {
+        assert_eq!(
+            peer.feeds(&format!("{feed}/appointment-changes?from=0"), 4, &["change", "sequence", "load"]),
+            changes
+        );
+    }
+    let calendar = owner.download("/v1/calendar.ics?facility=F&visitors=true");
+    assert!(
+        calendar.contains("SUMMARY:ARRIVED: b1: L2 at F") && calendar.contains("SEQUENCE:3"),
+        "{calendar}"
+    );
+    acme.expect(403, "GET /v1/facilities/F/appointment-changes", Value::Null);
+    acme.expect(403, "GET /v1/calendar.ics?facility=F&visitors=true", Value::Null);
+}
+
+#[test]
+fn a_rival_that_copies_an_id_cannot_have_the_wrong_appointment_evicted_or_hide_its_own() {
+    let federation = Federation::start("--peers 3 --shards 2");
+    let [owner, acme, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    federation.seize(2, Kind::Facility, Lane::new(1).unwrap(), &id);
+    owner.refuses(409, &ruling_on(&id), json!({"state": "evicted"}), "b1 and b2 both");
+    has(
+        &owner.expect(200, &ruling_on(&id), json!({"state": "evicted", "holder": "b2"})),
+        json!({"result": "done"}),
+    );
+    for (holder, state) in [("b1", "booked"), ("b2", "evicted")] {
+        has(
+            &owner.get(&format!("/v1/facilities/F/appointments/{id}?holder={holder}")),
+            json!({"state": state}),
+        );
+    }
+}
