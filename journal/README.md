@@ -65,6 +65,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |
 | [freight](decisions/freight.md) | Doors and pallets as held keys, and sealed loads |
 | [freight-on-claims](decisions/freight-on-claims.md) | An appointment as one claim and one record, and edits that tell whom they strand |
+| [dock-work](decisions/dock-work.md) | Evictions, marks, holds, trips, searches and batches, with no new rule for seats |
 | [untold-strandings](decisions/untold-strandings.md) | A holder finds and notes the strandings that an owner leaves out |
 | [gateway-cpu](measurements/gateway-cpu.md) | What sharing proofs and replaying only new rows gained, and what long lists and floods cost |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |

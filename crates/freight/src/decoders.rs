@@ -28,6 +28,7 @@ fn try_to_book(schedule: &Schedule, start: &str, minutes: u32) -> bool {
     _ = Span::of_day(start.wall_clock(&schedule.zone).date(), &schedule.zone).minutes();
     let span = schedule.span(start, minutes, Minute::of_block(proofs::Time(0)));
     span.is_ok_and(|span| {
+        _ = (schedule.check_notice(start, start), schedule.can_replace(door, door));
         assert!(span.in_claim().is_some());
         schedule.strands(door, span).is_none() && schedule.drops_closure(schedule, start).is_none()
     })
@@ -73,6 +74,13 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     };
     let (appointment, space) = (from_slice::<AppointmentRequest>(bytes), from_slice::<SpaceRequest>(bytes));
     let text = String::from_utf8_lossy(bytes);
+    _ = (
+        from_slice::<crate::TripRequest>(bytes),
+        from_slice::<crate::BatchRequest>(bytes),
+        crate::typed::read_sheet(&text),
+    );
+    _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
+    _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))
         | space.as_ref().is_ok_and(|it| seal(&it.load, it.details.as_ref()))
         | from_slice(bytes).is_ok_and(|to: MoveRequest| book(&to.start, to.minutes.unwrap_or(60)))

@@ -163,6 +163,61 @@ async fn a_cancellation_after_the_start_stays_in_the_owners_day() {
         day.holdings.is_empty() && dock.desks[2].day("F", DAY).await.unwrap().late_cancellations.is_empty()
     );
     dock.book(2, ("A".into(), 60, 30)).await.unwrap();
+    let line = dock.desks[0].dock("F").unwrap().report(DAY, DAY).await.unwrap().brokers.remove(0);
+    assert_eq!((line.cancellations, line.late_cancellations), (2, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_its_start_only_an_unapproved_request_lapses_and_what_is_over_is_not_evicted() {
+    let mut dock = Dock::with_two_doors().await;
+    let approval = freight::PlanChanges { requires_approval: Some(true), ..Default::default() };
+    dock.desks[0]
+        .change_facility("F", &approval, Default::default(), freight::Stranding::Refuse, None)
+        .await
+        .unwrap();
+    let mut ids = Vec::new();
+    for (door, start, minutes) in
+        [("A", 30, 10), ("B", 30, 60), ("A", 40, 30), ("A", 120, 30), ("B", 120, 30)]
+    {
+        ids.push(dock.book(1, (door.into(), start, minutes)).await.unwrap().id);
+    }
+    let gate = &dock.desks[0].dock("F").unwrap();
+    let rule = async |index: usize, state| {
+        gate.rule(&ids[index], &freight::Ruling { state, ..Default::default() }, None).await
+    };
+    for index in [0, 2, 3] {
+        rule(index, State::Booked).await.unwrap();
+    }
+    dock.wait_until(35).await;
+    rule(2, State::Arrived).await.unwrap();
+    dock.wait_until(45).await;
+    rule(2, State::Completed).await.unwrap();
+    for (index, state) in [(0, State::Evicted), (1, State::Booked), (2, State::Evicted)] {
+        assert!(matches!(rule(index, state).await, Err(freight::Error::Conflict(_))));
+    }
+    let everything =
+        freight::EvictionRequest { broker: dock.desks[1].broker_name().into(), reason: Some("Go".into()) };
+    assert_eq!(gate.evict_all(&everything, None).await.unwrap().value.evicted, 2);
+    for is_repeat in [false, true] {
+        assert_eq!(dock.desks[1].cancel(&ids[1], None, Some("off")).await.unwrap().is_repeat, is_repeat);
+    }
+
+    let listed = dock.desks[1].appointments(DAY).await.unwrap().appointments;
+    let shown =
+        Vec::from_iter(listed.iter().map(|it| (it.state, it.stranded.is_some(), it.reason.as_deref())));
+    let evicted = (State::Evicted, true, Some("Go"));
+    assert_eq!(
+        shown,
+        [
+            (State::Booked, false, None),
+            (State::Lapsed, true, None),
+            (State::Completed, false, None),
+            evicted,
+            evicted
+        ]
+    );
+    let dwell = gate.report(DAY, DAY).await.unwrap().brokers[0].mean_dwell_minutes.unwrap();
+    assert!((9.0..=11.0).contains(&dwell), "{dwell}");
 }
 
 #[tokio::test(start_paused = true)]

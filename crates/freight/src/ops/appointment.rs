@@ -246,6 +246,9 @@ impl Placed {
             version: self.version,
             stranded: match self.state {
                 State::Evicted => Some(format!("the facility's owner has taken door {} back", self.door)),
+                State::Lapsed if self.is_listed() => {
+                    Some("the facility's owner did not approve it in time".into())
+                }
                 State::Queued => {
                     Some(format!("an earlier claim has door {} for some of its time", self.door))
                 }

@@ -56,7 +56,7 @@ pub struct AppointmentRequest {
     #[schema(minimum = 1, maximum = 604800)]
     #[serde(default, deserialize_with = "crate::whole_or_none", skip_serializing_if = "Option::is_none")]
     pub hold_seconds: Option<u32>,
-    /// One of the facility's `load_types`, which gives the length and the doors that will do. It is sealed too.
+    /// One of the facility's `load_types`, which gives the length and the doors that will do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load_type: Option<String>,
 }

@@ -75,6 +75,16 @@ fn is_borne_out(rows: &[ProvenRow], story: Option<&Story>) -> bool {
     })
 }
 
+/// The rulings among `entries` that evict `holder`.
+fn evictions(entries: &[Entry], holder: BrokerId) -> impl Iterator<Item = (claims::Moment, Entry)> {
+    let evicts = |entry: &&Entry| matches!(Remark::in_entry(entry), Some(Remark::Ruling(State::Evicted, _)));
+    entries
+        .iter()
+        .filter(move |entry| entry.holder == holder)
+        .filter(evicts)
+        .map(|it| (it.moment(), it.clone()))
+}
+
 /// All of a range of this broker's own copies.
 pub fn unsieved(range: claims::KeyRange) -> KeyRange {
     KeyRange::from(range).sieved(Sieve::first(usize::MAX))
@@ -243,7 +253,8 @@ impl Freight {
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let evicted = sheet.evicted(holder).map(claims::Target::Claim);
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
-            let mut found = Vec::new();
+            let (mut found, mut rulings) =
+                (Vec::<Claim>::new(), BTreeMap::from_iter(evictions(sheet.counted(), holder)));
             if evicted.is_some() || !old.is_empty() {
                 let mut entries =
                     Vec::from_iter(sheet.counted().iter().filter(|entry| entry.holder == holder).cloned());
@@ -257,27 +268,24 @@ impl Freight {
                         rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy).map(|it| it.1),
                     );
                 }
-                let is_ruling = |entry: &&Entry| matches!(Remark::in_entry(entry), Some(Remark::Ruling(..)));
-                let rulings =
-                    BTreeMap::from_iter(entries.iter().filter(is_ruling).map(|it| (it.moment(), it.clone())));
+                rulings.extend(evictions(&entries, holder));
                 let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
                     .at(survey.header.time);
-                for mut claim in alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned() {
-                    // A bulk eviction has one ruling for the whole page.
-                    let ending = claim.ending().filter(|entry| entry.fact == Fact::Eviction);
-                    if let Some(ruling) = ending.and_then(|entry| rulings.get(&entry.moment()))
-                        && let Err(index) =
-                            claim.amendments.binary_search_by_key(&ruling.position, |it| it.position)
-                    {
-                        claim.amendments.insert(index, ruling.clone());
-                    }
-                    found.push(claim);
-                }
+                found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
             }
             found.extend(
                 view.claims().iter().filter(|claim| claim.holder == holder && is_in_page(claim)).cloned(),
             );
-            found.into_iter().for_each(|claim: Claim| claims.entry(claim.tag).or_default().push(claim));
+            for mut claim in found {
+                // An eviction of many claims has one ruling for each page.
+                if let Some(ruling) = Claim::ending(&claim).and_then(|entry| rulings.get(&entry.moment()))
+                    && let Err(index) =
+                        claim.amendments.binary_search_by_key(&ruling.position, |it| it.position)
+                {
+                    claim.amendments.insert(index, ruling.clone());
+                }
+                claims.entry(claim.tag).or_default().push(claim);
+            }
         }
         Ok(claims)
     }

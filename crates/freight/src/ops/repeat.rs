@@ -94,7 +94,8 @@ impl Freight {
         };
         let story = Box::pin(async { story(self.at_least(height).snapshot().await?).await });
         let story = story.await.map_err(|trouble| ask.unverified(trouble))?;
-        let is_true = (0..story.moments().count()).rev().any(|index| bears_out(&story.revision(index)));
+        let is_true = bears_out(&story.newest())
+            || (0..story.moments().count()).rev().any(|index| bears_out(&story.revision(index)));
         if is_true { Ok(Saved::earlier((), height)) } else { Err(ask.planted()) }
     }
 

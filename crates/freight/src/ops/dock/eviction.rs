@@ -22,8 +22,10 @@ use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written, key_of_part};
 use crate::{Error, Saved, State};
 
-/// About how many rulings one transaction has. Each comes with one release or one sweep.
-const RULINGS_AT_ONCE: usize = 256;
+/// A transaction takes no further page that would give it more amendments than this.
+const AT_ONCE: usize = 512;
+/// A page with more claims to evict is swept, so that it fits in one transaction.
+const RELEASES_MAX: usize = 1000;
 
 /// Whose appointments are to go.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -80,7 +82,7 @@ impl Hoard {
             let own = view.live().filter(|claim| claim.holder == holder);
             let claims = Vec::from_iter(own.clone().filter(is_doomed).map(|claim| (claim.target, claim.tag)));
             let has_record = claims.len() < own.count() || view.page() <= now.page();
-            let is_flooded = claims.len() > RULINGS_AT_ONCE || !sheet.has_room(holder, Party::Owner);
+            let is_flooded = claims.len() > RELEASES_MAX || !sheet.has_room(holder, Party::Owner);
             if !claims.is_empty() {
                 pages.insert(view.page(), Doomed { claims, is_swept: is_flooded || !has_record });
             }
@@ -92,20 +94,17 @@ impl Hoard {
     fn amendments(&self, from: u32, ruling: &Edit) -> (Vec<Amendment>, Progress) {
         let (mut amendments, mut tags) = (Vec::new(), BTreeSet::new());
         for (page, Doomed { claims, is_swept }) in self.pages.iter().filter(|(page, _)| page.day() >= from) {
-            if amendments.len() >= 2 * RULINGS_AT_ONCE {
+            let releases = claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None)));
+            let mut changes = if *is_swept { vec![Change::Evict] } else { releases.collect() };
+            changes.push(Change::Of(claims[0].0, ruling.clone()));
+            if !amendments.is_empty() && amendments.len() + changes.len() > AT_ONCE {
                 claims.iter().for_each(|(_, tag)| _ = tags.remove(tag));
                 return (amendments, (tags.len(), Some(page.day())));
             }
-            for (target, _) in &claims[..if *is_swept { 1 } else { claims.len() }] {
-                let ending = if *is_swept { Change::Evict } else { Change::Of(*target, Edit::Release(None)) };
-                amendments.extend([ending, Change::Of(*target, ruling.clone())].map(|change| Amendment {
-                    resource: self.resource.clone(),
-                    page: *page,
-                    holder: self.holder,
-                    change,
-                    is_guarded: false,
-                }));
-            }
+            let (resource, page, holder) = (&self.resource, *page, self.holder);
+            let amend =
+                |change| Amendment { resource: resource.clone(), page, holder, change, is_guarded: false };
+            amendments.extend(changes.into_iter().map(amend));
             tags.extend(claims.iter().map(|(_, tag)| *tag));
         }
         (amendments, (tags.len(), None))
@@ -164,6 +163,7 @@ impl Dock {
     async fn hoard(&self, broker: &str) -> Result<Hoard, Error> {
         let (freight, snapshot) = (&self.freight, &self.freight.snapshot().await?);
         let (title, holder) = (self.owned(snapshot).await?, freight.broker_named(broker).await?);
+        self.check_may_evict(snapshot).await?;
         let wanted = [(title, vec![[freight.now().minus(DAY_MINUTES).page(), Page::LAST]])];
         Ok(Hoard::new(&freight.surveys(snapshot, &wanted, Doors::All).await?[0], holder, freight.now()))
     }

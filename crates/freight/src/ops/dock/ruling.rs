@@ -1,6 +1,6 @@
 //! Approving, marking or evicting one appointment. Seats copy the ruling to its holder in the same transaction.
 
-use client::Tx;
+use client::{Snapshot, Tx};
 use proofs::claims::{Claims, Edit, Party};
 use proofs::{BrokerId, Value};
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,9 @@ impl Dock {
             (old, State::Evicted) if old == State::Completed || placed.span.end <= self.freight.now() => {
                 return refuse("is over, so it can no longer be evicted");
             }
-            (_, State::Evicted) => Some(Edit::Release(None)),
+            (_, State::Evicted) => {
+                self.check_may_evict(&tx.snapshot()).await.map(|()| Some(Edit::Release(None)))?
+            }
             (State::Requested, State::Booked) => Some(Edit::Confirm),
             (State::Requested, _) => return refuse("has not been approved. Make it booked first"),
             (old @ (State::Held | State::Queued | State::Lapsed), _) => {
@@ -111,6 +113,12 @@ impl Dock {
             list([ruling].into_iter().chain(edit.into_iter().flat_map(|edit| placed.amend_all(edit))))?;
         tx.claim(Claims { amendments, deadline: placed.hold.map(|hold| hold.lapse), ..Claims::default() });
         Ok(())
+    }
+
+    /// A rival that took a name under protocol version 1 may not evict what was booked with its maker.
+    pub(super) async fn check_may_evict(&self, snapshot: &Snapshot) -> Result<(), Error> {
+        Box::pin(self.freight.check_no_other_maker(snapshot, &self.id, None, format!("facility {}", self.id)))
+            .await
     }
 
     /// A `holder` that has announced an unusable key cannot read the reason, and is evicted all the same.

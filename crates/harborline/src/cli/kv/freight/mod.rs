@@ -29,13 +29,13 @@ use super::{HowOnce, Remote};
 pub enum Command {
     /// Make and edit facilities, see who holds their doors, and mark, evict or bar visitors
     #[command(subcommand, after_help = "Example:\n  harborline facility day ORD-17 tomorrow")]
-    Facility(Box<facility::Command>),
+    Facility(facility::Command),
     /// Book, move and cancel appointments at a facility's doors
     #[command(
         subcommand,
         after_help = "Example:\n  harborline appointment book ORD-17 'tomorrow 08:00' --minutes 90 --load L123"
     )]
-    Appointment(Box<appointment::Command>),
+    Appointment(appointment::Command),
     /// Offer and book space on trailers
     #[command(
         subcommand,
@@ -65,8 +65,8 @@ pub struct Over {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Facility(command) => facility::run(*command),
-        Command::Appointment(command) => appointment::run(*command),
+        Command::Facility(command) => facility::run(command),
+        Command::Appointment(command) => appointment::run(command),
         Command::Trailer(command) => trailer::run(command),
     }
 }

@@ -21,15 +21,17 @@ pub struct Flags {
     requires_approval: Option<bool>,
     /// The doors of one type, as in reefer=R1-R4,D9. Give it for each of its types, or give `none`
     #[arg(long, value_name = "TYPE=DOORS", value_parser = door_type)]
-    door_type: Option<Vec<OrNone<(String, Vec<String>)>>>,
+    door_type: Option<Vec<Named<Vec<String>>>>,
     /// The length of one type of load and any door types that it needs, as in frozen=90@reefer. Give it for each, or give `none`
     #[arg(long, value_name = "TYPE=MINUTES", value_parser = load_type)]
-    load_type: Option<Vec<OrNone<(String, LoadType)>>>,
+    load_type: Option<Vec<Named<LoadType>>>,
 }
 
 /// A value, unless the word `none` was typed.
 #[derive(Clone, Debug)]
 struct OrNone<T>(Option<T>);
+
+type Named<T> = OrNone<(String, T)>;
 
 fn or_none<T>(text: &str, parse: impl FnOnce() -> Result<T>) -> Result<OrNone<T>> {
     (text != "none").then(parse).transpose().map(OrNone)
@@ -43,7 +45,7 @@ fn limit(text: &str) -> Result<OrNone<u32>> {
     or_none(text, || Ok(text.parse()?))
 }
 
-fn door_type(text: &str) -> Result<OrNone<(String, Vec<String>)>> {
+fn door_type(text: &str) -> Result<Named<Vec<String>>> {
     or_none(text, || {
         text.split_once('=')
             .map(|(name, doors)| (name.into(), names(doors)))
@@ -51,7 +53,7 @@ fn door_type(text: &str) -> Result<OrNone<(String, Vec<String>)>> {
     })
 }
 
-fn load_type(text: &str) -> Result<OrNone<(String, LoadType)>> {
+fn load_type(text: &str) -> Result<Named<LoadType>> {
     or_none(text, || {
         let (name, needs) = text.split_once('=').context("write it as in frozen=90@reefer")?;
         let (minutes, door_types) = needs.split_once('@').unwrap_or((needs, ""));
@@ -59,7 +61,7 @@ fn load_type(text: &str) -> Result<OrNone<(String, LoadType)>> {
     })
 }
 
-fn all<T>(typed: Vec<OrNone<(String, T)>>) -> BTreeMap<String, T> {
+fn all<T>(typed: Vec<Named<T>>) -> BTreeMap<String, T> {
     typed.into_iter().filter_map(|each| each.0).collect()
 }
 
