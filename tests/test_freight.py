@@ -99,3 +99,52 @@ def test_a_repeat_says_so_and_what_has_become_of_its_booking(brokers):
     again = acme.book("r", "2100-01-04T02:00:00-06:00", 30, "L1", request_key="repeated")
     assert (again, again.repeat, again.current) == (first, True, acme.appointment(first.id))
     assert again.current.state == "cancelled"
+
+
+def test_a_dispatcher_holds_edits_and_books_trips_and_batches(brokers, dock):
+    owner, acme = (broker.freight for broker in brokers[:2])
+    owner.put_facility(dock, **PLAN, load_types={"dry": {"minutes": 30}})
+    held = acme.book(dock, at(5), None, "D1", load_type="dry", latest_start=at(8), hold_seconds=600)
+    assert (held.state, held.start, held.minutes) == ("held", at(6), 30)
+    assert held.lapses_at > datetime.now(timezone.utc)
+    acme.confirm(held.id)
+    acme.edit(held.id, load="D2")
+    assert [(each.id, each.state) for each in acme.appointments(load="d2")] == [(held.id, "booked")]
+    assert owner.change_facility(dock, doors=["A", "B"]).load_types["dry"]["minutes"] == 30
+    with pytest.warns(UserWarning, match=held.id):
+        acme.book(dock, at(6), 30, "D2", warn=True)
+
+    owner.put_trailer(dock, DAY, 4)
+    stop = {"facility": dock, "start": at(7), "minutes": 60, "load": "D3"}
+    with pytest.raises(harborline.Taken):
+        acme.book_trip([stop], space={"trailer": dock, "day": DAY, "pallets": 5})
+    trip = acme.book_trip([stop], space={"trailer": dock, "day": DAY, "pallets": 4})
+    assert (trip.appointments[0].start, trip.space.load) == (at(7), "D3")
+    steps = []
+    rows = acme.book_batch([stop], weeks=2, progress=lambda *step: steps.append(step))
+    assert ([(row.result, row.appointment.start.day) for row in rows], steps) == ([("already", 4), ("booked", 11)], [(2, 2)])
+    sheet = f"facility,start,minutes,load\n{dock},{DAY} 8:00,60,D4\n"
+    assert [(row.row, row.result) for row in acme.book_batch(sheet, dry_run=True)] == [(2, "free")]
+
+
+def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
+    owner, acme = brokers[3].freight, brokers[1].freight
+    assert owner.put_facility(dock, **PLAN, limit_per_day=2).limit_per_day == 2
+    gate = owner.dock(dock)
+    feed = gate.changes(after=brokers[3].place())
+    came = acme.book(dock, at(6), 60, "V1")
+    assert [(each.appointment.holder, each.appointment.load) for each in feed.next()] == [("b1", "V1")]
+    hoarded = acme.book(dock, at(7), 60, "V2")
+    with pytest.raises(harborline.Refused):
+        acme.book(dock, at(8), 60, "V3")
+    gate.set_state(gate.visits(load="V1")[0].id, "arrived")
+    assert gate.visit(came.id).arrived_at is not None
+    owner.bar("b1")
+    assert (owner.barred(), gate.evict_all("b1", reason="No load")) == (["b1"], 1)
+    assert acme.appointment(hoarded.id).reason == "No load"
+    for denied in [lambda: acme.book(dock, at(8), 60, "V3"), lambda: acme.dock(dock).visits(DAY)]:
+        with pytest.raises(harborline.Denied):
+            denied()
+    owner.unbar("b1")
+    assert [(each.broker, each.arrived, each.evictions) for each in gate.report(DAY, DAY)] == [("b1", 1, 1)]
+    assert gate.report_csv(DAY, DAY).splitlines()[1] == "b1,2,1,0,0,0,0,1,,"

@@ -229,3 +229,26 @@ def test_an_edit_that_strands_an_appointment_reaches_its_holders_webhook_and_cal
             feed = fetch(f"{federation.peers[2]['http']}/v1/calendar.ics?token={token}&facility=DTW-3").read()
             [event] = Calendar.from_ical(feed).walk("VEVENT")
             assert (event["sequence"], "MUST BE MOVED" in event["summary"]) == (sequence, kind == "stranded")
+
+
+def test_an_eviction_reaches_the_webhooks_of_its_holder_and_of_its_facility(tmp_path):
+    federation = Federation(tmp_path / "federation")
+    with running("dev", "--dir", federation.folder, "--peers", "2") as dev, receiving() as receiver:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        federation.add_facility("b0", "F")
+        url = f"http://127.0.0.1:{receiver.server_port}/in"
+        federation.run("webhook", "add", "wms", url, "--facility", "F")
+        federation.ask("b1", "POST /v1/webhooks", {"name": "tms", "url": url})
+        with pytest.raises(HTTPError, match="403"):
+            federation.ask("b1", "POST /v1/webhooks", {"name": "spy", "url": url, "facility": "F"})
+        booked = federation.book("b1", "F", at(2, 15).isoformat(), "L1")
+        federation.run("facility", "evict", "F", booked, "--reason", "No power")
+        posts = [receiver.calls.get(timeout=PATIENCE_SECONDS) for _ in range(4)]
+        assert len({headers["webhook-id"] for _, headers, _ in posts}) == 4
+        events = {event["type"]: event["data"]["appointment"] for event in (json.loads(body) for *_, body in posts)}
+        assert {kind: (it["load"], it.get("holder"), it.get("reason")) for kind, it in events.items()} == {
+            "appointment.booked": ("L1", None, None),
+            "appointment.evicted": ("L1", None, "No power"),
+            "visit.booked": ("L1", "b1", None),
+            "visit.evicted": ("L1", "b1", "No power"),
+        }

@@ -16,7 +16,8 @@ OPTIONS_FILE = """
 max-stream-events = 1
 
 [[operations]]
-include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space"]
+include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space",
+    "book_trip", "book_batch", "edit_appointment", "set_state", "evict_broker", "bar", "lift_bar", "report", "report_csv"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
 """
 

@@ -18,7 +18,7 @@ from .errors import (
     Undecided,
     Untrustworthy,
 )
-from .freight import Appointment, Facility, Freight
+from .freight import Appointment, Dock, Facility, Freight
 
 __all__ = [
     "Appointment",
@@ -26,6 +26,7 @@ __all__ = [
     "Broker",
     "Conflict",
     "Denied",
+    "Dock",
     "Done",
     "Facility",
     "Freight",

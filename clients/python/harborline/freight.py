@@ -1,7 +1,8 @@
 """Facilities, appointments and trailer space. docs/reference/freight.md has the rules."""
 
 import json
-from collections.abc import Mapping, Sequence
+import warnings
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import date, datetime, timedelta
 from typing import Any, Literal, Self, TypeVar
@@ -14,6 +15,26 @@ Time = datetime | str
 """A datetime that has a time zone, or RFC 3339."""
 Day = date | str
 Details = Mapping[str, Any]
+State = Literal[
+    "booked", "held", "requested", "arrived", "completed", "no_show", "queued", "lapsed", "cancelled", "evicted"
+]
+Change = Literal[
+    "booked",
+    "moved",
+    "cancelled",
+    "confirmed",
+    "edited",
+    "stranded",
+    "restored",
+    "evicted",
+    "approved",
+    "arrived",
+    "completed",
+    "no_show",
+    "unmarked",
+]
+Request = Mapping[str, Any]
+"""The arguments of `Freight.book` by name, but for `warn` and `request_key`."""
 Replaces = int | Literal["none", "any"]
 """The `version` that was read, or "none" to make something new. If that is no longer so, an edit raises `Refused`."""
 
@@ -33,6 +54,9 @@ class Holding:
     """Why the facility's present plan no longer allows it."""
     disputed: bool = False
     """Whether protocol version 1 let another appointment be booked over some of this time."""
+    state: State = "booked"
+    breaks: str | None = None
+    """Which of the plan's limits a modified client has booked it in spite of."""
 
 
 @dataclass(frozen=True)
@@ -52,6 +76,12 @@ class Facility(FacilityEntry, Dated):
     version: int
     stranded: Sequence[Holding]
     """After an edit with `strand`, the appointments that the plan does not allow."""
+    limit_per_day: int | None = None
+    min_notice_minutes: int | None = None
+    max_days_ahead: int | None = None
+    requires_approval: bool = False
+    door_types: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    load_types: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -69,7 +99,7 @@ class Appointment(Dated):
     minutes: int
     load: str | None
     details: Details | None
-    state: Literal["booked", "held", "requested", "queued", "lapsed", "cancelled", "evicted"]
+    state: State
     sequence: int
     """0 when it is booked, and one more with each change by its holder or by its facility's owner.
     Its first change after a recovery or a restore leaps further."""
@@ -77,8 +107,16 @@ class Appointment(Dated):
     """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
     """Why it must be moved: the facility's plan no longer allows it, or it has lost some of its time."""
-    change: Literal["booked", "moved", "cancelled", "stranded", "restored", "evicted"] = "booked"
+    change: Change = "booked"
     """The change that left it as it is."""
+    holder: str | None = None
+    """The broker that booked it. Only a `Dock` gives this."""
+    load_type: str | None = None
+    reason: str | None = None
+    """What the facility's owner said when it evicted, approved or marked it."""
+    lapses_at: datetime | None = None
+    arrived_at: datetime | None = None
+    completed_at: datetime | None = None
     repeat: bool = field(default=False, compare=False, repr=False)
     """Whether an earlier request had done what this answers."""
     current: "Appointment | None" = field(default=None, compare=False)
@@ -125,8 +163,44 @@ class TrailerRun(TrailerEntry, Dated):
     version: int
 
 
+@dataclass(frozen=True)
+class Trip:
+    appointments: Sequence[Appointment]
+    space: Space | None
+    repeat: bool = field(default=False, compare=False, repr=False)
+    current: "Trip | None" = field(default=None, compare=False)
+    """For a repeat, the trip as it is now, if any part has changed since."""
+
+
+@dataclass(frozen=True)
+class BatchRow:
+    """What became of one row of a batch in one week. Both count from 1."""
+
+    row: int
+    week: int
+    result: Literal["booked", "already", "free", "taken", "denied", "invalid", "failed", "unknown"]
+    message: str
+    appointment: Appointment | None
+
+
+@dataclass(frozen=True)
+class BrokerReport:
+    """How one broker has kept its appointments at a facility."""
+
+    broker: str
+    appointments: int
+    arrived: int
+    completed: int
+    no_shows: int
+    cancellations: int
+    late_cancellations: int
+    evictions: int
+    mean_dwell_minutes: float | None
+    max_dwell_minutes: float | None
+
+
 class ChangeFeed:
-    """Every change to this broker's appointments, in order. An exception loses none."""
+    """Every change to this broker's appointments, or to those at its facility, in order. An exception loses none."""
 
     def __init__(self, core: _core.ChangeFeed, place: str) -> None:
         self._core = core
@@ -185,15 +259,43 @@ class Freight:
         replaces: Replaces = "any",
         strand: bool = False,
         request_key: str | None = None,
+        **rules: object,
     ) -> Facility:
         """Makes a facility that this broker will own, or replaces its whole plan.
 
         An edit that would strand an appointment raises `Refused`, unless `strand` allows that.
+        `rules` are the limits and types that a `Facility` has, such as `limit_per_day`.
         """
         plan = _json(
-            name=name or id, time_zone=time_zone, slot_minutes=slot_minutes, doors=doors, hours=hours, closures=closures
+            name=name or id,
+            time_zone=time_zone,
+            slot_minutes=slot_minutes,
+            doors=doors,
+            hours=hours,
+            closures=closures,
+            **rules,
         )
         return _one(Facility, self._core.put_facility(id, plan, str(replaces), strand, request_key))
+
+    def change_facility(
+        self, id: str, *, strand: bool = False, request_key: str | None = None, **changes: object
+    ) -> Facility:
+        """Changes only the named parts of a plan, as `PATCH /v1/facilities/ID` does. `close` adds closures."""
+        return _one(Facility, self._core.change_facility(id, _json(**changes), strand, request_key))
+
+    def dock(self, facility: str) -> "Dock":
+        """One of this broker's facilities, as its owner works with it."""
+        return Dock(self._core, facility)
+
+    def bar(self, broker: str, *, request_key: str | None = None) -> None:
+        """Denies `broker` all bookings and changes at this broker's facilities and trailers."""
+        self._core.set_barred(broker, True, request_key)
+
+    def unbar(self, broker: str, *, request_key: str | None = None) -> None:
+        self._core.set_barred(broker, False, request_key)
+
+    def barred(self) -> list[str]:
+        return list(json.loads(self._core.barred())["barred"])
 
     def facility(self, id: str) -> Facility:
         return _one(Facility, self._core.facility(id))
@@ -213,16 +315,84 @@ class Freight:
         self,
         facility: str,
         start: Time,
-        minutes: int,
+        minutes: int | None,
         load: str,
         *,
         door: str | None = None,
         details: Details | None = None,
+        load_type: str | None = None,
+        latest_start: Time | None = None,
+        hold_seconds: int | None = None,
+        warn: bool = False,
         request_key: str | None = None,
     ) -> Appointment:
-        """Books `door`, or else the first that is free, and raises `Taken` if none is."""
-        request = _json(facility=facility, start=start, minutes=minutes, load=load, door=door, details=details)
-        return _one(Appointment, self._core.book(request, request_key))
+        """Books `door`, or else the first that is free, and raises `Taken` if none is.
+
+        It takes the earliest start up to `latest_start`. With `hold_seconds`, it lapses unless it is confirmed by then.
+        `minutes` may be None with a `load_type`. With `warn`, each other appointment of the load at that time is a warning.
+        """
+        request = _json(
+            facility=facility,
+            start=start,
+            minutes=minutes or 0,
+            load=load,
+            door=door,
+            details=details,
+            load_type=load_type,
+            latest_start=latest_start,
+            hold_seconds=hold_seconds,
+        )
+        booked = self._core.book(request, request_key)
+        for warning in self._core.warnings(booked) if warn else ():
+            warnings.warn(warning, stacklevel=2)
+        return _one(Appointment, booked)
+
+    def book_trip(
+        self, appointments: Sequence[Request], *, space: Mapping[str, Any] | None = None, request_key: str | None = None
+    ) -> Trip:
+        """Books all of `appointments` and `space`, which has `trailer`, `day` and `pallets`, or raises `Taken`."""
+        return _one(Trip, self._core.book_trip(_json(appointments=appointments, space=space), request_key))
+
+    def book_batch(
+        self,
+        rows: Sequence[Request] | str,
+        *,
+        weeks: int = 1,
+        dry_run: bool = False,
+        progress: Callable[[int, int], object] | None = None,
+        request_key: str | None = None,
+    ) -> list[BatchRow]:
+        """Books each of `rows`, which may be the text of a CSV file, in so many weeks running.
+
+        Run again, it books only what is missing. `progress` is told how many bookings have ended, and of how many.
+        """
+        source = {"csv" if isinstance(rows, str) else "appointments": rows}
+        limit = 500 if progress and not dry_run else None
+        ended: list[BatchRow] = []
+        while True:
+            request = _json(**source, weeks=weeks, dry_run=dry_run, offset=len(ended), limit=limit)
+            batch = json.loads(self._core.book_batch(request, request_key))
+            ended += (_make(BatchRow, each) for each in batch["rows"])
+            if progress:
+                progress(len(ended), batch["total"])
+            if len(ended) >= batch["total"]:
+                return sorted(ended, key=lambda each: (each.row, each.week))
+
+    def confirm(self, id: str, *, request_key: str | None = None) -> None:
+        """Makes a held appointment permanent, or raises `Refused` if it has lapsed."""
+        self._core.confirm(id, request_key)
+
+    def edit(
+        self,
+        id: str,
+        *,
+        load: str | None = None,
+        details: Details | None = None,
+        replaces: int | None = None,
+        request_key: str | None = None,
+    ) -> None:
+        """Changes the load, or all of the details. `replaces` is as for a move."""
+        self._core.edit_load(id, _json(load=load, details=details, replaces=replaces), request_key)
 
     def move(
         self,
@@ -249,9 +419,11 @@ class Freight:
     def appointment(self, id: str) -> Appointment:
         return _one(Appointment, self._core.appointment(id))
 
-    def appointments(self, day: Day) -> Listed[Appointment]:
-        """This broker's appointments that start on that day, at every facility."""
-        return _all(Appointment, self._core.appointments(str(day)), "appointments")
+    def appointments(
+        self, day: Day | None = None, *, load: str | None = None, cancelled: bool = False
+    ) -> Listed[Appointment]:
+        """This broker's appointments that start on that day or carry that load, at every facility."""
+        return _all(Appointment, self._core.search(_search(day, load, cancelled)), "appointments")
 
     def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
@@ -266,7 +438,7 @@ class Freight:
 
         It refuses the places and heights that `Broker.watch` does.
         """
-        return ChangeFeed(self._core.changes(str(after)), str(after))
+        return ChangeFeed(self._core.changes(str(after), None), str(after))
 
     def put_trailer(
         self, trailer: str, day: Day, pallets: int, *, replaces: Replaces = "any", request_key: str | None = None
@@ -298,6 +470,54 @@ class Freight:
         self._core.release_space(trailer, str(day), id, request_key)
 
 
+class Dock:
+    """A facility, from `Freight.dock`. Unless this broker owns it, each method raises `Denied`."""
+
+    def __init__(self, core: _core.Freight, facility: str) -> None:
+        self._core = core
+        self._facility = facility
+
+    def visits(
+        self, day: Day | None = None, *, load: str | None = None, cancelled: bool = False
+    ) -> Listed[Appointment]:
+        """Every broker's appointments here on that day, or else for that load from 24 hours ago on."""
+        return _all(Appointment, self._core.visits(self._facility, _search(day, load, cancelled)), "appointments")
+
+    def visit(self, id: str, *, holder: str | None = None) -> Appointment:
+        return _one(Appointment, self._core.visit(self._facility, id, _json(holder=holder)))
+
+    def set_state(
+        self,
+        id: str,
+        state: Literal["booked", "arrived", "completed", "no_show", "evicted"],
+        *,
+        reason: str | None = None,
+        holder: str | None = None,
+        request_key: str | None = None,
+    ) -> None:
+        """Approves, marks or evicts an appointment. Its holder is told, and can read the reason."""
+        self._core.rule(self._facility, id, _json(state=state, reason=reason, holder=holder), request_key)
+
+    def evict_all(self, broker: str, *, reason: str | None = None, request_key: str | None = None) -> int:
+        """Evicts each of `broker`'s appointments that has not ended or been marked, and returns how many."""
+        evicted = self._core.evict_all(self._facility, _json(broker=broker, reason=reason), request_key)
+        return int(json.loads(evicted)["evicted"])
+
+    def changes(self, *, after: str | int) -> ChangeFeed:
+        """Follows every appointment here, as `Freight.changes` follows this broker's own."""
+        return ChangeFeed(self._core.changes(str(after), self._facility), str(after))
+
+    def report(self, first: Day, last: Day) -> Listed[BrokerReport]:
+        return _all(BrokerReport, self._core.report(self._facility, str(first), str(last)), "brokers")
+
+    def report_csv(self, first: Day, last: Day) -> str:
+        return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
+
+
+def _search(day: Day | None, load: str | None, cancelled: bool) -> str:
+    return _json(day=None if day is None else str(day), load=load, cancelled=cancelled)
+
+
 def _json(**request: object) -> str:
     def plain(value: object) -> object:
         if isinstance(value, date):
@@ -311,15 +531,18 @@ def _json(**request: object) -> str:
 
 def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
-    if "start" in made:
-        made["start"] = datetime.fromisoformat(made["start"])
+    for name in made.keys() & {"start", "lapses_at", "arrived_at", "completed_at"}:
+        made[name] = datetime.fromisoformat(made[name])
     if made.get("current"):
         made["current"] = _make(kind, made["current"])
     if kind is Facility:
         made["stranded"] = [_make(Holding, each) for each in made.get("stranded", ())]
     if kind is TrailerRun:
         made["bookings"] = [_make(Space, each) for each in made["bookings"]]
-    if kind is Revision:
+    if kind is Trip:
+        made["appointments"] = [_make(Appointment, each) for each in made["appointments"]]
+        made["space"] = made["space"] and _make(Space, made["space"])
+    if made.get("appointment"):
         made["appointment"] = _make(Appointment, made["appointment"])
     return kind(**{each.name: made[each.name] for each in fields(kind) if each.name in made})  # type: ignore[arg-type]
 

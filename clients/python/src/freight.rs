@@ -29,7 +29,7 @@ pub struct Freight {
 #[pyclass]
 pub struct ChangeFeed {
     waiter: Waiter,
-    feed: freight::ChangeFeed,
+    feed: freight::Feed,
     /// What the last call returned. A signal's handler may have raised before its caller got that.
     given: Option<Step>,
 }
@@ -43,6 +43,10 @@ fn parse<T: DeserializeOwned>(json: &str) -> PyResult<T> {
 
 fn json(value: impl Serialize) -> String {
     serde_json::to_string(&value).expect("these shapes are JSON")
+}
+
+fn stranding(strand: bool) -> Stranding {
+    if strand { Stranding::Allow } else { Stranding::Refuse }
 }
 
 impl Freight {
@@ -61,6 +65,10 @@ impl Freight {
             least = proved.map_err(|trouble| raise(trouble.into()))?;
         }
         Ok(opened.at_least(least))
+    }
+
+    fn dock(&self, py: Python, facility: &str, request_key: Option<&str>) -> PyResult<freight::Dock> {
+        self.open(py, request_key)?.dock(facility).map_err(raise_freight)
     }
 
     fn read<T: Serialize + Send>(
@@ -117,14 +125,13 @@ impl Freight {
         strand: bool,
         request_key: Option<&str>,
     ) -> PyResult<String> {
-        let stranding = if strand { Stranding::Allow } else { Stranding::Refuse };
         self.write(
             py,
             self.open(py, request_key)?.put_facility(
                 id,
                 &parse::<Plan>(plan)?,
                 replaces.parse().map_err(invalid)?,
-                stranding,
+                stranding(strand),
                 request_key,
             ),
         )
@@ -162,8 +169,99 @@ impl Freight {
         self.read(py, self.open(py, None)?.appointment(id))
     }
 
-    fn appointments(&self, py: Python, day: &str) -> PyResult<String> {
-        self.read(py, self.open(py, None)?.appointments(day))
+    fn confirm(&self, py: Python, id: &str, request_key: Option<&str>) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.confirm(id, request_key))
+    }
+
+    fn edit_load(&self, py: Python, id: &str, changes: &str, request_key: Option<&str>) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.edit_load(id, &parse(changes)?, request_key))
+    }
+
+    fn book_trip(&self, py: Python, request: &str, request_key: Option<&str>) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.book_trip(&parse(request)?, request_key))
+    }
+
+    fn change_facility(
+        &self,
+        py: Python,
+        id: &str,
+        changes: &str,
+        strand: bool,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(
+            py,
+            self.open(py, request_key)?.change_facility(
+                id,
+                &parse(changes)?,
+                Default::default(),
+                stranding(strand),
+                request_key,
+            ),
+        )
+    }
+
+    fn rule(
+        &self,
+        py: Python,
+        facility: &str,
+        id: &str,
+        ruling: &str,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(py, self.dock(py, facility, request_key)?.rule(id, &parse(ruling)?, request_key))
+    }
+
+    fn evict_all(
+        &self,
+        py: Python,
+        facility: &str,
+        request: &str,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(py, self.dock(py, facility, request_key)?.evict_all(&parse(request)?, request_key))
+    }
+
+    fn set_barred(
+        &self,
+        py: Python,
+        broker: &str,
+        is_barred: bool,
+        request_key: Option<&str>,
+    ) -> PyResult<String> {
+        self.write(py, self.open(py, request_key)?.set_barred(broker, is_barred, request_key))
+    }
+
+    fn search(&self, py: Python, search: &str) -> PyResult<String> {
+        self.read(py, self.open(py, None)?.search(&parse(search)?))
+    }
+
+    fn barred(&self, py: Python) -> PyResult<String> {
+        self.read(py, self.open(py, None)?.barred())
+    }
+
+    fn visits(&self, py: Python, facility: &str, search: &str) -> PyResult<String> {
+        self.read(py, self.dock(py, facility, None)?.visits(&parse(search)?))
+    }
+
+    fn visit(&self, py: Python, facility: &str, id: &str, whereabouts: &str) -> PyResult<String> {
+        self.read(py, self.dock(py, facility, None)?.visit(id, &parse(whereabouts)?))
+    }
+
+    fn report(&self, py: Python, facility: &str, first: &str, last: &str) -> PyResult<String> {
+        let dock = self.dock(py, facility, None)?;
+        let with_csv = |it: freight::Report| serde_json::json!({"height": it.height, "csv": it.to_csv(), "brokers": it.brokers});
+        self.read(py, async { dock.report(first, last).await.map(with_csv) })
+    }
+
+    fn book_batch(&self, py: Python, request: &str, request_key: Option<&str>) -> PyResult<String> {
+        let batch =
+            self.waiter.wait(py, self.open(py, request_key)?.book_batch(&parse(request)?, request_key))?;
+        batch.map(json).map_err(raise_freight)
+    }
+
+    fn warnings(&self, py: Python, appointment: &str) -> PyResult<Vec<String>> {
+        self.waiter.wait(py, self.open(py, None)?.warnings(&parse(appointment)?))
     }
 
     fn history(&self, py: Python, id: &str) -> PyResult<String> {
@@ -175,8 +273,11 @@ impl Freight {
         Ok(receipt.map_err(raise_freight)?.to_file())
     }
 
-    fn changes(&self, py: Python, after: &str) -> PyResult<ChangeFeed> {
-        let feed = self.open(py, None)?.changes(parse_place(after)?);
+    fn changes(&self, py: Python, after: &str, visitors_at: Option<&str>) -> PyResult<ChangeFeed> {
+        let feed = self
+            .waiter
+            .wait(py, self.open(py, None)?.feed(visitors_at, parse_place(after)?))?
+            .map_err(raise_freight)?;
         Ok(ChangeFeed { waiter: self.waiter, feed, given: None })
     }
 
