@@ -1,7 +1,10 @@
 //! The commands for facilities, appointments and trailer space.
 
 mod appointment;
+mod batch;
+mod dock;
 mod facility;
+mod rules;
 mod trailer;
 mod when;
 
@@ -24,7 +27,7 @@ use super::{HowOnce, Remote};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make and edit facilities, and see who holds their doors
+    /// Make and edit facilities, see who holds their doors, and mark, evict or bar visitors
     #[command(subcommand, after_help = "Example:\n  harborline facility day ORD-17 tomorrow")]
     Facility(facility::Command),
     /// Book, move and cancel appointments at a facility's doors
