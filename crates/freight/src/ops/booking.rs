@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
-use proofs::{Hash, Time};
 use proofs::claims::{Against, Claim, Guard, Hold, Party};
+use proofs::{Hash, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
