@@ -94,6 +94,12 @@ impl Routes {
         self.members.iter().zip(relays).filter(|(_, own)| *own == relay).map(|(member, _)| *member).collect()
     }
 
+    /// The members of `member`'s group, if there are several groups.
+    pub fn group_of(&self, member: MemberId) -> Option<Vec<MemberId>> {
+        let rank = self.members.binary_search(&member).ok().filter(|_| self.groups > 1 && self.stride > 1)?;
+        Some(self.members.iter().skip(rank % self.groups).step_by(self.groups).copied().collect())
+    }
+
     /// Whether these are all of the committee's members.
     pub fn is_everyone(&self, members: &[MemberId]) -> bool {
         members.len() == self.members.len()

@@ -22,6 +22,7 @@ const DIRECT_PAYLOADS: usize = 2;
 pub struct Spread {
     committee: Committee,
     sealed: Sealed,
+    routes: Routes,
     /// How many shreds rebuild the payload.
     needed: usize,
     /// How often the payload has been proposed, resends included.
@@ -37,11 +38,12 @@ pub struct Spread {
 impl Spread {
     pub fn start(cx: &mut Context<impl Host>, committee: Committee, sealed: Sealed) -> Self {
         let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
-        // One group may have too few seats to call for a wave, so there is a shred more for each of its members.
+        // Groups that are short may have too few seats to call for a wave, so there is a shred more for each member.
         let members = committee.members().len();
-        let groups = Some(shred::groups(members, count)).filter(|groups| count > 1 && *groups > 1);
-        let direct_max = DIRECT_PAYLOADS * needed + groups.map_or(0, |groups| members.div_ceil(groups));
+        let has_groups = count > 1 && shred::groups(members, count) > 1;
+        let direct_max = DIRECT_PAYLOADS * needed + if has_groups { members } else { 0 };
         let mut spread = Self {
+            routes: Routes::new(&committee, count),
             committee,
             sealed,
             needed,
@@ -80,7 +82,7 @@ impl Spread {
         if count == 1 {
             return self.send(cx, short.iter().map(|(member, _)| *member), 0, false);
         }
-        let (routes, me) = (Routes::new(&self.committee, count), self.committee.pool().find(&cx.me.key));
+        let (routes, me) = (&self.routes, self.committee.pool().find(&cx.me.key));
         let wave = self.waves % WAVES;
         for index in (0..count).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
             let relays = BTreeSet::from_iter(routes.relays(index, wave));
@@ -98,9 +100,16 @@ impl Spread {
         }
         self.answer(cx, from, held);
         let seats = self.short().map(|(member, _)| self.committee.seats_of(member).count());
-        if seats.sum::<usize>() >= ONE_HONEST {
+        if seats.sum::<usize>() >= ONE_HONEST || self.is_group_short(from) {
             self.answer_all(cx);
         }
+    }
+
+    /// Whether most of `asker`'s group has asked, and some are still short. That earns one wave for a payload.
+    fn is_group_short(&self, asker: MemberId) -> bool {
+        let Some(group) = self.routes.group_of(asker).filter(|_| self.waves == 1) else { return false };
+        let asked = Vec::from_iter(group.iter().filter_map(|member| self.askers.get(member)));
+        2 * asked.len() > group.len() && asked.iter().any(|held| held.is_some())
     }
 
     /// Sends `asker` enough shreds directly, if the budget allows.
