@@ -134,7 +134,7 @@ impl Assembly {
             && from == self.leader
             && id.len as usize <= PAYLOAD_BYTES_MAX
             && code.count > 1;
-        let duty = is_asked.then(|| self.duty(index, code.count)).flatten();
+        let duty = is_asked.then(|| self.duty(index, code.count, shred.is_grouped)).flatten();
         if !is_needed && duty.is_none() {
             return;
         }
@@ -160,8 +160,9 @@ impl Assembly {
     }
 
     /// To whom we still owe shred `index`, and whether that is everyone. Our groups of the first wave come first.
-    fn duty(&self, index: usize, count: usize) -> Option<(Vec<MemberId>, bool)> {
-        let routes = (!self.relayed.contains(index)).then(|| Routes::new(&self.committee, count))?;
+    fn duty(&self, index: usize, count: usize, is_grouped: bool) -> Option<(Vec<MemberId>, bool)> {
+        let routes =
+            (!self.relayed.contains(index)).then(|| Routes::new(&self.committee, count, is_grouped))?;
         let mut waves = usize::from(self.relayed_to_groups.contains(index))..WAVES;
         let wave = waves.find(|wave| routes.relays(index, *wave).contains(&self.me))?;
         let members = routes.served_by(self.me, index, wave);

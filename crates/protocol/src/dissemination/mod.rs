@@ -34,6 +34,9 @@ use crate::wire::{PayloadId, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
+/// Where many relays fail, some group is short in nearly every round, and the quorum needs them all. So a leader whose
+/// relays have failed gives all seats the same ones for this long, which is its next twelve payloads.
+const UNGROUPED_ROUNDS: u32 = 108;
 
 /// A host that takes the results of dissemination's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Rebuilt> + From<CheckedFold>> {}
@@ -58,6 +61,8 @@ pub(crate) struct Payloads {
     assemblies: BTreeMap<Round, Assembly>,
     /// Those that we sealed.
     spreads: BTreeMap<Round, Spread>,
+    /// The last of our rounds whose relays failed.
+    relays_failed_in: Option<Round>,
 }
 
 impl Payloads {
@@ -82,7 +87,9 @@ impl Payloads {
             if let Some(assembly) = self.assembly(schedule, round) {
                 assembly.take_own(cx, id, sealed.bytes());
             }
-            self.spreads.insert(round, Spread::start(cx, schedule.pool().committee(round), sealed));
+            let is_grouped = self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
+            self.spreads
+                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, is_grouped));
         }
     }
 
@@ -107,6 +114,7 @@ impl Payloads {
     pub fn handle_want(&mut self, cx: &mut Context<impl Host>, from: MemberId, round: Round, held: Seats) {
         if let Some(spread) = self.spreads.get_mut(&round) {
             spread.handle_want(cx, from, held);
+            self.relays_failed_in = self.relays_failed_in.max(spread.have_relays_failed().then_some(round));
         }
     }
 

@@ -18,7 +18,7 @@ const NEEDED_MAX: usize = 141;
 /// A message costs about as much as this many bytes do, so smaller shreds would be mostly overhead.
 const SHRED_BYTES: usize = 24 << 10;
 /// A relay sends this many messages in about a millisecond, so smaller groups would gain nothing.
-const GROUP_MEMBERS_MIN: usize = 20;
+pub const GROUP_MEMBERS_MIN: usize = 20;
 /// Each shred can be sent through other relays this many times, if the earlier ones fail.
 pub const WAVES: usize = 4;
 
@@ -38,9 +38,7 @@ pub fn code(committee: &Committee, len: usize) -> Code {
         return Code { needed: 1, count: 1 };
     }
     let needed = len.div_ceil(SHRED_BYTES).clamp(1, NEEDED_MAX);
-    // The quorum can do without one group in four while the leader repairs it, so one spare fewer is then enough.
-    let count = needed + spare(needed);
-    Code { needed, count: count - usize::from(groups(members, count - 1) >= 4) }
+    Code { needed, count: needed + spare(needed) }
 }
 
 /// With a tenth of the relays faulty, more than this many fail at most about once in 2,000 rounds. Each shred costs 200
@@ -55,7 +53,7 @@ const _: () = assert!(NEEDED_MAX + spare(NEEDED_MAX) <= SEATS);
 ///
 /// The leader sends `count` messages for each group, and then each relay sends one for each member of its group.
 /// This number makes the sum of the two least.
-pub fn groups(members: usize, count: usize) -> usize {
+fn groups(members: usize, count: usize) -> usize {
     (members / count).isqrt().min(members / GROUP_MEMBERS_MIN).max(1)
 }
 
@@ -70,16 +68,20 @@ pub struct Routes {
 
 impl Routes {
     /// For a payload of `count` shreds.
-    pub fn new(committee: &Committee, count: usize) -> Self {
+    pub fn new(committee: &Committee, count: usize, is_grouped: bool) -> Self {
         // The stride is odd, so that even 200 shreds get other relays in the next wave.
         let (members, stride) = (committee.members(), count | 1);
-        let groups = groups(members.len(), count);
+        let groups = if is_grouped && count > 1 { groups(members.len(), count - 1) } else { 1 };
         Self {
             members,
             groups,
             relays: committee.relays().take(stride * (groups + WAVES - 1)).collect(),
             stride,
         }
+    }
+
+    pub fn groups(&self) -> usize {
+        self.groups
     }
 
     /// The relays of shred `index` in one wave, by group. Later waves have a single group.
@@ -92,12 +94,6 @@ impl Routes {
     pub fn served_by(&self, relay: MemberId, index: usize, wave: usize) -> Vec<MemberId> {
         let relays = self.relays(index, wave).into_iter().cycle();
         self.members.iter().zip(relays).filter(|(_, own)| *own == relay).map(|(member, _)| *member).collect()
-    }
-
-    /// The members of `member`'s group, if there are several groups.
-    pub fn group_of(&self, member: MemberId) -> Option<Vec<MemberId>> {
-        let rank = self.members.binary_search(&member).ok().filter(|_| self.groups > 1 && self.stride > 1)?;
-        Some(self.members.iter().skip(rank % self.groups).step_by(self.groups).copied().collect())
     }
 
     /// Whether these are all of the committee's members.
@@ -161,7 +157,13 @@ impl Sealed {
     /// `index` must be below [`Self::count`].
     pub fn shred(&self, index: usize) -> Shred {
         let path = self.tree.prove(index).expect("that shred exists");
-        Shred { seal: self.seal, index: index as u8, bytes: self.shreds[index].clone(), path }
+        Shred {
+            seal: self.seal,
+            index: index as u8,
+            is_grouped: false,
+            bytes: self.shreds[index].clone(),
+            path,
+        }
     }
 }
 
@@ -175,7 +177,7 @@ mod tests {
         for brokers in [&[(1, 1); 4][..], &uneven, &[(1, 1); 200]] {
             let committee = fixtures::found(brokers, fixtures::settings()).pool().committee(Round(3));
             for count in [3, 4, 11, 25, 60, 200] {
-                let routes = Routes::new(&committee, count);
+                let routes = Routes::new(&committee, count, true);
                 for (index, wave) in [0, count / 2, count - 1]
                     .into_iter()
                     .flat_map(|it| (0..WAVES).map(move |wave| (it, wave)))

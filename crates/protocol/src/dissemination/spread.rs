@@ -14,10 +14,14 @@ use proofs::seats::{ONE_HONEST, Seats};
 use super::Host;
 use super::shred::{self, Routes, Sealed, WAVES};
 use crate::runtime::Context;
-use crate::wire::{PayloadId, SeatMessage};
+use crate::wire::{PayloadId, SeatMessage, Shred};
 
 /// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
 const DIRECT_PAYLOADS: usize = 2;
+/// A quorum can do without one of this many groups while that one is repaired, so the first wave leaves out a spare shred.
+const GROUPS_TO_SPARE_ONE: usize = 4;
+/// If so many members ask for shreds, which is half of the smallest group, relays have failed.
+const FAILURE_ASKERS: usize = shred::GROUP_MEMBERS_MIN / 2;
 
 pub struct Spread {
     committee: Committee,
@@ -36,16 +40,21 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn start(cx: &mut Context<impl Host>, committee: Committee, sealed: Sealed) -> Self {
+    pub fn start(
+        cx: &mut Context<impl Host>,
+        committee: Committee,
+        sealed: Sealed,
+        is_grouped: bool,
+    ) -> Self {
         let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
+        let routes = Routes::new(&committee, count, is_grouped);
         // Groups that are short may have too few seats to call for a wave, so there is a shred more for each member.
-        let members = committee.members().len();
-        let has_groups = count > 1 && shred::groups(members, count) > 1;
-        let direct_max = DIRECT_PAYLOADS * needed + if has_groups { members } else { 0 };
+        let direct_max =
+            DIRECT_PAYLOADS * needed + if routes.groups() > 1 { committee.members().len() } else { 0 };
         let mut spread = Self {
-            routes: Routes::new(&committee, count),
             committee,
             sealed,
+            routes,
             needed,
             proposals: 0,
             waves: 0,
@@ -64,6 +73,10 @@ impl Spread {
         self.sealed.id()
     }
 
+    pub fn have_relays_failed(&self) -> bool {
+        self.askers.len() >= FAILURE_ASKERS
+    }
+
     fn send(
         &self,
         cx: &mut Context<impl Host>,
@@ -72,8 +85,8 @@ impl Spread {
         relay: bool,
     ) {
         let others = to.map(|member| self.committee.pool().key(member)).filter(|key| *key != cx.me.key);
-        cx.out
-            .send_all(Vec::from_iter(others), SeatMessage::Shred { shred: self.sealed.shred(index), relay });
+        let shred = Shred { is_grouped: self.routes.groups() > 1, ..self.sealed.shred(index) };
+        cx.out.send_all(Vec::from_iter(others), SeatMessage::Shred { shred, relay });
     }
 
     /// Sends out every shred that one of `short` lacks. Each comes with the shreds that it holds.
@@ -84,7 +97,8 @@ impl Spread {
         }
         let (routes, me) = (&self.routes, self.committee.pool().find(&cx.me.key));
         let wave = self.waves % WAVES;
-        for index in (0..count).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
+        let sent = count - usize::from(self.waves == 0 && routes.groups() >= GROUPS_TO_SPARE_ONE);
+        for index in (0..sent).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
             let relays = BTreeSet::from_iter(routes.relays(index, wave));
             self.send(cx, relays.iter().copied(), index, true);
             if let Some(me) = me.filter(|me| relays.contains(me)) {
@@ -100,16 +114,9 @@ impl Spread {
         }
         self.answer(cx, from, held);
         let seats = self.short().map(|(member, _)| self.committee.seats_of(member).count());
-        if seats.sum::<usize>() >= ONE_HONEST || self.is_group_short(from) {
+        if seats.sum::<usize>() >= ONE_HONEST {
             self.answer_all(cx);
         }
-    }
-
-    /// Whether most of `asker`'s group has asked, and some are still short. That earns one wave for a payload.
-    fn is_group_short(&self, asker: MemberId) -> bool {
-        let Some(group) = self.routes.group_of(asker).filter(|_| self.waves == 1) else { return false };
-        let asked = Vec::from_iter(group.iter().filter_map(|member| self.askers.get(member)));
-        2 * asked.len() > group.len() && asked.iter().any(|held| held.is_some())
     }
 
     /// Sends `asker` enough shreds directly, if the budget allows.

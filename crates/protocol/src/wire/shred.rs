@@ -35,6 +35,8 @@ pub(crate) struct Seal {
 pub struct Shred {
     pub(crate) seal: Seal,
     pub(crate) index: u8,
+    /// Whether each group of seats has its own relays. Only a relay looks at this, and has it from the leader's own link.
+    pub(crate) is_grouped: bool,
     #[borsh(deserialize_with = "within::<_, _, { 8 + PAYLOAD_BYTES_MAX }>")]
     pub(crate) bytes: Bytes,
     pub(crate) path: InclusionProof,
