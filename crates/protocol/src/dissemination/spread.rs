@@ -14,14 +14,19 @@ use proofs::seats::{ONE_HONEST, Seats};
 use super::Host;
 use super::shred::{self, Routes, Sealed, WAVES};
 use crate::runtime::Context;
-use crate::wire::{PayloadId, SeatMessage};
+use crate::wire::{PayloadId, SeatMessage, Shred};
 
 /// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
 const DIRECT_PAYLOADS: usize = 2;
+/// A quorum can do without one of this many groups while that one is repaired, so the first wave leaves out a spare shred.
+const GROUPS_TO_SPARE_ONE: usize = 4;
+/// If so many members ask for shreds, which is half of the smallest group, relays have failed.
+const FAILURE_ASKERS: usize = shred::GROUP_MEMBERS_MIN / 2;
 
 pub struct Spread {
     committee: Committee,
     sealed: Sealed,
+    routes: Routes,
     /// How many shreds rebuild the payload.
     needed: usize,
     /// How often the payload has been proposed, resends included.
@@ -35,15 +40,21 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn start(cx: &mut Context<impl Host>, committee: Committee, sealed: Sealed) -> Self {
+    pub fn start(
+        cx: &mut Context<impl Host>,
+        committee: Committee,
+        sealed: Sealed,
+        is_grouped: bool,
+    ) -> Self {
         let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
-        // One group may have too few seats to call for a wave, so there is a shred more for each of its members.
-        let members = committee.members().len();
-        let groups = Some(shred::groups(members, count)).filter(|groups| count > 1 && *groups > 1);
-        let direct_max = DIRECT_PAYLOADS * needed + groups.map_or(0, |groups| members.div_ceil(groups));
+        let routes = Routes::new(&committee, count, is_grouped);
+        // Groups that are short may have too few seats to call for a wave, so there is a shred more for each member.
+        let direct_max =
+            DIRECT_PAYLOADS * needed + if routes.groups() > 1 { committee.members().len() } else { 0 };
         let mut spread = Self {
             committee,
             sealed,
+            routes,
             needed,
             proposals: 0,
             waves: 0,
@@ -62,6 +73,10 @@ impl Spread {
         self.sealed.id()
     }
 
+    pub fn have_relays_failed(&self) -> bool {
+        self.askers.len() >= FAILURE_ASKERS
+    }
+
     fn send(
         &self,
         cx: &mut Context<impl Host>,
@@ -70,8 +85,8 @@ impl Spread {
         relay: bool,
     ) {
         let others = to.map(|member| self.committee.pool().key(member)).filter(|key| *key != cx.me.key);
-        cx.out
-            .send_all(Vec::from_iter(others), SeatMessage::Shred { shred: self.sealed.shred(index), relay });
+        let shred = Shred { is_grouped: self.routes.groups() > 1, ..self.sealed.shred(index) };
+        cx.out.send_all(Vec::from_iter(others), SeatMessage::Shred { shred, relay });
     }
 
     /// Sends out every shred that one of `short` lacks. Each comes with the shreds that it holds.
@@ -80,9 +95,10 @@ impl Spread {
         if count == 1 {
             return self.send(cx, short.iter().map(|(member, _)| *member), 0, false);
         }
-        let (routes, me) = (Routes::new(&self.committee, count), self.committee.pool().find(&cx.me.key));
+        let (routes, me) = (&self.routes, self.committee.pool().find(&cx.me.key));
         let wave = self.waves % WAVES;
-        for index in (0..count).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
+        let sent = count - usize::from(self.waves == 0 && routes.groups() >= GROUPS_TO_SPARE_ONE);
+        for index in (0..sent).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
             let relays = BTreeSet::from_iter(routes.relays(index, wave));
             self.send(cx, relays.iter().copied(), index, true);
             if let Some(me) = me.filter(|me| relays.contains(me)) {
