@@ -97,9 +97,9 @@ impl Term {
     }
 }
 
-/// The term whose blocks have under a third of the usual weight, or else take longest, if that is half a round longer
-/// than usual. A late leader also lengthens a neighbour's spans, so the usual span is one of the quicker ones.
-fn poorest(terms: &mut [Term]) -> Option<&mut Term> {
+/// The term whose blocks have under a third of the usual weight, or else take longest, if that is `slow_percent` of the
+/// usual span. A late leader also lengthens a neighbour's spans, so the usual is one of the quicker ones.
+fn poorest(terms: &mut [Term], slow_percent: u64) -> Option<&mut Term> {
     let mut judged = Vec::from_iter(terms.iter_mut().filter(|term| term.samples >= SAMPLES_MIN));
     let quantile = |of: fn(&Term) -> u32, parts: usize| {
         let mut all = Vec::from_iter(judged.iter().map(|term| of(term)));
@@ -109,7 +109,8 @@ fn poorest(terms: &mut [Term]) -> Option<&mut Term> {
     let weight = quantile(|term| term.weight, 2).filter(|weight| *weight >= TELLING_WEIGHT)?;
     let span_ms = quantile(|term| term.span_ms, 4)?;
     let is_thin = |term: &Term| term.weight < weight / 3;
-    judged.retain(|term| term.last.is_none() && (is_thin(term) || term.span_ms / 5 > span_ms / 4));
+    let is_slow = |term: &Term| 100 * u64::from(term.span_ms) > slow_percent * u64::from(span_ms);
+    judged.retain(|term| term.last.is_none() && (is_thin(term) || is_slow(term)));
     judged.into_iter().rev().max_by_key(|term| (is_thin(term), term.span_ms))
 }
 
@@ -189,8 +190,10 @@ impl Terms {
             oldest.last = Some(oldest.next);
             self.early_ends = self.early_ends.saturating_sub(1);
         }
+        // On busy machines some leader always seems half a round late, so only one review in a turnover is that strict.
+        let slow_percent = if is_due(for_poor_blocks, TURNOVER_BLOCKS) { 125 } else { 150 };
         if is_due(for_poor_blocks, REVIEW_BLOCKS)
-            && let Some(poorest) = poorest(terms)
+            && let Some(poorest) = poorest(terms, slow_percent)
         {
             poorest.last = Some(poorest.next);
             // A liar can make its neighbour's blocks look poor.

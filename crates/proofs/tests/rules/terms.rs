@@ -14,7 +14,7 @@ enum Deed {
     Good,
     Skipped,
     Empty,
-    /// It is 150 ms late, and dates its block as if it were not.
+    /// It is 250 ms late, which seats put up with, and dates its block as if it were not.
     Late,
 }
 
@@ -56,7 +56,7 @@ fn run(brokers: usize, (epochs, epoch_blocks): (u32, u64), act: impl Fn(u64, u32
                 let crews = |pool: &Pool| Vec::from_iter(pool.roster().crews.iter().map(|id| pool.key(*id)));
                 assert_eq!(crews(&next), crews(&drawn), "a term won its leader a seat");
             }
-            now += if deed == Deed::Late { 350 } else { 200 };
+            now += if deed == Deed::Late { 450 } else { 200 };
         }
     }
     turns
