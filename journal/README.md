@@ -57,6 +57,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [speed](measurements/speed.md), [speed-of-rows](measurements/speed-of-rows.md), [speed-of-clients](measurements/speed-of-clients.md), [many-machines](measurements/many-machines.md), [thin-blocks](decisions/thin-blocks.md), [budgets](measurements/budgets.md), [one-machine](measurements/one-machine.md) | Each bottleneck, in the order found |
 | [stalls](measurements/stalls.md), [patience](decisions/patience.md) | What held a block or two up, and how long to wait for a leader or a gatherer |
 | [leaders](decisions/leaders.md) | Liars set the p99: terms for leaders, and less patience |
+| [terms](decisions/terms.md) | Leaders that outlast an epoch, and cheaper trials |
+| [epoch-edge](decisions/epoch-edge.md) | An epoch's edge, and peers that come back |
 | [stragglers](measurements/stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [many-gateways](measurements/many-gateways.md) | Sites and a thousand gateways on one machine, and what they first showed |
 | [fixed-cost-by-role](decisions/fixed-cost-by-role.md) | What each role must check and be sent for one block: batches, deferred certificates and resting keepers |

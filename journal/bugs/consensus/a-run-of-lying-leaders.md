@@ -33,3 +33,7 @@ Where liars tell every lie, seed 1 has no block for 8 s after the start, of whic
 To skip sooner when no shred comes, or to spare the cap when the payload was light, would only flatter our own liars: another would send one shred, or pad.
 
 **What was tried against it.** Only by reading: a liar whose light block is notarized every fifth round keeps the count of skips below six. Each honest leader that is skipped still halves its own cap, so payloads still shrink.
+
+**Since then.** A leader on trial has [one deadline](../../decisions/terms.md#a-failed-trial), and the first ten seconds with withholding liars meet the limit.
+With leaders' and voters' lies alone, seeds 1 to 4 have a p99 of 0.8 to 2.0 s. With every lie they still miss it. Garbled answers about a peer's own votes put the first block off until 8 s after the start,
+and lying keepers, proxies and batchers then each cost their own wait. We left those 8 s alone, since they guard against a double vote from an old disk.

@@ -44,9 +44,9 @@ The cost is time: deltas that were dropped while tracing are fetched twice, 64 f
 | A header needs its own block's notarization | The voters for the next block have that in their journals. Each member seals as far as it can, and takes the next header from whoever could |
 | 8 early messages of the next epoch | Proposals and votes are sent again, and shreds are asked for |
 
-One limit remains, and is a known issue. Each input costs a look at every round since the last certified one,
-so a member slows down as a log that has been stuck for days goes on skipping. `finding_a_parent_takes_no_longer_after_days_of_skipped_rounds` times one such look, which took 2 µs after 100 rounds and 4 ms after 50,000.
-No fix has been tried. Those rounds [take memory too](uncertified-blocks-in-memory.md#what-is-left).
+Each input also cost a look at every round since the last certified one, which took 2 µs after 100 rounds and 4 ms after 50,000.
+Skipped rounds are now kept as ranges, and `finding_a_parent_takes_no_longer_after_days_of_skipped_rounds` passes.
+Those rounds [take memory too](uncertified-blocks-in-memory.md#what-is-left).
 
 ## What was tried against it
 

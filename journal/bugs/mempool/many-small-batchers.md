@@ -48,3 +48,13 @@ In a pool of over 64, every other turn now goes by stake. The rest still go by c
 **The cost.** In a large pool, large members are asked more, and a turn through all members takes twice as long. In a small one, 60 silent voters still cost up to 24 s.
 
 Draws and majorities have since [gone by stake](../../decisions/proxies.md#what-was-tried-against-it). The rule for slight batchers now bounds only whom a client asks, and leaves the same gap there.
+
+## Asking by stake
+
+No draw can keep liars from being most of the batchers by number. If one honest peer has 45% of the stake, and small voters have the rest, of whom over half lie, then any sample of more than a few has more liars than honest peers.
+So nothing may depend on that number. The last thing that did was a client's query, which went to every batcher before it went to any again.
+
+After a silence, a client now asks a member again if its stake, divided by one more than the queries that it has had, exceeds the next member's. Among equal members nothing changes. The rule for slight batchers is gone.
+Peers' polls for headers, and the archive's questions, now draw their batcher by stake too.
+
+`liars_that_are_most_of_the_batchers_by_number_cost_a_query_only_one_wait` has 60 silent batchers of 64, and replaces the expected failure that counted them.

@@ -2,7 +2,7 @@
 //!
 //! A booking here has fallbacks and no request key, so it waits briefly for a proof of freshness first. Where that makes it
 //! miss a limit, the test is an expected failure, and one beside it holds literal bookings to the same limit.
-//! With 66 faulty seats even those can miss it as an epoch begins, when liars are drawn to lead round after round.
+//! With 66 faulty seats even those can miss it in a federation's first seconds, when liars put off its first block.
 
 use std::ops::RangeBounds;
 
@@ -272,10 +272,7 @@ fn assert_within_five_seconds(all: &[Measurement]) {
 
 #[test]
 fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
-    let all = measure(&with_66_faulty_seats(None, 3));
-    let p99 = worst_p99_ms(&all[1..2]);
-    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
-    assert_within_five_seconds(&all[2..]);
+    assert_within_five_seconds(&measure(&with_66_faulty_seats(None, 3))[1..]);
 }
 
 /// Every honest seat is then needed, and about half of the payloads must be fetched.
@@ -319,8 +316,7 @@ fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_e
 #[test]
 fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     let all = measure(&Load { literal: true, ..with_66_faulty_seats(Some(withholding()), 1) });
-    let p99 = worst_p99_ms(&all);
-    may_fail(p99 <= 5000, format!("the p99 is {p99} ms"));
+    assert_within_five_seconds(&all);
 }
 
 #[test]
