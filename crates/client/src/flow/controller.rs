@@ -16,8 +16,9 @@ pub const REFUSAL_WAIT: Duration = Duration::from_millis(875);
 const STALL_HOLDS: Duration = Duration::from_secs(2);
 /// Bounds the operations that run, and likewise those that wait.
 const OPERATIONS_MAX: usize = 1 << 16;
-/// Bounds the debt, either way, in seconds of one operation.
-const DEBT_MAX: f64 = 2.0;
+/// Half of a window is used again only this long after an operation has ended, and a tenth after nine times as long. A rest
+/// that grew with the operation's own time would make thousands of clients swing together.
+const REST: Duration = Duration::from_millis(250);
 /// Refused callers are asked back at this part of the rate at which operations end, so that they bring no second overload.
 const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
@@ -27,7 +28,7 @@ const RATE_SPAN: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limit {
-    /// How many operations may be under way. A fraction is the part of the time for which one more may be.
+    /// How many operations may be under way. A fraction is room for one more, after a [`REST`].
     pub window: f64,
     /// Whether the excess is refused, as it always is under servers' limits. A short stall and the client's own bounds only delay.
     pub sheds: bool,
@@ -52,8 +53,8 @@ pub struct Ticket<L> {
 /// `T` is whatever wakes an operation. It is dropped unused if the operation is refused.
 pub struct Controller<L, T> {
     limit: Limit,
-    /// By how many seconds of one operation the window has been exceeded, as of some time.
-    debt: (f64, Instant),
+    now: Instant,
+    ended_at: Option<Instant>,
     ended: Fading,
     refused_at: Option<Instant>,
     /// When the last of the refused callers has been asked back.
@@ -77,7 +78,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         let queue = fair::Queue::new(OPERATIONS_MAX).with_shares(|()| 1, weight);
         Self {
             limit: Limit::NONE,
-            debt: (0.0, now),
+            now,
+            ended_at: None,
             ended: Fading::default(),
             refused_at: None,
             returns_until: now,
@@ -90,12 +92,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Call this before any other method, whenever time has passed.
     pub fn advance(&mut self, now: Instant) {
-        let excess = (self.running as f64 - self.limit.window) * (now - self.now()).as_secs_f64();
-        self.debt = ((self.debt.0 + excess).clamp(-DEBT_MAX * self.limit.window.fract(), DEBT_MAX), now);
-    }
-
-    fn now(&self) -> Instant {
-        self.debt.1
+        self.now = now;
     }
 
     pub fn sheds(&self) -> bool {
@@ -103,7 +100,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     }
 
     pub fn is_refusing(&self) -> bool {
-        self.refused_at.is_some_and(|at| self.now() - at < 2 * REFUSAL_WAIT)
+        self.refused_at.is_some_and(|at| self.now - at < 2 * REFUSAL_WAIT)
     }
 
     pub fn set_limit(&mut self, limit: Limit) {
@@ -112,7 +109,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     fn has_room(&self) -> bool {
         let free = self.limit.window - self.running as f64;
-        free >= 1.0 || free > 0.0 && self.debt.0 <= 0.0
+        let has_rested = |at: Instant| (self.now - at).div_duration_f64(REST) >= free.recip() - 1.0;
+        free > 0.0 && self.ended_at.is_none_or(has_rested)
     }
 
     /// Room comes only with a block's receipts. So a lane within its equal part overdraws the window, and the busy lanes
@@ -133,7 +131,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Queues an operation that did not run at once. In an overload a queue is only delay, so a lane that is being refused
     /// keeps a short one.
     pub fn wait(&mut self, lane: L, waker: T) -> Ticket<L> {
-        let now = self.now();
+        let now = self.now;
         self.tickets += 1;
         let short = (self.limit.window as usize / 4 / self.lanes.len()).max(1);
         let is_refused = self.lanes[&lane].refused_at.is_some_and(|at| now - at < REFUSAL_WAIT);
@@ -152,7 +150,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Notes that an operation is refused, and says when its caller should come back: after those refused before it.
     pub fn refuse(&mut self, lane: L) -> Duration {
-        let now = self.now();
+        let now = self.now;
         self.refused_at = Some(now);
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
@@ -165,7 +163,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
 
     /// Forgets the callers that have been asked back.
     pub fn forget_returns(&mut self) {
-        self.returns_until = self.now();
+        self.returns_until = self.now;
     }
 
     /// Takes an operation out of the queue, if it is there.
@@ -176,7 +174,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
     /// Counts an operation out.
     pub fn leave(&mut self, lane: L, has_run: bool) {
         self.running -= usize::from(has_run);
-        self.ended.add(self.now(), RATE_SPAN, has_run.into());
+        self.ended_at = if has_run { Some(self.now) } else { self.ended_at };
+        self.ended.add(self.now, RATE_SPAN, has_run.into());
         let operations = &mut self.lanes.get_mut(&lane).expect("the operation has arrived").operations;
         *operations -= 1;
         if *operations == 0 {
@@ -203,7 +202,7 @@ mod tests {
     }
 
     #[test]
-    fn a_fifth_of_a_window_is_used_for_a_fifth_of_the_time_however_often_callers_try() {
+    fn a_fifth_of_a_window_rests_for_a_second_after_each_operation_however_often_callers_try() {
         let start = Instant::now();
         let (mut controller, mut ends_at, mut count) = (limited_to(0.2, start), None, 0);
         for tick in 0..10_000 {
@@ -214,7 +213,7 @@ mod tests {
                 false => controller.leave(0, false),
             }
         }
-        assert_eq!(count, 20);
+        assert_eq!(count, 50);
     }
 
     #[test]

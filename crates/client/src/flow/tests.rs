@@ -8,9 +8,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use proofs::caller::Class;
 use proofs::{BrokerId, PeerKey};
-use protocol::gate::Gate;
+use protocol::gate::{Gate, Wait};
 use protocol::runtime::Tick;
 use protocol::wire::{Allowance, LoadReport};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -103,6 +105,7 @@ impl Model {
         let (now, mut queue) = (Instant::now(), self.queue.lock());
         while queue.pop_front_if(|(_, turn)| *turn <= now).is_some() {}
         let wait = now - self.working(queue.front().map_or(now, |(came, _)| *came));
+        let wait = Wait { for_log: wait, ..Wait::default() };
         drop(queue);
         self.gate.lock().set_silence(self.silence(), SECOND / 5);
         let report = LoadReport { read_lag_ms: 0, is_refusing: self.client(client).admission.is_refusing() };
@@ -169,11 +172,14 @@ async fn offer_from(
 ) -> Vec<Served> {
     let model = Model::new(clients, capacity, stall, |_| 1);
     let (mut all, mut due) = (JoinSet::new(), Duration::ZERO);
+    let mut random = ChaCha12Rng::seed_from_u64(1);
     for &(ms, rate) in spells {
         for number in 0..ms * rate / 1000 {
             due += SECOND / rate;
             sleep_until(model.start + due).await;
-            let client = ((number + number / 100) % u32::from(clients)) as u16;
+            let in_turn = ((number + number / 100) % u32::from(clients)) as u16;
+            // Thousands that called in turn would each be exactly periodic.
+            let client = if clients > 100 { random.random_range(0..clients) } else { in_turn };
             let (model, unloaded, broker) = (model.clone(), unloaded(due), u8::from(number % 20 == 0));
             let mut served = Served { broker, due, ended: None, refused_after: None, rejected: 0 };
             all.spawn(async move {
@@ -231,16 +237,6 @@ async fn overload_from_more_clients_than_there_is_room_for_is_refused_and_the_re
     let done = all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
     let later = all.iter().filter(|each| each.due > 15 * SECOND);
     let slowest = later.filter_map(|each| Some(each.ended? - each.due)).max();
-    if std::env::var("SHOW").is_ok() {
-        for s in 0..60 {
-            let w = Vec::from_iter(
-                all.iter()
-                    .filter(|e| e.ended.is_some_and(|at| at.as_secs() == s))
-                    .map(|e| (e.ended.unwrap() - e.due).as_millis() as usize),
-            );
-            print!("{}/{} ", w.len(), w.iter().sum::<usize>() / w.len().max(1));
-        }
-    }
     assert!(done > CAPACITY * 60 * 9 / 10 && slowest < Some(2 * SECOND), "{done} within {slowest:?}");
     assert!(all.iter().all(|each| each.refused_after < Some(SECOND)));
 }

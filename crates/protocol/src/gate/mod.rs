@@ -43,12 +43,21 @@ const RATE_SPAN: f64 = 4.0;
 const LINK_WINDOW_MIN: f64 = 1.0;
 /// Until a backlog is known to be an overload, a link may have this many seconds of its usual work under way.
 const SURGE_SECONDS: f64 = 3.0;
-const BROKER_WINDOW_MIN: f64 = 0.01;
+const BROKER_WINDOW_MIN: f64 = 0.005;
 /// One or two brokers are never "most brokers".
 const BROKERS_MIN: usize = 3;
 /// A link that has been silent for this long is forgotten. Clients forget an allowance as soon.
 pub const ALLOWANCE_LIFE: Duration = ms(30_000);
 const LINKS_MAX: usize = 16_384;
+
+/// How long some work waits.
+#[derive(Clone, Copy, Default)]
+pub struct Wait {
+    /// For this server's threads, since the socket had it.
+    pub here: Duration,
+    /// For a place in a block. Only this can be a stall's doing.
+    pub for_log: Duration,
+}
 
 #[derive(Default)]
 pub struct Gate {
@@ -75,10 +84,10 @@ struct Link {
     heard_at: Tick,
     /// Operations a second.
     rate: f64,
-    /// The sum and the count of the waits since the last review.
-    waits: (f64, u32),
-    /// Their last mean.
-    wait: f64,
+    /// The sums of the waits since the last review, whole and less the part for the log, and their count.
+    sums: ([f64; 2], u32),
+    /// Their last means.
+    means: [f64; 2],
     report: (LoadReport, Tick),
     own: Throttle,
     /// Whether its own work has waited since the common limit was set, if it has been heard from since.
@@ -125,14 +134,14 @@ impl Gate {
         self.rounds.note(weight, gap);
     }
 
-    /// A link has brought this many `operations`, which will have waited for `wait` since the socket had them. Returns
+    /// A link has brought this many `operations`, which will have had that `wait`. Returns
     /// its allowance, if that is of another kind than the link was last told.
     pub fn receive(
         &mut self,
         now: Tick,
         (key, (class, broker, _)): (PeerKey, Payer),
         operations: usize,
-        wait: Duration,
+        Wait { here, for_log }: Wait,
     ) -> Option<Allowance> {
         let links_max = match class {
             // It may be ending a flood.
@@ -151,9 +160,11 @@ impl Gate {
         (link.broker, link.heard_at) = (broker.filter(|_| class <= Class::Enrolled), now);
         link.is_member = class == Class::Member;
         link.rate += operations as f64 / RATE_SPAN;
-        let wait = wait.as_secs_f64().max(read_wait(link.report(now, REVIEW_GAP)));
-        let wait = wait.max(self.rounds.strain() * TARGET_WAIT);
-        link.waits = (link.waits.0 + wait, link.waits.1 + 1);
+        let read_lag = f64::from(link.report(now, REVIEW_GAP).read_lag_ms) / 1000.0;
+        let besides_log = here.as_secs_f64().max(read_lag * READ_LAG_PART);
+        let whole = (here + for_log).as_secs_f64().max(besides_log).max(self.rounds.strain() * TARGET_WAIT);
+        let (sums, count) = link.sums;
+        link.sums = ([sums[0] + whole, sums[1] + besides_log], count + 1);
         self.tell(now, &key, |_, _| false)
     }
 
@@ -220,7 +231,8 @@ impl Gate {
         let (flooder, mut brokers) = (self.flooder(), BTreeMap::<_, Tally>::new());
         for link in self.links.values_mut().filter(|link| !link.is_member) {
             let is_beside_flood = flooder.is_some_and(|flooder| flooder != link.broker);
-            let load = link.take_load(now, if is_beside_flood { f64::INFINITY } else { excused });
+            let mut load = link.take_load(now, excused);
+            load.iter_mut().filter(|_| is_beside_flood).for_each(|load| load.unexcused_wait = 0.0);
             own_loads.push(load.unwrap_or(Load::at(link.rate)));
             if link.is_active() {
                 let tally = brokers.entry(link.broker).or_default();
@@ -239,7 +251,7 @@ impl Gate {
                 link.own.steer(interval, if is_open { own } else { own.beyond(load) }, LINK_WINDOW_MIN);
             if is_open {
                 link.has_waited = None;
-            } else if link.wait > TARGET_WAIT / 2.0 {
+            } else if link.means[0] > TARGET_WAIT / 2.0 {
                 link.has_waited = Some(true);
             } else if load.wait > TARGET_WAIT && now.since(link.heard_at) <= length {
                 link.has_waited.get_or_insert(false);
@@ -260,20 +272,22 @@ impl Link {
         if now.since(self.report.1) < life { self.report.0 } else { LoadReport::default() }
     }
 
-    /// There is none without a recent sample. `excused` is how many seconds of the wait are no overload.
+    /// There is none without a recent sample. `excused` is how many seconds of waiting for the log a stall explains.
     fn take_load(&mut self, now: Tick, excused: f64) -> Option<Load> {
-        let (is_recent, (sum, count)) =
-            (now.since(self.heard_at) < SAMPLE_LIFE, std::mem::take(&mut self.waits));
-        self.wait = match count {
-            _ if !is_recent => 0.0,
-            0 => self.wait,
-            _ => sum / f64::from(count),
+        let (is_recent, (sums, count)) =
+            (now.since(self.heard_at) < SAMPLE_LIFE, std::mem::take(&mut self.sums));
+        self.means = match count {
+            _ if !is_recent => [0.0; 2],
+            0 => self.means,
+            _ => sums.map(|sum| sum / f64::from(count)),
         };
-        let (wait, report) = (self.wait, self.report(now, SAMPLE_LIFE));
-        // Reads do not wait for the log, so no stall explains their lag.
-        let lag = if excused.is_finite() { wait.min(read_wait(report)) } else { 0.0 };
-        let unexcused_wait = (wait - excused).max(lag);
-        is_recent.then_some(Load { rate: self.rate, wait, unexcused_wait, is_refused: report.is_refusing })
+        let ([wait, besides_log], is_refused) = (self.means, self.report(now, SAMPLE_LIFE).is_refusing);
+        is_recent.then_some(Load {
+            rate: self.rate,
+            wait,
+            unexcused_wait: besides_log.max(wait - excused),
+            is_refused,
+        })
     }
 
     fn allowance(&self, common: Throttle) -> Allowance {
@@ -284,10 +298,6 @@ impl Link {
         let window = [self.own.window(), part, surge].into_iter().flatten().reduce(f64::min);
         window.map_or(Allowance::Unlimited, |window| Allowance::Shedding(Window::of(window)))
     }
-}
-
-fn read_wait(report: LoadReport) -> f64 {
-    f64::from(report.read_lag_ms) / 1000.0 * READ_LAG_PART
 }
 
 #[cfg(test)]

@@ -19,11 +19,20 @@ impl Run {
             self.now = self.now + ms(100);
             for &(link, broker, wait) in links {
                 let link = PeerKey([link; 32]);
-                self.gate.receive(self.now, (link, (Class::Enrolled, Some(BrokerId(broker)), link)), 1, wait);
+                self.gate.receive(
+                    self.now,
+                    (link, (Class::Enrolled, Some(BrokerId(broker)), link)),
+                    1,
+                    for_log(wait),
+                );
             }
         }
         links.iter().map(|(link, ..)| self.gate.when_asked(self.now, &PeerKey([*link; 32]))).collect()
     }
+}
+
+fn for_log(wait: Duration) -> Wait {
+    Wait { for_log: wait, ..Wait::default() }
 }
 
 fn brokers(count: u8, wait: Duration) -> Vec<Received> {
@@ -105,7 +114,7 @@ fn root_keys_and_members_are_never_limited() {
     let (mut gate, link) = (Gate::default(), PeerKey([0; 32]));
     for (tenth, class) in (0..100).zip([Class::Root, Class::Member].into_iter().cycle()) {
         assert_eq!(
-            gate.receive(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, LATE),
+            gate.receive(Tick(ms(100 * tenth)), (link, (class, Some(BrokerId(0)), link)), 1, for_log(LATE)),
             None
         );
     }

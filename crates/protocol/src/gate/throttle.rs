@@ -1,4 +1,4 @@
-//! One window, which shrinks by a factor while work waits too long, and otherwise grows by steps.
+//! One window, which shrinks by a factor while work waits too long, and otherwise grows.
 
 use std::time::Duration;
 
@@ -17,6 +17,13 @@ pub const CALM: Duration = ms(8000);
 /// A window is never cut to less than this many seconds of the work that has been coming, and is lifted early at this many.
 const FLOOR_SECONDS: f64 = 0.2;
 const SLACK_SECONDS: f64 = 4.0;
+/// A wait that falls fast enough to be gone in about this long needs no further cut.
+const DRAIN_SECONDS: f64 = 4.0;
+/// Halvings a second: for each doubling of the wait over the target, and at most.
+const CUT: f64 = 0.1;
+const CUT_MAX: f64 = 0.33;
+/// The part of itself by which a window first grows in a second.
+const GROWTH: f64 = 0.2;
 
 #[derive(Clone, Copy, Default)]
 pub enum Throttle {
@@ -28,6 +35,10 @@ pub enum Throttle {
         window: f64,
         /// How long waits have been under the target with nothing refused. Time near the target counts for little.
         calm: Duration,
+        /// The longest wait of late. It fades.
+        peak: f64,
+        /// For how many seconds the window has been growing or, if negative, shrinking. Growth counts at full haste.
+        streak: f64,
     },
 }
 
@@ -73,28 +84,44 @@ impl Throttle {
     pub fn steer(self, interval: Interval, load: Load, least: f64) -> Self {
         let Load { rate, wait, unexcused_wait, is_refused } = load;
         let seconds = interval.length.min(SAMPLE_LIFE).as_secs_f64();
+        // An operation takes about a second, but a fraction of a window is counted only against a client's short rests.
+        let fitting = rate * rate.clamp(0.2, 1.0);
         match self {
             Self::Open if unexcused_wait > TARGET_WAIT => Self::Late(interval.end),
             Self::Late(since) if interval.end.since(since) < BURST => self,
             Self::Late(_) if unexcused_wait <= BACKLOG_WAIT => Self::Open,
-            // An operation takes about a second.
-            Self::Late(_) => Self::Limited { window: rate.max(least), calm: Duration::ZERO },
-            Self::Limited { window, .. } if wait > TARGET_WAIT => {
-                // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
-                let floor = (rate * FLOOR_SECONDS).max(least).min(window);
-                let halvings = ((wait / TARGET_WAIT).log2() / 2.0).min(1.0) * seconds;
-                Self::Limited { window: (window / halvings.exp2()).max(floor), calm: Duration::ZERO }
+            Self::Late(_) => {
+                Self::Limited { window: fitting.max(least), calm: Duration::ZERO, peak: wait, streak: 0.0 }
             }
-            Self::Limited { window, calm } if !interval.is_overdue => {
-                // A queue shows only a second or two after its cause, so a window that grew any faster would overshoot.
-                let growth = rate / 4.0 + window.min(0.25) / 2.0;
-                let window = window + (1.0 - wait / TARGET_WAIT) * growth * seconds;
-                let calmness = if is_refused { 0.0 } else { (2.0 - 2.0 * wait / TARGET_WAIT).min(1.0) };
+            Self::Limited { window, peak, streak, .. } if wait > TARGET_WAIT => {
+                // A backlog goes on ageing after its cause has been cut off, which must not close the window for nothing.
+                let floor = (fitting * FLOOR_SECONDS).max(least).min(window);
+                let peak = wait.max(peak * (-seconds / DRAIN_SECONDS).exp());
+                let streak = if wait < peak { 0.0 } else { streak.min(0.0) - seconds };
+                let speed = if wait < peak { 0.0 } else { (wait / TARGET_WAIT).log2() * CUT * gain(streak) };
+                let window = (window / (speed.min(CUT_MAX) * seconds).exp2()).max(floor);
+                Self::Limited { window, calm: Duration::ZERO, peak, streak }
+            }
+            Self::Limited { window, calm, streak, .. } if !interval.is_overdue => {
+                let haste = 1.0 - wait / TARGET_WAIT;
+                let streak = streak.max(0.0) + haste * seconds;
+                let growth = (rate / 4.0 + window.min(0.25) / 2.0).min(window * GROWTH * gain(streak));
+                let window = window + haste * growth * seconds;
+                let calmness = if is_refused { 0.0 } else { (2.0 * haste).min(1.0) };
                 let calm = calm + interval.length.mul_f64(calmness);
                 let is_slack = calm >= CALM / 3 && window >= rate * SLACK_SECONDS;
-                if is_slack || calm >= CALM { Self::Open } else { Self::Limited { window, calm } }
+                if is_slack || calm >= CALM {
+                    Self::Open
+                } else {
+                    Self::Limited { window, calm, peak: 0.0, streak }
+                }
             }
             _ => self,
         }
     }
+}
+
+/// A client hears of a window seconds late, and its queue shows later still. So a change starts slowly, and gathers speed.
+fn gain(streak: f64) -> f64 {
+    1.0 + streak.abs() * 0.3
 }

@@ -36,7 +36,7 @@ pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::snapshot::{Commission, Restored};
-use crate::gate::Gate;
+use crate::gate::{Gate, Wait};
 use crate::recent::Recent;
 use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
@@ -223,8 +223,8 @@ impl Keeper {
     /// Notes how long a client's message has waited, and says what is to go with its answer.
     fn allowance_for(&mut self, origin: &Origin, message: &Message) -> Option<wire::Allowance> {
         let (now, link) = (self.context.now, origin.link());
-        let mut receive =
-            |reads| self.gate.receive(now, (link, origin.caller.payer()), reads, origin.waited(now));
+        let wait = Wait { here: origin.waited(now), ..Wait::default() };
+        let mut receive = |reads| self.gate.receive(now, (link, origin.caller.payer()), reads, wait);
         match message {
             Message::Ask { .. } => receive(1).or_else(|| self.gate.with_answer(now, &link)),
             Message::WantAllowance(_) => receive(0).or_else(|| Some(self.gate.when_asked(now, &link))),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofs::Height;
 use proofs::caller::Class;
 
-use crate::gate::{Gate, STALL};
+use crate::gate::{Gate, STALL, Wait};
 use crate::runtime::{Context, Effect, Origin, Tick};
 use crate::seat::{Host, Seat};
 use crate::wire::{Message, Service};
@@ -35,7 +35,8 @@ impl Admission {
             // Work waits for a leader only as blocks pass it by, so a stall does not age it.
             let age = |queued: Tick| self.moved_at.since(queued.max(self.resumed_at));
             let transaction = submitted.last().map(|last| &last.transaction);
-            let wait = origin.waited(now) + seat.expected_wait(now, &origin.caller, transaction, age);
+            let for_log = seat.expected_wait(now, &origin.caller, transaction, age);
+            let wait = Wait { here: origin.waited(now), for_log };
             let (class, broker, key) = origin.caller.payer();
             let class = if cx.chain.is_member(&link) { Class::Member } else { class };
             allowance = self.gate.receive(now, (link, (class, broker, key)), submitted.len(), wait);

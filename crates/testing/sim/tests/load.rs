@@ -367,8 +367,7 @@ fn beside_one_brokers_flood_the_others_p99_is_under_twice_the_usual() {
     let load = Load { literal: true, ..small(&[CAPACITY / 4; 3]) };
     let usual = worst_p99_ms(&measure(&load)[1..]);
     let p99 = worst_p99_ms(&beside_a_flood(load)[1..]);
-    may_fail(p99 < 2 * usual, format!("the p99 is {p99} ms, against {usual}"));
-    assert!(p99 < 3 * usual, "the flood was not throttled: the p99 is {p99} ms, against {usual}");
+    assert!(p99 < 2 * usual, "the p99 is {p99} ms, against {usual}");
 }
 
 /// Of 100 members 36 are no batchers, and each epoch has other ones.
