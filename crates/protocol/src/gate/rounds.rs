@@ -23,7 +23,7 @@ impl Rounds {
         let (is_light, light_round) = (weight <= LIGHT_WEIGHT_MAX, BLOCK_GAP + self.slowness);
         let excess = gap.filter(|_| !is_light).unwrap_or_default().saturating_sub(light_round);
         self.strains.rotate_right(1);
-        self.strains[0] = excess.div_duration_f64(light_round / 2 + BLOCK_GAP);
+        self.strains[0] = excess.div_duration_f64(light_round);
         if let Some(slowness) = gap.map(|gap| gap.saturating_sub(BLOCK_GAP)) {
             // Rounds that stay long whatever is refused come to count as usual.
             let blocks = if excess.is_zero() { 16 } else { 1024 };
@@ -31,7 +31,7 @@ impl Rounds {
         }
     }
 
-    /// 0 if rounds are as quick as light ones, and 1 at the longest that are worth their wait. It takes most of the last
+    /// 0 if rounds are as quick as light ones, and 1 if they take twice as long. It takes most of the last
     /// blocks to raise this, and two to lower it.
     pub fn strain(&self) -> f64 {
         let mut sorted = self.strains;
