@@ -80,12 +80,16 @@ It freezes a folder from its switch on, and gives every message among seats a ta
 Writing it found that links agreed on a version and then threw it away, so no release could have changed a message without a stop. `Links::version_with` now tells.
 Both releases are one executable, so the rehearsal cannot show that a real next release reads this one's files. A stored fixture must, as for version 1.
 
+In one run on three shared cores, ten of eleven peers were replaced in turn, and the log switched, while ten gateways raced for each of 179 slots. Each slot was booked once.
+
 ## Measured
 
 Four real peers with 12-block epochs, on four shared cores, under 12 writers:
 
 - They were killed 13 times, and resumed in place by 882db9df and this program in turn. Each start took 2.7 to 5.5 s.
 - The switch then took 3.9 s from `upgrade ready`. None of 1,325 confirmed writes was lost, and `audit` replayed all 175 blocks.
+
+The outside check's `freight-upgrade` (seed 177, eight peers that began on 882db9df) found no violation after the registry gained its columns for governance.
 
 With nine of ten idle peers ready, the log switched and the tenth peer followed within 41 s.
 
