@@ -60,7 +60,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [stragglers](measurements/stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [many-gateways](measurements/many-gateways.md) | Sites and a thousand gateways on one machine, and what they first showed |
 | [fixed-cost-by-role](decisions/fixed-cost-by-role.md) | What each role must check and be sent for one block: batches, deferred certificates and resting keepers |
-| [vector-pairing](decisions/vector-pairing.md) | Where a member's time for an empty block goes, and why pairings have code of their own for AVX-512 IFMA |
+| [vector-pairing](decisions/vector-pairing.md) | Where a member's time for an empty block goes, what causes page faults, and why a pairing three times as fast was turned down |
 | [quiet-peers](decisions/quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](decisions/sheaves.md) | One signature for several of a busy key's bookings |
 | [forwarded-reads](decisions/forwarded-reads.md) | Cold reads through warm members, and a gateway that shares its peer's log |

@@ -1,4 +1,4 @@
-# Pairings on vector units
+# Where a block's fixed cost goes, and a vector pairing that was turned down
 
 This follows [fixed-cost-by-role](fixed-cost-by-role.md).
 
@@ -35,14 +35,10 @@ That is 760,000 cycles for a check's two pairs, or 250 µs at 3 GHz.
 
 ## The choice
 
-`proofs/src/bls/pairing` answers one question, whether a product of pairings is 1. `blst` has no such code. The risk of our own arithmetic is kept small:
+`blst` has no such code, so we wrote it. Commit 5b6262fb has it, in `proofs/src/bls/pairing`. It cut a member's time by over a quarter, and gave no wrong verdict on 100,000 true and 100,000 false equations.
 
-- It sees no secret. Libraries still sign, hash to the curve, decode points and test subgroups.
-- Its one branch on data refuses a product of zero. So the bounds on its unreduced sums hold for every input or for none, and debug builds assert them.
-- Its one `unsafe` block is the call that follows the test for the processor's feature.
-- Tests hold its verdicts against `blst`'s, and try the field's extreme elements at the greatest weight. A separate run of 100,000 true and 100,000 false equations gave no wrong verdict.
-
-**A processor without IFMA gains nothing from it,** and does not run it in tests either. Unoptimized, it takes 24 ms, so such builds use `blst` too.
+**We removed it, and kept the other four changes below.** It would be a second and unaudited implementation of the one check that all trust rests on. It also does nothing for a processor without IFMA, and takes 24 ms unoptimized.
+If a well-kept library gains such code, that is the largest gain to be had.
 
 ## What each change gains
 
@@ -50,7 +46,7 @@ Shares are from profiles of the 72 peers, as parts of a member's time before all
 
 | change | alone | share before | after |
 | --- | --- | --- | --- |
-| the vector pairing | 320 µs for two pairs against 888, as the least of 300 alternate runs; 516 against 1,512 as their medians | 42% | 14% |
+| the vector pairing, since removed | 320 µs for two pairs against 888, as the least of 300 alternate runs; 516 against 1,512 as their medians | 42% | 14% |
 | each thread keeps its last four hashes to the curve | 75 µs for each check of a statement that was signed or checked before | 5.5% | 3% |
 | a collector decompresses each vote once | by the roofline, 2 ms less on the path of a certificate of 134 votes | 3% | 1.6% |
 | an inbox's first eight messages skip the fair queue, if their order would be the same | seven allocations a message | 2.3% | 0.5% |
@@ -68,18 +64,33 @@ A member's ms for each block, in three alternate runs of 10 s. Every history pas
 The machine's load was 130 to 150, and its noise is larger than the last two changes, which only the profiles show. The last two rows were built with less inlining than a release.
 Four cores were nearly full, so the waits mostly show queueing for them.
 
-**The budgets for a member off duty, for any other peer and for 600 peers are still not shown to be met.** One run of 600 with the first three changes got 5 cores and made 1.5 blocks a second, of 33 appointments each.
+**The four changes that stay have shown no gain in a member's total.** In three more alternate runs they took 10.2, 9.9 and 11.3 ms, against 9.4, 9.7 and 9.6 for 7ef6f398.
+In a pair of profiles the parts that they touch fell from 11.9% to 6.2%, and code that had not changed rose from 36% to 42%. We put that rise down to the lesser inlining, and have not compared like builds.
+
+**A seat's budget is missed, and the others are not shown to be met.** One run of 600 with the first three changes got 5 cores and made 1.5 blocks a second, of 33 appointments each.
 A member took 10 ms a block, and another peer 1.4. Votes took long enough to be sent again, so there were 5,700 such messages a block.
+
+## Page faults
+
+Faults are dear on nested VMs, and **we guessed** that the allocator's purging caused them. They are the heap's growth. Each row is one run of 16 peers at 500 appointments a second.
+
+| allocator's settings | a peer's faults a second | pages that it grew by |
+| --- | --- | --- |
+| as they are, in two runs | 403; 403 | 353; 370 |
+| no purging | 399 | 398 |
+| no full pages retained, and collecting ten times as often | 412 | 256 |
+| any thread reclaims a page as it frees | 467 | 424 |
+
+Ed25519's batch tables take 42% of the faults, but are freed at once, so they probably only touch new memory first. Among 60 peers at 200 a second, a sampled heap had 20 MB live in 41 MB resident after 55 s.
+Runs and keepers' proofs were about 9 MB, the archive's gathering 2, freight's pages 1.5 and TLS buffers 0.2. So no setting changed.
 
 ## Not built
 
 | option | gain | why not |
 | --- | --- | --- |
-| Check the lot together with a certificate | 0.08 ms, by arithmetic | The batch's weights now cost two-thirds of what it saves, and the two seldom fall due together |
-| A Chaum-Pedersen proof of the lot | none with IFMA, and 0.55 ms without | It would be a second way to check a lot. It is the next step for processors without IFMA |
-| Prepared lines for the generator; Karabina's squaring; sums of keys on vectors | about 0.04 ms a check each, by arithmetic | Each is more of our own arithmetic, for under 2% of a seat |
+| Check the lot together with a certificate | 0.6 ms, by arithmetic | The two seldom fall due together, so one would wait |
+| A Chaum-Pedersen proof of the lot | 0.55 ms, by arithmetic | It too would be cryptography of our own |
+| Lower the priority of the gateway and of keepers | not measured | Both are on a booking's path. Among 3,000 peers at a light load, members took 34 of the 46 busy cores |
 | Fill the WAL with zeros ahead of its end | A vote's two syncs took 1.2 ms against 2.0 among 200 writers, and no less among 1 or 4 on a busy disk | It saved 0.01 ms of CPU a vote, and writes bytes twice |
 | Keep the store's files open | about 1% | A peer whose folder was replaced would go on voting into files that are gone |
 | Fewer copies of votes and certificates, which are 12 of a seat's 17 messages | about 0.1 ms for each | With two collectors, both lie in one round of a hundred |
-
-What is left of a member is 22% pairings, 17% other BLS, 18% links and the gateway, 15% the node's thread, 14% the ledger and 8% the disk's thread.
