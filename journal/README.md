@@ -69,6 +69,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [gateway-cpu](measurements/gateway-cpu.md) | What sharing proofs and replaying only new rows gained, and what long lists and floods cost |
 | [uneven-races](measurements/uneven-races.md) | Why a gateway with no lease loses races, and why winners fall in a third block |
 | [a-seats-time](measurements/a-seats-time.md) | The index of pages in flat buckets |
+| [a-members-cost-for-each-appointment](measurements/a-members-cost-for-each-appointment.md), [relay-groups](decisions/relay-groups.md) | Deciding on several cores, smaller deltas, and relays for each group of seats |
 | [upgrades](decisions/upgrades.md) | Protocol versions, encodings that keep their old bytes, and the switch |
 | [names](decisions/names.md) | The field's words in place of our own, with a table for older entries |
 | [founding](decisions/founding.md), [nat](decisions/nat.md) | Rivals' first day, and laptops that cannot be dialled |
