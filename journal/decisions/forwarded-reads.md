@@ -75,6 +75,6 @@ These held by reading:
 ## What is left
 
 - Gateways' traffic still rises in a stall. Half of the members were paused, so reads were hedged and proxies replaced.
-- A new pool's members have no links to keepers. Each opens them as reads come, which slows an epoch's first seconds. They could dial ahead under load, as they do each other.
+- A new pool's members have no links to keepers. Each opens them as reads come, which slows an epoch's first seconds. They [now dial ahead](hedging-at-members.md) under load.
 - A keeper charges a forwarded read to the member. One broker that floods through many members is bounded only by its share at each.
 - A proxy that answers just before the hedge stays first, and can add up to a second to each read.

@@ -8,7 +8,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::Protocol;
-use crate::claims::Placement;
 use crate::codec::invalid;
 use crate::{Hash, Shard};
 
@@ -150,6 +149,32 @@ impl Folder {
     /// Whether `key` lies directly in this folder.
     pub fn holds(&self, key: &Key) -> bool {
         key.split().0 == &*self.0
+    }
+}
+
+/// The first bits of the hash of a folder of [claims](crate::claims), which choose its shard and its place there.
+///
+/// All of a name's folders lie in one shard, and the deed's comes first. So one proof shows who owns a facility, and then
+/// that owner's plan and pages.
+#[derive(Clone, Copy)]
+pub(crate) struct Placement(u16);
+
+impl Placement {
+    /// The bit after those that choose a shard.
+    const IS_RESOURCE: u16 = 1 << (u16::BITS - Shards::COUNT_MAX.ilog2() - 1);
+
+    #[inline]
+    pub fn of(folder: &[u8]) -> Option<Self> {
+        let named = folder.strip_prefix(b"~")?;
+        let rest = named.strip_prefix(b"facility/").or_else(|| named.strip_prefix(b"trailer/"))?;
+        let (label, below) = rest.split_at(rest.iter().position(|byte| *byte == b'/')?);
+        let shard = (siphasher::sip::SipHasher13::new().hash(label) as u16) & !(2 * Self::IS_RESOURCE - 1);
+        Some(Self(if below == b"/" { shard } else { shard | Self::IS_RESOURCE }))
+    }
+
+    pub fn apply(self, hash: &mut Hash) {
+        let kept = u16::from_be_bytes([hash.0[0], hash.0[1]]) & (Self::IS_RESOURCE - 1);
+        hash.0[..2].copy_from_slice(&(self.0 | kept).to_be_bytes());
     }
 }
 

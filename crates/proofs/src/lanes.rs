@@ -6,7 +6,7 @@
 use multiversion::multiversion;
 
 use crate::Hash;
-use crate::claims::Placement;
+use crate::key::Placement;
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = blake3::BLOCK_LEN;

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::Page;
 use crate::codec::invalid;
-use crate::{BrokerId, Folder, Hash, Height, Key, Shards};
+use crate::{BrokerId, Folder, Height, Key};
 
 pub(super) const COPIES: &str = "~held/";
 pub(super) const LISTED: &str = "~listed/";
@@ -28,32 +28,6 @@ const BEYOND: &str = "~";
 /// Whether only seats write this key, or in this folder.
 pub fn is_reserved(name: &[u8]) -> bool {
     name.starts_with(b"~")
-}
-
-/// The first bits of the hash of a name's folder or of one of its resources' folders, which choose its shard and its place there.
-///
-/// All of a name's folders lie in one shard, and the deed's comes first. So one proof shows who owns a facility, and then
-/// that owner's plan and pages.
-#[derive(Clone, Copy)]
-pub(crate) struct Placement(u16);
-
-impl Placement {
-    /// The bit after those that choose a shard.
-    const IS_RESOURCE: u16 = 1 << (u16::BITS - Shards::COUNT_MAX.ilog2() - 1);
-
-    #[inline]
-    pub fn of(folder: &[u8]) -> Option<Self> {
-        let named = folder.strip_prefix(b"~")?;
-        let rest = Kind::ALL.into_iter().find_map(|kind| named.strip_prefix(kind.folder().as_bytes()))?;
-        let (label, below) = rest.split_at(rest.iter().position(|byte| *byte == b'/')?);
-        let shard = (siphasher::sip::SipHasher13::new().hash(label) as u16) & !(2 * Self::IS_RESOURCE - 1);
-        Some(Self(if below == b"/" { shard } else { shard | Self::IS_RESOURCE }))
-    }
-
-    pub fn apply(self, hash: &mut Hash) {
-        let kept = u16::from_be_bytes([hash.0[0], hash.0[1]]) & (Self::IS_RESOURCE - 1);
-        hash.0[..2].copy_from_slice(&(self.0 | kept).to_be_bytes());
-    }
 }
 
 /// Whether this [reserved](is_reserved) name may be that of a claim, an amendment or a copy, or of a folder with any.

@@ -24,7 +24,6 @@ pub use self::area::{Area, Minute, PAGE_MINUTES, Page, Span};
 pub use self::ask::{Asked, Attempt};
 pub use self::entry::{Entry, Fact, Stamp};
 pub use self::keys::Party;
-pub(crate) use self::keys::Placement;
 pub use self::keys::Position;
 pub use self::keys::{
     Copies, KeyRange, Kind, Label, Name, Resource, RowName, Section, is_frozen, is_reserved, may_hold_entries,

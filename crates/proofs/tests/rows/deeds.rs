@@ -2,9 +2,10 @@
 
 use harborline_proofs::claims::{Kind, Name, Resource};
 use harborline_proofs::codec::{encode, encoded_len};
-use harborline_proofs::read::{KeyRange, ReadProof, Scan, ScanProof};
+use harborline_proofs::read::{HolderProof, KeyRange, ReadProof, Scan, ScanProof};
 use harborline_proofs::row::Row;
 use harborline_proofs::run::Run;
+use harborline_proofs::table::Table;
 use harborline_proofs::{BadProof, BrokerId, Folder, Height, Key, Protocol, Shards};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -117,7 +118,8 @@ fn a_names_folders_share_a_shard_with_the_deed_first_and_version_1_hashes_them_a
     let shards = Shards::new(Shards::COUNT_MAX).unwrap();
     let mut rows = Vec::new();
     for nth in 0..200 {
-        let resource = resource(&format!("f{nth}"), nth);
+        let name = Name::new([Kind::Facility, Kind::Trailer][nth as usize % 2], &format!("f{nth}")).unwrap();
+        let resource = Resource { name, owner: BrokerId(nth) };
         let keys = [resource.name.deed_key(), resource.plan_key(None)];
         let [deed, plan] = keys.each_ref().map(Key::folder_hash);
         assert!(shards.of(&deed) == shards.of(&plan) && deed < plan);
@@ -130,4 +132,20 @@ fn a_names_folders_share_a_shard_with_the_deed_first_and_version_1_hashes_them_a
     assert!(runs.len() > 180, "names are spread over the shards");
     assert!(runs.iter().all(|run| run.rows().all(|row| shards.of(&row.key.folder_hash()) == run.shard())));
     assert!(runs.iter().all(|run| *run == Run::new(run.shard(), run.height(), run.rows().collect())));
+}
+
+/// Version 1 let a transaction carry a proof about any key, and an audit must reach the verdict that its seats did.
+#[test]
+fn each_version_looks_for_a_deed_only_in_the_shard_that_it_gives_that_key() {
+    let (shards, keys) = (Shards::new(Shards::COUNT_MAX).unwrap(), [deed(0).0]);
+    let (table, versions) = (Table::empty(shards), [Protocol::V1, Protocol::V2]);
+    for made_under in versions {
+        let shard = shards.of(&Folder::hash_under(made_under, keys[0].split().0.as_bytes()));
+        let world = World { entry: table.prove(shard).unwrap(), ..World::new() };
+        let whole = ReadProof::prove(world.view(), &keys).unwrap();
+        for proof in [whole.without_runs([0]).unwrap(), HolderProof::Whole(whole)] {
+            let passes = versions.map(|protocol| proof.check_under(protocol, table.root(), &keys).is_ok());
+            assert_eq!(passes, versions.map(|protocol| protocol == made_under));
+        }
+    }
 }

@@ -62,9 +62,8 @@ fn an_announcement_that_no_header_counted_is_not_missed_after_a_switch_or_a_reco
         let kept = log.tip.clone();
         log.recovered(&kept)
     };
-    let sequels: [(_, fn(Log) -> Log); 3] =
-        [(Protocol::V1, |log| log), (Protocol::V1, switched), (Protocol::V2, recovered)];
-    for (protocol, sequel) in sequels {
+    let sequels: [fn(Log) -> Log; 3] = [|log| log, switched, recovered];
+    for (protocol, sequel) in [Protocol::V1, Protocol::V1, Protocol::V2].into_iter().zip(sequels) {
         let mut log = founded_on(protocol);
         let absent = proved(&log, ANNOUNCEMENT);
         announce(&mut log, 1);

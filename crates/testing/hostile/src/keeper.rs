@@ -207,6 +207,7 @@ pub fn run(bytes: &[u8]) {
 pub fn queries() -> Vec<Query> {
     let (shard, at) = (HISTORY.log.shard(KEY), At::AtLeast(Height(0)));
     let entry = HISTORY.log.tip.table.entry(shard).unwrap();
+    let of_a_facility = KeyRange::prefix("~facility/f/A/".parse().unwrap(), "");
     vec![
         Query::Read {
             keys: List::first_of([key()]),
@@ -215,6 +216,7 @@ pub fn queries() -> Vec<Query> {
         },
         Query::List { folder: key().folder(), after: Some(key()), limit: 1, at },
         Query::Scan { scan: scan(), at, follows_deed: false },
+        Query::Scan { scan: Scan::new(vec![(of_a_facility, None)]).unwrap(), at, follows_deed: true },
         Query::History { key: key(), at },
         Query::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
         Query::Chunk { shard, tree: entry.tree, after: None },
