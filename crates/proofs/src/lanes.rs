@@ -8,7 +8,7 @@ use blake3::{CHUNK_LEN, IncrementCounter};
 use multiversion::multiversion;
 
 use crate::Hash;
-use crate::claims::Placement;
+use crate::key::Placement;
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
