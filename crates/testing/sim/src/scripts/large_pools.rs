@@ -259,7 +259,7 @@ fn a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults() {
 }
 
 #[test]
-fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload_already_spread() {
+fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload_already_begun() {
     play(Plan { latency_ms: 40, ..large(60) }, async |sim| {
         let script = async {
             reach(sim, 50).await;
@@ -271,8 +271,8 @@ fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload
                     Message::Seat(SeatMessage::Certificates(all)) => {
                         all.iter().any(|each| closes(each.statement.vote_kind)).then_some("closed")
                     }
-                    Message::Seat(sent @ SeatMessage::Shred { .. }) => {
-                        (sent.epoch() == Some(proofs::Epoch(2))).then_some("spread")
+                    Message::Seat(sent @ SeatMessage::Part(_)) => {
+                        (sent.epoch() == Some(proofs::Epoch(2))).then_some("begun")
                     }
                     Message::Seat(SeatMessage::StepTimes(round, _)) if round.0 < 50 => Some("leader told"),
                     _ => None,
@@ -281,7 +281,7 @@ fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload
             });
             let skipped = sim.oracle().skipped_rounds();
             reach(sim, 75).await;
-            assert_eq!((events.borrow()[0], sim.oracle().skipped_rounds()), ("spread", skipped));
+            assert_eq!((events.borrow()[0], sim.oracle().skipped_rounds()), ("begun", skipped));
             let pool = sim.with(|world| world.hosts[0].status().unwrap().0.pool);
             assert!(pool.roster().incumbents.leaders.iter().any(|leader| pool.stake(*leader) == 0));
             assert!(events.borrow().contains(&"leader told"));
