@@ -18,6 +18,7 @@ mod http;
 mod keepers;
 mod laptops;
 mod office;
+mod overload;
 mod promises;
 mod readers;
 mod recovery;
