@@ -19,6 +19,7 @@ mod http;
 mod keepers;
 mod laptops;
 mod office;
+mod overload;
 mod promises;
 mod readers;
 mod recovery;
