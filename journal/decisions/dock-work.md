@@ -54,6 +54,7 @@ A limit names the broker's own rows in the day's pages as read. Only a plan that
 ## Batches
 
 A request key for each row would make "taken" final, and so would not book what is missing. Rows have no key by default. Their ids already follow from their contents, so a row also finds its appointment after a move.
+At first a keyed row took its id from the key, as other bookings do, and the same sheet under a new key was booked twice. Its marker now lies apart from its record.
 Without a proof of freshness each such booking conflicts with its neighbours in the page, so rows always prove it, and share the proofs.
 
 1,000 rows through the command line took 2.4 s, their dry run 0.5 s, and a second run 1.7 s. That is one run of a test build with two peers, on four cores of a machine whose load was over 100.

@@ -420,10 +420,10 @@ class Freight:
         return _one(Appointment, self._core.appointment(id))
 
     def appointments(
-        self, day: Day | None = None, *, load: str | None = None, cancelled: bool = False
+        self, day: Day | None = None, *, load: str | None = None, state: State | None = None, cancelled: bool = False
     ) -> Listed[Appointment]:
         """This broker's appointments that start on that day or carry that load, at every facility."""
-        return _all(Appointment, self._core.search(_search(day, load, cancelled)), "appointments")
+        return _all(Appointment, self._core.search(_search(day, load, state, cancelled)), "appointments")
 
     def history(self, id: str) -> Listed[Revision]:
         """Every state that the appointment has been in, oldest first."""
@@ -478,10 +478,12 @@ class Dock:
         self._facility = facility
 
     def visits(
-        self, day: Day | None = None, *, load: str | None = None, cancelled: bool = False
+        self, day: Day | None = None, *, load: str | None = None, state: State | None = None, cancelled: bool = False
     ) -> Listed[Appointment]:
         """Every broker's appointments here on that day, or else for that load from 24 hours ago on."""
-        return _all(Appointment, self._core.visits(self._facility, _search(day, load, cancelled)), "appointments")
+        return _all(
+            Appointment, self._core.visits(self._facility, _search(day, load, state, cancelled)), "appointments"
+        )
 
     def visit(self, id: str, *, holder: str | None = None) -> Appointment:
         return _one(Appointment, self._core.visit(self._facility, id, _json(holder=holder)))
@@ -514,8 +516,8 @@ class Dock:
         return str(json.loads(self._core.report(self._facility, str(first), str(last)))["csv"])
 
 
-def _search(day: Day | None, load: str | None, cancelled: bool) -> str:
-    return _json(day=None if day is None else str(day), load=load, cancelled=cancelled)
+def _search(day: Day | None, load: str | None, state: State | None, cancelled: bool) -> str:
+    return _json(day=None if day is None else str(day), load=load, state=state, cancelled=cancelled)
 
 
 def _json(**request: object) -> str:

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Broker;
-use freight::{AppointmentRequest, Error, MoveRequest, Plan, Saved, Secret, SpaceRequest, Stranding};
+use freight::{AppointmentRequest, Error, MoveRequest, Plan, Report, Saved, Secret, SpaceRequest, Stranding};
 use proofs::Height;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -250,7 +250,8 @@ impl Freight {
 
     fn report(&self, py: Python, facility: &str, first: &str, last: &str) -> PyResult<String> {
         let dock = self.dock(py, facility, None)?;
-        let with_csv = |it: freight::Report| serde_json::json!({"height": it.height, "csv": it.to_csv(), "brokers": it.brokers});
+        let with_csv =
+            |it: Report| serde_json::json!({"height": it.height, "csv": it.to_csv(), "brokers": it.brokers});
         self.read(py, async { dock.report(first, last).await.map(with_csv) })
     }
 

@@ -121,7 +121,7 @@ fn add_to_freights_parameters(document: &mut Value) {
                 Some("from" | "to") if path.contains("/report") => {
                     extend(&mut parameter["schema"], &schema::day())
                 }
-                Some("id") if is_named => extend(&mut parameter["schema"], &NAME),
+                Some("id" | "load_type") if is_named => extend(&mut parameter["schema"], &NAME),
                 _ => {}
             }
         }

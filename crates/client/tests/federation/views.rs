@@ -170,7 +170,8 @@ async fn a_cancellation_after_the_start_stays_in_the_owners_day() {
 #[tokio::test(start_paused = true)]
 async fn at_its_start_only_an_unapproved_request_lapses_and_what_is_over_is_not_evicted() {
     let mut dock = Dock::with_two_doors().await;
-    let approval = freight::PlanChanges { requires_approval: Some(true), ..Default::default() };
+    let approval =
+        freight::PlanChanges { requires_approval: Some(true), slot_minutes: Some(10), ..Default::default() };
     dock.desks[0]
         .change_facility("F", &approval, Default::default(), freight::Stranding::Refuse, None)
         .await

@@ -4,8 +4,8 @@
 //! marker, then acts, and then stores the marker. One that is cut short in between has had no answer, and acts again.
 
 use client::Tx;
-use proofs::BrokerId;
 use proofs::registry::{Action, Registry, Topic};
+use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -54,9 +54,15 @@ impl Freight {
         Ok(Saved::now((), Some(&receipt)))
     }
 
-    /// The brokers that this one has barred. The answer is always proved fresh.
+    /// The brokers that this one has barred.
     pub async fn barred(&self) -> Result<Barred, Error> {
-        let registry = self.client().registry(Topic::Account(self.broker_id())).await?;
+        let (client, topic) = (self.client(), Topic::Account(self.broker_id()));
+        client.reach(self.floor()).await?;
+        let registry = if self.floor() == Height(0) {
+            client.registry(topic).await?
+        } else {
+            client.known_registry(topic).await?
+        };
         let mut barred = Vec::new();
         for broker in registry.account(self.broker_id()).map(|own| own.barred.to_vec()).unwrap_or_default() {
             barred.push(self.name_of(broker).await?);

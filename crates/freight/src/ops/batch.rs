@@ -95,7 +95,7 @@ impl BatchRow {
     fn new((row, week): (usize, u32), outcome: Outcome) -> Self {
         let message = outcome.as_ref().err().map(Error::to_string).unwrap_or_default();
         let result = match &outcome {
-            Ok(Saved { current: Some(now), .. }) if !now.state.holds_door() => {
+            Ok(Saved { value: now, .. }) if !now.state.holds_door() => {
                 let message = format!("It was booked under this request key, and is now {}.", now.state);
                 return Self {
                     row,
@@ -114,13 +114,7 @@ impl BatchRow {
             Err(Error::Client(why)) if why.ending() == Ending::Failed => RowResult::Failed,
             Err(_) => RowResult::Invalid,
         };
-        Self {
-            row,
-            week,
-            result,
-            message,
-            appointment: outcome.ok().map(|it| it.current.unwrap_or(it.value)),
-        }
+        Self { row, week, result, message, appointment: outcome.ok().map(|it| it.value) }
     }
 }
 
@@ -137,8 +131,8 @@ fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error
 impl Freight {
     /// Books each row.
     ///
-    /// With no `request_key`, running it again books only what is missing: a row whose appointment still stands is left alone,
-    /// even if that has been moved or edited. With a key, each row keeps its first result, a refusal included.
+    /// Running it again books only what is missing: a row whose appointment still stands is left alone,
+    /// even if that has been moved or edited. Under one `request_key`, each row keeps its first result, a refusal included.
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let request_key = request_key.filter(|_| !batch.dry_run);
         key_of_part(request_key, 0)?;
@@ -239,7 +233,7 @@ impl Freight {
         );
         let key =
             batch_key.map(|key| proofs::Hash::of("row of a batch", &(key.as_str(), parsed)).to_string());
-        self.book_order(&Ask::of(key.as_deref(), &order.canonical())?.sealing(), order).await
+        self.book_order(&Ask::of(key.as_deref(), &order.canonical())?.booking_several(), order).await
     }
 
     /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.

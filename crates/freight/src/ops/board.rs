@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
 use crate::model::time::{DAY_MINUTES, Span, parse_day};
+use crate::ops::doors::Wanted;
 use crate::ops::follow::Follower;
 use crate::ops::frozen;
 use crate::ops::holding::{Stretch, page_of};
@@ -237,13 +238,33 @@ impl Freight {
         minutes: Option<u32>,
         moving: Option<&str>,
     ) -> Result<FreeDoors, Error> {
-        let (day, moving) =
-            (parse_day(day)?, moving.and_then(Id::parse).map(|id| (self.broker_id(), id.tag())));
-        let reach = minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES);
-        let (survey, Published { schedule, .. }, expelled) =
-            self.survey_day(facility, day, [0, reach], Doors::Named).await?;
-        let (whole, minutes) =
-            (Span::of_day(day, &schedule.zone), minutes.unwrap_or(schedule.plan.slot_minutes));
+        self.free_of_type(facility, day, minutes, moving, None).await
+    }
+
+    /// The same, at the doors and for the length of a `load_type`. An appointment that is `moving` keeps its own type.
+    pub async fn free_of_type(
+        &self,
+        facility: &str,
+        day: &str,
+        minutes: Option<u32>,
+        moving: Option<&str>,
+        load_type: Option<&str>,
+    ) -> Result<FreeDoors, Error> {
+        let (day, id) = (parse_day(day)?, moving.and_then(Id::parse));
+        let mut wanted =
+            Wanted::at_any_time(minutes, load_type.map(|name| Name::new("load type", name)).transpose()?);
+        let (reach, moving) =
+            (minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES), id.map(|id| (self.broker_id(), id.tag())));
+        let (survey, published, expelled) = self.survey_day(facility, day, [0, reach], Doors::Named).await?;
+        let (schedule, plan) = (&published.schedule, &published.schedule.plan);
+        if let Some(id) = id.filter(|_| !plan.door_types.is_empty() || !plan.load_types.is_empty()) {
+            let snapshot = &self.at_least(survey.header.height).snapshot().await?;
+            let (old, load) =
+                Box::pin(async { self.open_one(self.find(snapshot, id).await?, snapshot).await }).await?;
+            wanted = wanted.moving((&old.door, plan.slot_minutes), load.as_ref(), Some(&published));
+        }
+        let (whole, (minutes, doors)) = (Span::of_day(day, &schedule.zone), wanted.fitted(schedule)?);
+        let minutes = minutes.unwrap_or(plan.slot_minutes);
         schedule.check_length(minutes)?;
         if expelled.contains(&survey.site.resource().owner) {
             let (id, owner) = (&schedule.id, self.name_of(survey.site.resource().owner).await?);
@@ -256,12 +277,13 @@ impl Freight {
         };
         let views = Vec::from_iter(survey.views.into_iter().map(without));
         let lanes = Vec::from_iter(
-            schedule.doors.iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
+            doors.into_iter().filter_map(|door| Some((door, survey.site.lanes.lane(&door.label())?))),
         );
 
         let (mut free, now) = (Vec::new(), self.now());
-        for span in whole.cells(schedule.cell_minutes()).filter_map(|at| schedule.span(at, minutes, now).ok())
-        {
+        let starts =
+            whole.cells(schedule.cell_minutes()).filter(|at| schedule.check_notice(*at, now).is_ok());
+        for span in starts.filter_map(|at| schedule.span(at, minutes, now).ok()) {
             let (Some(claimed), start) = (span.in_claim(), span.start.in_zone(&schedule.zone)) else {
                 continue;
             };

@@ -77,7 +77,7 @@ pub struct Order {
     pub source: Source,
 }
 
-/// For a row of a batch with no request key, the appointment that the same row once made counts as identical even if that has
+/// For a row of a batch, the appointment that the same row once made counts as identical even if that has
 /// been moved or edited.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
@@ -122,7 +122,7 @@ pub enum Booking {
 /// The ids that `ask` may give its appointment, in order. Identical requests with no key have the same, so of two that
 /// race, the later conflicts and then finds the earlier.
 fn ids<'a>(ask: &'a Ask, secret: &'a SealingKey) -> impl Iterator<Item = Id> + 'a {
-    (0u32..).map(|nth| match &ask.key {
+    (0u32..).map(|nth| match ask.naming_key() {
         Some(request_key) => secret.id_for(request_key),
         None => Id::of(Hash::of("unnamed booking id", &(secret.seed(), &ask.parsed, nth))),
     })
@@ -152,6 +152,12 @@ impl Freight {
                 placing.saved(receipt.as_deref(), 0, Some(load.clone()))
             }
             Written::Now(Booking::Found(found), _) => Ok(*found),
+            // A row's marker has only an id, since the row may have found an appointment and made none.
+            Written::Earlier(stored, marker) if order.source == Source::Batch => {
+                let id: String = serde_json::from_slice(&stored).map_err(|_| ask.planted())?;
+                let found = Box::pin(self.at_tip().at_least(marker.height).appointment(&id)).await;
+                Ok(Saved::earlier(found.map_err(|trouble| ask.unverified(trouble))?, marker.height))
+            }
             Written::Earlier(stored, marker) => {
                 let first = match Booked::from_result(&stored).map(|booked| Id::of_tag(booked.tag)) {
                     Some(id) => repeat::Placement::Revision(id, 0),
@@ -182,7 +188,7 @@ impl Freight {
             try_join(secret, self.survey(snapshot, facility, wanted.span(), Doors::Named)).await?;
         let mut id = ids(ask, &secret).next().expect("there is no last id");
 
-        if ask.key.is_none() {
+        if ask.naming_key().is_none() {
             survey = self.widened(tx, survey, wanted.window()).await?;
             let made = BTreeSet::from_iter(ids(ask, &secret).take(if order.source == Source::Alone {
                 0
@@ -193,7 +199,8 @@ impl Freight {
                 if order.source != Source::DryRun {
                     tx.require_fresh()?;
                 }
-                return Ok(Decision::storing(Booking::Found(found.into()), &()));
+                let id = found.value.id.clone();
+                return Ok(Decision::storing(Booking::Found(found.into()), &id));
             }
             if order.source == Source::DryRun {
                 let placing = Box::pin(self.place(tx, survey, (Id::random(), order), planned, false)).await?;
@@ -208,7 +215,12 @@ impl Freight {
         let placing = self.place(tx, survey, (id, order), planned, may_have_twin).await?;
         tx.claim(placing.claims.clone());
         let stored = self.record(tx, ask, id, load, (&title, &placing.claims)).await?;
-        Ok(Decision { value: Booking::New(placing.into()), stored })
+        let value = Booking::New(placing.into());
+        Ok(if order.source == Source::Alone {
+            Decision { value, stored }
+        } else {
+            Decision::storing(value, &id.to_string())
+        })
     }
 
     /// Asks for a proof of freshness if the answer to `order` depends on the exact time. Under a lease, the log's clock may be

@@ -70,6 +70,11 @@ impl Wanted {
         Ok(Self { start, latest: start, minutes, door, load_type: None, present: None })
     }
 
+    /// For a search, which has no one start.
+    pub fn at_any_time(minutes: Option<u32>, load_type: Option<Name>) -> Self {
+        Self { start: Minute::NEVER, latest: Minute::NEVER, minutes, door: None, load_type, present: None }
+    }
+
     /// The same for `load`, at any start up to `latest`.
     pub fn for_load(self, load: &Load, latest: Option<&str>) -> Result<Self, Error> {
         let latest = latest.map_or(Ok(self.start), Minute::parse)?;
@@ -120,7 +125,7 @@ impl Wanted {
     }
 
     /// Its length under `schedule`, and the doors that would do, best first.
-    fn fitted<'a>(&self, schedule: &'a Schedule) -> Result<(u32, Vec<&'a Name>), Error> {
+    pub fn fitted<'a>(&self, schedule: &'a Schedule) -> Result<(Option<u32>, Vec<&'a Name>), Error> {
         let mut doors = match &self.door {
             Some(door) => vec![schedule.door(door)?],
             None => schedule.doors.iter().collect(),
@@ -131,7 +136,7 @@ impl Wanted {
                 doors.retain(|door| schedule.can_replace(door, present));
             }
         }
-        let Some(name) = &self.load_type else { return Ok((self.minutes.unwrap_or_default(), doors)) };
+        let Some(name) = &self.load_type else { return Ok((self.minutes, doors)) };
         let (load, id) = (schedule.load_type(name)?, &schedule.id);
         let minutes = self.minutes.unwrap_or(load.minutes);
         require!(minutes == load.minutes, "a load of type {name} takes {} minutes at {id}", load.minutes);
@@ -141,7 +146,7 @@ impl Wanted {
             "a load of type {name} needs a door of type {} at {id}",
             load.door_types.join(" or ")
         );
-        Ok((minutes, doors))
+        Ok((Some(minutes), doors))
     }
 }
 
@@ -152,7 +157,7 @@ impl Candidates {
         let with_lane = |door: &&Name| Some(((*door).clone(), survey.site.lanes.lane(&door.label())?));
         let doors = Vec::from_iter(named.iter().filter_map(with_lane));
         let at = |start| {
-            let span = schedule.span(start, minutes, now)?;
+            let span = schedule.span(start, minutes.unwrap_or_default(), now)?;
             schedule.check_notice(start, now)?;
             let open = doors.iter().filter(|(door, _)| schedule.check_no_closure(door, span).is_ok());
             let (lanes, id, first) = (Vec::from_iter(open.map(|(_, lane)| *lane)), &schedule.id, named[0]);

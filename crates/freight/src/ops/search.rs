@@ -18,14 +18,14 @@ use crate::model::time::{Minute, Span, parse_day};
 use crate::ops::frozen::{self, Recorded};
 use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::story::Story;
+use crate::ops::story::{Placed, Story};
 use crate::ops::survey::header_of;
-use crate::{Appointment, Appointments, Error, Freight};
+use crate::{Appointment, Appointments, Error, Freight, State};
 
 /// Loads may be large, so a search holds only this many at a time.
 const OPENED_AT_ONCE: usize = 2048;
 
-/// Which appointments to list. It names a day, a load or both.
+/// Which appointments to list. It names at least a day, a load or a state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Search {
@@ -35,6 +35,9 @@ pub struct Search {
     /// Those that carry this load. Case and the spaces around it do not count.
     #[param(pattern = r"[^\s\x85]")]
     pub load: Option<String>,
+    /// Those in this state.
+    #[param(inline)]
+    pub state: Option<State>,
     /// Also those that were cancelled, and holds that have lapsed.
     #[serde(default)]
     #[param(required = false)]
@@ -43,12 +46,24 @@ pub struct Search {
 
 impl Search {
     pub(crate) fn parse_day(&self) -> Result<Option<jiff::civil::Date>, Error> {
-        require!(self.day.is_some() || self.load.is_some(), "name a day, a load or both");
+        require!(
+            self.day.is_some() || self.load.is_some() || self.state.is_some(),
+            "name a day, a load or a state"
+        );
         require!(
             self.load.as_ref().is_none_or(|load| !load.trim().is_empty()),
             "the load to look for is blank"
         );
         self.day.as_deref().map(parse_day).transpose()
+    }
+
+    pub(crate) fn has_cancelled(&self) -> bool {
+        self.cancelled || matches!(self.state, Some(State::Cancelled | State::Lapsed))
+    }
+
+    /// Whether it asks for the newest revision `placed`, if that has the load.
+    pub(crate) fn admits(&self, placed: &Placed) -> bool {
+        self.state.map_or(self.cancelled || placed.is_listed(), |state| placed.state == state)
     }
 
     /// Leaves those of `all` that carry the load, if one is named.
@@ -71,7 +86,8 @@ impl Freight {
             return self.search_pages(search, [Page::FIRST, Page::LAST]).await;
         };
         let (snapshot, days) = (&self.snapshot().await?, &BTreeSet::from([day]));
-        Ok(search.narrow(self.list(snapshot, None, days, search.cancelled, |_| true).await?))
+        Ok(search
+            .narrow(self.list(snapshot, None, days, search.has_cancelled(), |it| search.admits(it)).await?))
     }
 
     /// A warning for each other appointment that has a door for the same load while `booked` does. It is for after a
@@ -108,7 +124,7 @@ impl Freight {
         let (mut likely, mut unread) = (Vec::new(), Vec::new());
         for (id, may_be_edited) in self.ids_in(pages, height).await? {
             match known.get(&id.tag()) {
-                first if may_be_edited || first == wanted => likely.push(id),
+                first if may_be_edited || wanted.is_none() || first == wanted => likely.push(id),
                 None => unread.push(id),
                 Some(_) => {}
             }
@@ -124,7 +140,7 @@ impl Freight {
         let snapshot = &self.at_least(height).snapshot().await?;
         snapshot.rows(any_key).await?;
         let mut found = Vec::from_iter(self.stories(snapshot, &likely).await?.iter().map(Story::newest));
-        found.retain(|it| search.cancelled || it.is_listed());
+        found.retain(|it| search.admits(it));
         Ok(Appointments {
             height: height.0,
             ..search.narrow(self.listing(snapshot, found, None, false).await?)

@@ -151,9 +151,9 @@ pub async fn report_csv(
 }
 
 /// The brokers that this one has barred.
-#[utoipa::path(get, path = "/v1/barred", responses((status = 200, description = "Their names", body = Barred)))]
-pub async fn list_barred(State(gateway): Shared) -> Reply<Barred> {
-    Ok(Json(gateway.freight_since(Since { min_height: None }).await?.barred().await?))
+#[utoipa::path(get, path = "/v1/barred", params(Since), responses((status = 200, description = "Their names", body = Barred)))]
+pub async fn list_barred(State(gateway): Shared, Query(since): Query<Since>) -> Reply<Barred> {
+    Ok(Json(gateway.freight_since(since).await?.barred().await?))
 }
 
 /// Bar a broker from all of this broker's facilities and trailers.

@@ -44,6 +44,8 @@ pub struct Wanted {
     minutes: Option<u32>,
     /// The id of an appointment that is to be moved. Its own door and time then count as free.
     moving: Option<String>,
+    /// Only the doors that suit this type of load, for its length.
+    load_type: Option<String>,
 }
 
 /// Every facility, whoever owns it.
@@ -129,7 +131,13 @@ pub async fn free_doors(
         gateway
             .freight_since(since)
             .await?
-            .free_for(&id, &wanted.day, wanted.minutes, wanted.moving.as_deref())
+            .free_of_type(
+                &id,
+                &wanted.day,
+                wanted.minutes,
+                wanted.moving.as_deref(),
+                wanted.load_type.as_deref(),
+            )
             .await?,
     ))
 }

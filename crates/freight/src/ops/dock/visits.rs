@@ -71,16 +71,16 @@ impl Freight {
 impl Dock {
     /// Every broker's appointments here that `search` asks for. Without a day, it looks from 24 hours ago on.
     pub async fn visits(&self, search: &Search) -> Result<Appointments, Error> {
-        Ok(search.narrow(self.list(search.parse_day()?.map(|day| [day; 2]), search.cancelled).await?))
+        Ok(search.narrow(self.list(search.parse_day()?.map(|day| [day; 2]), search).await?))
     }
 
     /// Those that start from the day `first` to the day `last`, but for the cancelled ones.
     pub async fn visits_on(&self, first: Date, last: Date) -> Result<Appointments, Error> {
         let (first, last) = (parse_day(&first.to_string())?, parse_day(&last.to_string())?);
-        self.list(Some([first, last.max(first)]), false).await
+        self.list(Some([first, last.max(first)]), &Search::default()).await
     }
 
-    async fn list(&self, days: Option<[Date; 2]>, has_cancelled: bool) -> Result<Appointments, Error> {
+    async fn list(&self, days: Option<[Date; 2]>, search: &Search) -> Result<Appointments, Error> {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
         let (_, sightings) =
             self.sightings(snapshot, vec![days.map_or([since.page(), Page::LAST], pages_of)]).await?;
@@ -90,7 +90,7 @@ impl Dock {
         found.retain(|it| {
             days.map_or(it.span.end > since, |[first, last]| (first..=last).contains(&it.day()))
         });
-        found.retain(|it| has_cancelled || it.is_listed());
+        found.retain(|it| search.admits(it));
         self.freight.listing(snapshot, found, days.as_ref().map(|[first, _]| first), true).await
     }
 

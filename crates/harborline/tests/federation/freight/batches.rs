@@ -55,8 +55,8 @@ fn each_row_of_a_sheet_gets_its_result_and_a_second_run_books_only_what_is_missi
     let crowd = json!({"appointments": (["L6", "L7", "L8"].map(|load| wish("F", "15:00", 60, load)))});
     let foreseen = acme.post("/v1/appointment-batches", with(crowd.clone(), json!({"dry_run": true})));
     assert_eq!(columns(&foreseen["rows"], &["result"]), json!([["free"], ["free"], ["taken"]]));
-    for result in ["booked", "already"] {
-        let rows = acme.once("crowd", "POST /v1/appointment-batches", &crowd)["rows"].clone();
+    for (key, result) in [("crowd", "booked"), ("crowd", "already"), ("another", "already")] {
+        let rows = acme.once(key, "POST /v1/appointment-batches", &crowd)["rows"].clone();
         assert_eq!(
             rows.as_array().unwrap().iter().filter(|row| row["result"] == result).count(),
             2,

@@ -64,6 +64,10 @@ fn a_booking_or_a_move_needs_notice_and_keeps_within_the_horizon() {
     let on = |days| json!({"facility": "F", "start": in_days(days, "12:00"), "minutes": 60, "load": "L"});
     acme.refuses(422, BOOK, on(1), "too soon");
     acme.refuses(422, BOOK, on(12), "too far ahead");
+    for (days, count) in [(1, 0), (5, 48), (12, 0)] {
+        let free = acme.get(&format!("/v1/facilities/F/free?day={}", &in_days(days, "")[..10]));
+        assert_eq!(free["free"].as_array().unwrap().len(), count);
+    }
     let id = acme.appoint(on(5));
     acme.refuses(
         422,
@@ -103,6 +107,9 @@ fn a_loads_type_gives_its_length_and_its_doors_and_a_move_keeps_to_them() {
             &acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": at("12:00")})),
             json!({"result": "taken"}),
         );
+    }
+    for (query, door) in [("load_type=frozen".into(), "R2"), (format!("moving={untyped}"), "R1")] {
+        has(&acme.get(&format!("/v1/facilities/F/free?day={DAY}&{query}"))["free"][0], json!({"door": door}));
     }
     let to_dry = json!({"start": at("15:00"), "door": "D1"});
     acme.refuses(
@@ -146,6 +153,9 @@ fn a_request_keeps_its_door_until_the_owner_rules_and_a_move_needs_approval_agai
     );
     owner.refuses(409, &ruling_on(id), json!({"state": "arrived"}), "not been approved");
 
+    for (peer, list) in [(acme, "/v1"), (owner, "/v1/facilities/F")] {
+        assert_eq!(peer.lists(&format!("{list}/appointments?state=requested"), &["id"]), json!([[id]]));
+    }
     federation.run(&format!("facility approve F {id}")).says(0, "booked");
     has(&acme.get(&path), json!({"state": "booked", "change": "approved"}));
     let moved = acme.post(&format!("{path}/move"), json!({"start": at("08:30")}))["appointment"].clone();

@@ -153,11 +153,14 @@ pub enum Command {
 /// Which appointments to list.
 #[derive(Debug, clap::Args)]
 pub struct Search {
-    /// [default: today, or any day with --load]
+    /// [default: today, or any day with --load or --state]
     day: Option<String>,
     /// Only those that carry this load
     #[arg(long)]
     load: Option<String>,
+    /// Only those in this state, such as requested
+    #[arg(long)]
+    state: Option<String>,
     /// Also those that were cancelled, and holds that have lapsed
     #[arg(long)]
     cancelled: bool,
@@ -165,10 +168,18 @@ pub struct Search {
 
 impl Search {
     pub fn list(self, gateway: &Remote, path: &str, how: &How) -> Result<ExitCode> {
-        let day =
-            self.day.as_deref().or(self.load.is_none().then_some("today")).map(when::day_here).transpose()?;
-        let query =
-            [("day", day.clone()), ("load", self.load), ("cancelled", self.cancelled.then(|| "true".into()))];
+        let day = self
+            .day
+            .as_deref()
+            .or((self.load.is_none() && self.state.is_none()).then_some("today"))
+            .map(when::day_here)
+            .transpose()?;
+        let query = [
+            ("day", day.clone()),
+            ("load", self.load),
+            ("state", self.state),
+            ("cancelled", self.cancelled.then(|| "true".into())),
+        ];
         let all: Appointments = gateway.get(path, &query)?;
         let lines = all.appointments.iter().map(in_words);
         how.show(
