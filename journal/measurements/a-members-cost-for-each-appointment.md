@@ -22,7 +22,7 @@ An appointment is 380 bytes. [Deciding needs 5 to 6 µs](a-seats-time.md#rooflin
 
 ## What each change gained
 
-Each appointment was signed alone by one of 1,000 brokers, and had four reads, a guard and a record. There were 1,024 shards and a full window. The builds ran at once **on one shared core**, so that
+A cut-down `budgets` that reads the process's CPU clock made these. Each appointment was signed alone by one of 1,000 brokers, and had four reads, a guard and a record. There were 1,024 shards and a full window. The builds ran at once **on one shared core**, so that
 all had the same noise and cold caches. Figures are µs of CPU for each appointment, from two such cores, with blocks of 500. Each row includes those above.
 
 | | checking | deciding | applying a delta | the delta's bytes, without outcomes |
@@ -52,6 +52,12 @@ The machine was too busy to time threads, so **these are not wall times**. The p
 | --- | --- | --- | --- | --- |
 | checking 8,000, ms | 45 | 24 | 19 | 13 |
 | deciding 8,000, ms | 95 | 56 | 50 | 36 |
+
+## On real peers
+
+**No gain has been shown on real peers yet.** The 130 peers ran once before and once after, at different rates. They got under seven cores both times, made under one block a second, and passed `check`.
+Shreds were 92 KB an appointment before and 139 after, and parts 0.7 and 1.7 KB. That suggests payloads that were sent again, but it was not traced.
+Two peers at 3,000 a second started their threads, and passed `check`.
 
 ## What is left
 
