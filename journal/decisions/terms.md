@@ -53,6 +53,11 @@ A liar can pass its trial and fail later, at the old price. Only the rarity of t
 - **Proven leaders standing in for a failed one.** It only puts the trial off, and after an outage the first to succeed would lead every round.
 - **Keeping bookings from a leader on trial.** Every trial would then cost a round, and an empty block proves little.
 
+## A check that relied on skips
+
+After its faults, a simulation waited for a moment at which every honest peer was within 8 blocks of the log. Peers outside a large pool rest for 16, and liars' replays keep the log at full pace, so that moment needs a pause in the log.
+With lasting terms, `a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults` made 300 blocks without a skip, and failed though the peers were following. Each peer must still come within 8 blocks, but a resting one may do so at its own moment.
+
 ## What is left
 
 - The roster is drawn half an epoch ahead, so a leader that fails after the draw is tried once more at the edge. With 5% churn an hour that is about one edge in 80.

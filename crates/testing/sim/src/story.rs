@@ -2,7 +2,8 @@
 //!
 //! The liars go on lying to the end, except that each shard is left one honest keeper.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use crate::brokers::{self, Books, Office};
-use crate::network::Weather;
+use crate::network::{Place, Weather};
 use crate::oracle::progress;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
@@ -109,7 +110,8 @@ pub async fn tell(sim: &Sim) {
     if sim.plan.has_churn() && sim.plan.life.is_none() {
         churn::reform_keepers(sim).await;
     }
-    expect(sim, "every honest peer to catch up", World::lagging).await;
+    let caught_up = RefCell::default();
+    expect(sim, "every honest peer to catch up", |world| world.lagging(&mut caught_up.borrow_mut())).await;
     if sim.plan.life.is_some() {
         expect(sim, "the registry to settle", |world| world.unsettled(&sim.plan, healed)).await;
     }
@@ -262,14 +264,24 @@ impl World {
         machines.for_each(|host| host.reform(outside));
     }
 
-    /// An honest peer that is not back at work.
-    fn lagging(&mut self) -> Option<String> {
+    /// An honest peer that is not back at work. Each must come within 8 blocks of the log, and is then in `caught_up`.
+    /// Peers outside a large pool rest for 16 blocks at a time, so in a busy log those are never all so near at once.
+    fn lagging(&mut self, caught_up: &mut BTreeSet<Place>) -> Option<String> {
         self.pardon_the_mended();
         let oracle = &self.outside.oracle;
+        let lags = self
+            .hosts
+            .iter()
+            .filter_map(|host| Some((host.place, oracle.saved.since(host.status()?.0.tip.height))));
+        caught_up.extend(lags.filter(|(_, lag)| *lag <= 8).map(|(place, _)| place));
         self.hosts.iter().filter(|host| host.is_wanted && !host.is_faulty).find_map(|host| {
+            let rest = |status: &protocol::node::Status| {
+                let may_rest = status.pool.is_large() && status.seat.round.is_none();
+                if may_rest && caught_up.contains(&host.place) { 16 } else { 0 }
+            };
             let lack = match host.status() {
                 None => "is down".into(),
-                Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {
+                Some((status, _)) if status.tip.height < oracle.saved.minus(8 + rest(&status)) => {
                     format!("is at height {}", status.tip.height)
                 }
                 // Outside the pool, a WAL is enough: its peer can vote by that even if the log is stuck.
