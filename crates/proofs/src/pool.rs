@@ -399,9 +399,9 @@ impl Pool {
 
     /// A batcher by `turn`, each as often as it has a share of their stake. Neighbouring turns are far apart.
     pub fn batcher_by_stake(&self, turn: usize) -> MemberId {
-        const PRIME_STRIDE: usize = 1277;
-        let all = &self.batchers_by_stake;
-        all[turn % all.len() * PRIME_STRIDE % all.len()]
+        // Steps of the golden ratio. A fixed stride is tiny modulo some lengths, and then stays on one large member.
+        let fraction = u64::from((turn as u32).wrapping_mul(0x9e37_79b9));
+        self.batchers_by_stake[((fraction * self.batchers_by_stake.len() as u64) >> u32::BITS) as usize]
     }
 
     /// How often `member` is in [`Self::batchers_by_stake`].

@@ -191,3 +191,14 @@ fn liars_with_under_a_third_of_the_stake_do_not_have_most_of_the_batchers_stake(
     let one = are_most(1, &[(30, 100), (45, 1), (25, 30)]);
     assert!(!several && !one, "liars are most of the batchers: several {several}, one {one}");
 }
+
+#[test]
+fn a_batcher_with_a_quarter_of_the_stake_never_has_two_turns_running() {
+    for large in 50..70 {
+        let pool = found(&[&[(large, 1); 2][..], &[(1, 1); 150]].concat(), settings()).pool().clone();
+        assert!(
+            (0..200).all(|turn| pool.batcher_by_stake(turn) != pool.batcher_by_stake(turn + 1)),
+            "{large}"
+        );
+    }
+}
