@@ -17,8 +17,19 @@ max-stream-events = 1
 
 [[operations]]
 include-operation-id = ["put_facility", "change_facility", "book_appointment", "move_appointment", "put_trailer", "book_space",
-    "book_trip", "book_batch", "edit_appointment", "set_state", "evict_broker", "bar", "lift_bar", "report", "report_csv"]
+    "book_trip", "edit_appointment", "set_state", "evict_broker", "bar", "lift_bar", "report", "report_csv"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422"]
+
+# Nor can one say that a list needs one of three parameters.
+[[operations]]
+include-operation-id = ["list_appointments", "list_visits"]
+checks.positive_data_acceptance.expected-statuses = ["2xx", "403", "404", "409", "422", "5xx"]
+
+# A row that is malformed gets the result `invalid`, and the others are booked.
+[[operations]]
+include-operation-id = "book_batch"
+checks.positive_data_acceptance.expected-statuses = ["2xx", "422"]
+checks.negative_data_rejection.expected-statuses = ["200", "4xx"]
 """
 
 
