@@ -117,14 +117,18 @@ def test_a_dispatchers_day(visit, size, tmp_path):
         work_a_day(federation, visit(link), size)
 
 
+def look_over(page, name):
+    """Nothing may stick out of the screen, or be left over from a mistake."""
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    assert page.viewport_size["width"] == page.evaluate("innerWidth")
+    assert not re.search("undefined|null|NaN|object Object", page.locator("body").inner_text())
+    if folder := os.environ.get("HARBORLINE_TEST_SCREENS"):
+        page.screenshot(path=Path(folder) / f"{name}.png")
+
+
 def work_a_day(federation, page, size):
     def look(name):
-        """Nothing may stick out of the screen, or be left over from a mistake."""
-        assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
-        assert page.viewport_size["width"] == page.evaluate("innerWidth")
-        assert not re.search("undefined|null|NaN|object Object", page.locator("body").inner_text())
-        if folder := os.environ.get("HARBORLINE_TEST_SCREENS"):
-            page.screenshot(path=Path(folder) / f"{size}-{name}.png")
+        look_over(page, f"{size}-{name}")
 
     def go(view):
         page.keyboard.press("Escape")

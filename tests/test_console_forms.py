@@ -50,6 +50,9 @@ def test_a_form_that_was_left_gives_nothing_to_the_next(federation, desk, facili
     page.keyboard.type("OLD-1")
     field(page, "Notes").fill("Keep frozen")
     page.keyboard.press("Escape")
+    expect(page.locator("#panel")).to_contain_text("Discard what you typed?")
+    expect(field(page, "Load")).to_have_value("OLD-1")
+    page.keyboard.press("Escape")
     enter(page, "X-2")
     expect(result(page)).to_contain_text("Booked")
     assert loads(federation, facility) == [("X-2", None)]

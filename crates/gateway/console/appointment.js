@@ -1,23 +1,28 @@
 // One of the firm's appointments as it stands now, and what may be done with it.
 
 import { openMove } from "./booking.js";
-import { facts, fill, form, h } from "./dom.js";
+import { button, facts, fill, form, h } from "./dom.js";
+import { openEdit } from "./edit.js";
 import { get, url } from "./gateway.js";
 import { follow, onChange } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { address } from "./place.js";
 import { request } from "./request.js";
-import { session, writeButton } from "./session.js";
-import { capital, isLive, remedy, stateTag } from "./states.js";
+import { actButton, session, writeButton } from "./session.js";
+import { capital, condition, isLive, remedy, stateTag } from "./states.js";
 import { story } from "./story.js";
-import { dayInWords, dayOf, exactClock, length } from "./time.js";
+import { dayInWords, dayOf, exactClock, length, when } from "./time.js";
+
+const SHOWN = ["state", "start", "minutes", "door", "stranded", "load", "details", "load_type", "reason", "lapses_at", "arrived_at", "completed_at"];
+
+export const looksAlike = (one, other) => SHOWN.every((name) => JSON.stringify(one[name]) === JSON.stringify(other[name]));
 
 export function openAppointment(first, how) {
   const box = h("div.stack");
   let [shown, isRefused] = [null, false];
   function show(appointment) {
     // A read may be overtaken by news of a later change.
-    const isSame = shown && !isRefused && ["state", "start", "minutes", "door", "stranded"].every((name) => shown[name] === appointment[name]);
+    const isSame = shown && !isRefused && looksAlike(shown, appointment);
     if (appointment.sequence < shown?.sequence) return;
     [shown, isRefused] = [appointment, false];
     if (isSame) return;
@@ -40,7 +45,7 @@ export function openAppointment(first, how) {
 /** `version` gives the newest at which the appointment was as it is described. */
 function describe(appointment, version) {
   const { load, facility, door, start, minutes, stranded, id } = appointment;
-  const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
+  const doors = h("a", { href: address({ view: "doors", facility, door, day: dayOf(start) }) }, facility);
   return [
     heading([load ?? "(sealed)", " ", stateTag(appointment)]),
     facts([
@@ -50,19 +55,35 @@ function describe(appointment, version) {
       ["Id", h("code", id)],
     ]),
     stranded && h("p.note.bad", `This appointment no longer stands: ${remedy(appointment)}`),
+    condition(appointment) && h("p.note.wary", condition(appointment)),
     isLive(appointment) && session.mayWrite && actions(appointment, version),
   ];
 }
 
-const detailsIn = ({ details }) =>
-  Object.entries(details ?? {}).map(([name, value]) => [capital(name), typeof value === "string" ? value : JSON.stringify(value)]);
+const detailsIn = (appointment) => [
+  ...[
+    ["Type", appointment.load_type],
+    ["Arrived", appointment.arrived_at && when(appointment.arrived_at)],
+    ["Completed", appointment.completed_at && when(appointment.completed_at)],
+    ["Owner's reason", appointment.reason],
+  ].filter(([, value]) => value),
+  ...Object.entries(appointment.details ?? {}).map(([name, value]) => [h("i", capital(name)), typeof value === "string" ? value : JSON.stringify(value)]),
+];
 
-export const detailsOf = (holding) => holding.details && facts(detailsIn(holding));
+export const detailsOf = (holding) => facts(detailsIn(holding));
 
 function actions(appointment, version) {
   const box = h("div");
   const show = (content) => fill(box, content).querySelector("button").focus();
-  const buttons = () => h("div.row", h("button", { onclick: () => openMove(appointment) }, "Move…"), h("button", { onclick: confirm }, "Cancel appointment…"));
+  const buttons = () =>
+    h(
+      "div.row",
+      appointment.state === "held" && actButton("Confirm the hold", keepHold),
+      button("Move…", () => openMove(appointment)),
+      button("Edit load…", () => openEdit({ ...appointment, version: version() })),
+      button("Cancel appointment…", confirm),
+    );
+  const keepHold = () => request("POST", url`/v1/appointments/${appointment.id}/confirm`, undefined, { doing: `Confirming ${appointment.load}`, done: `Confirmed ${appointment.load}` });
   function confirm() {
     const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
     // The board gives none, as for a move.

@@ -1,7 +1,8 @@
 // The forms that book a load and move one. What is typed in a form belongs to that form's load, and to no other.
 
 import { openAppointment } from "./appointment.js";
-import { $, field, fill, form, h } from "./dom.js";
+import { openSeries } from "./batch.js";
+import { $, field, fill, form, h, input } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { explain, get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
@@ -9,7 +10,9 @@ import { notify } from "./notices.js";
 import { heading, openPanel } from "./panel.js";
 import { isUnconfirmed, request } from "./request.js";
 import { writeButton } from "./session.js";
-import { addDays, dayOf, overlap, where } from "./time.js";
+import { addDays, dayOf, length, overlap, where } from "./time.js";
+
+const HOLD_MINUTES = [5, 15, 30, 60, 240, 1440];
 
 /** The length that was last asked for. */
 let usualMinutes = 60;
@@ -21,10 +24,13 @@ let queue = Promise.resolve();
 /** Opens the form for another door or time. One who has lost a race need not type the load again. */
 export const chooseSlot = (wish) => openBooking({ ...wish, ...unsent() });
 
-export function openBooking({ load: firstLoad = "", notes: firstNotes = "", ...wish }) {
+export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold_seconds: firstHold, ...wish }) {
   const [finder, asked] = [doorFinder({ minutes: usualMinutes, ...wish }), h("div.stack", { role: "alert" })];
   const load = h("input", { value: firstLoad, autocomplete: "off", required: "", autofocus: "" });
   const notes = h("input", { value: firstNotes, autocomplete: "off" });
+  const holdOption = (minutes) => h("option", { value: minutes * 60, selected: minutes * 60 === firstHold && "" }, `Only for ${length(minutes)}`);
+  const hold = h("select", h("option", { value: "" }, "No, book it"), HOLD_MINUTES.map(holdOption));
+  const weeks = input(null, 1, { type: "number", min: 1, max: 260, required: "" });
   let [isSent, areNotesOld] = [false, false];
 
   /** Selects a load that was typed earlier. To type over it starts another load, which has none of its notes. */
@@ -39,24 +45,42 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", ...w
   });
   notes.addEventListener("input", () => (areNotesOld = false));
 
+  const entered = () => ({
+    facility: finder.facility(),
+    ...finder.chosen(),
+    load: load.value,
+    ...(notes.value && { details: { notes: notes.value } }),
+    ...(hold.value && { hold_seconds: Number(hold.value) }),
+  });
+
   async function book(mayRepeat) {
-    if (isSent || !content.reportValidity()) return;
-    const body = { facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) };
-    usualMinutes = body.minutes;
+    const isEarly = !finder.isReady() && load.value && weeks.value === "1";
+    if (isSent || !(isEarly || content.reportValidity())) return;
+    let body = isEarly ? null : entered();
+    if (weeks.value > 1) return openSeries(body, Number(weeks.value), () => openPanel(content, finder.run));
+    async function attempt(mayRepeat) {
+      if (!body) {
+        const doubt = await finder.fillLists().then(() => !content.checkValidity() && "Choose a time that is free.", explain);
+        if (doubt) return { doubt };
+        body = entered();
+      }
+      usualMinutes = body.minutes;
+      return mayRepeat ? send(body) : sendUnlessBooked(body);
+    }
     // Keys that are pressed from here on are for the next booking.
     isSent = load.readOnly = notes.readOnly = true;
     $("panel").focus();
     fill(asked);
-    const { answer, doubt } = await (isUnconfirmed() ? send(body) : inTurn(body.load, () => (mayRepeat ? send(body) : sendUnlessBooked(body))));
+    const { answer, doubt } = await (isUnconfirmed() ? attempt(true) : inTurn(load.value, () => attempt(mayRepeat)));
     if (answer?.isSaved) return content.isConnected && openAppointment(answer.appointment, { keepsResult: true });
 
     isSent = load.readOnly = notes.readOnly = false;
     if (!content.isConnected) {
-      const open = () => openBooking({ ...body, day: dayOf(body.start), notes: notes.value });
+      const open = () => openBooking({ ...(body ? { ...body, day: dayOf(body.start) } : wish), load: load.value, notes: notes.value });
       const words = answer || doubt ? " was not booked. " : " is not confirmed. Look for it before you book it again.";
-      return notify("wary", [h("b", body.load), words, doubt], { open });
+      return notify("wary", [h("b", load.value), words, doubt], { open });
     }
-    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), h("div.row", h("button", { type: "button", onclick: () => book(true) }, "Book it all the same")));
+    if (doubt) fill(asked, h("p.note.wary", `Not booked yet. ${doubt}`), body && h("div.row", h("button", { type: "button", onclick: () => book(true) }, "Book it all the same")));
     if (document.activeElement === $("panel")) offerAgain();
     asked.scrollIntoView({ block: "nearest" });
   }
@@ -67,10 +91,12 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", ...w
     field("Load", load),
     finder.fields,
     field("Notes", notes),
+    h("div.pair", field("Hold until confirmed", hold), field("Weeks in a row", weeks)),
     h("div.row", writeButton("Book")),
     asked,
     h("p.quiet", "Only your firm and the facility's owner can read the load and the notes."),
   );
+  content.noValidate = true;
   content.addEventListener("input", () => fill(asked));
   unsent = () => (content.isConnected && !isSent ? { load: load.value, notes: notes.value } : null);
   openPanel(content, finder.run);
@@ -90,7 +116,7 @@ function inTurn(load, work) {
   return (queue = queue.then(begin, begin));
 }
 
-const send = async (body, warning) => ({ answer: await request("POST", "/v1/appointments", body, { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, warning }) });
+const send = async (body, warning) => ({ answer: await request("POST", "/v1/appointments", body, { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning }) });
 
 /** Gives a `doubt`, and sends nothing, if the load has a door at that facility and time already. Two sites may use one number. */
 async function sendUnlessBooked(body) {
@@ -109,7 +135,7 @@ async function sendUnlessBooked(body) {
 
 export function openMove(appointment) {
   const { id, facility, start, minutes, load } = appointment;
-  const finder = doorFinder({ facility, day: dayOf(start), minutes, moving: id });
+  const finder = doorFinder({ facility, day: dayOf(start), minutes, load_type: appointment.load_type, moving: id });
   let read = appointment;
   function draw(now) {
     if (now.sequence < read.sequence) return;

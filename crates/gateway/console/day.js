@@ -1,34 +1,64 @@
-// The firm's day: its appointments at every facility, earliest first.
+// The firm's appointments at every facility: those of one day, those of one load, or those that cannot be kept.
 
 import { openAppointment } from "./appointment.js";
 import { openBooking } from "./booking.js";
-import { arrowKeys, count, h } from "./dom.js";
-import { get, url } from "./gateway.js";
-import { drawView, follow } from "./live.js";
-import { dayTools, drawTools, newButton, place } from "./place.js";
+import { arrowKeys, button, checkbox, count, h, number } from "./dom.js";
+import { get } from "./gateway.js";
+import { drawRefusal, drawView, follow } from "./live.js";
+import { address, dayTools, drawTools, go, loadSearch, newButton, place } from "./place.js";
 import { session } from "./session.js";
 import { stateTag } from "./states.js";
-import { dayInWords, exactClock, length } from "./time.js";
+import { dayInWords, dayOf, exactClock, length } from "./time.js";
+import { openTrip } from "./trip.js";
+
+const LINES_MAX = 2000;
 
 export function showDay(signal) {
   const { day, facility } = place();
-  drawTools(dayTools, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
-  follow(signal, { read: (signal) => get(url`/v1/appointments?day=${day}`, signal), draw: (data) => draw(day, data), refused: drawView });
+  drawTools(dayTools, loadSearch, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
+  const more = session.mayWrite && [button("Book a trip…", () => openTrip({ facility, day }), "link"), h("a", { href: address({ view: "sheet" }) }, "Book a spreadsheet")];
+  const draw = ({ appointments }) => drawView(searchLead(appointments, "by each facility's own clocks", more), lines(appointments, openAppointment, Boolean(place().load)));
+  follow(signal, { read: (signal) => get(`/v1/appointments?${searchQuery()}`, signal), draw, refused: drawRefusal });
 }
 
-function draw(day, { appointments }) {
+export function showStranded(signal) {
+  drawTools(h("h2.title", "Appointments that cannot be kept"));
+  const draw = ({ appointments }) => drawView(appointments.length ? lines(appointments, openAppointment, true) : h("p.empty", "There are none."));
+  follow(signal, { read: (signal) => get("/v1/stranded-appointments", signal), draw, everyMs: 60_000 });
+}
+
+/** Asks for the address's load on any day and in any state, or else for its day. */
+export function searchQuery() {
+  const { day, load, cancelled } = place();
+  return new URLSearchParams(load ? { load, cancelled: true } : { day, ...(cancelled && { cancelled: true }) });
+}
+
+/** Says what `searchQuery` found. */
+export function searchLead(appointments, clocks, more) {
+  const { day, load, cancelled } = place();
+  const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? "No appointment has that load. Give the whole of its number." : "No appointments";
+  const onchange = ({ target }) => go({ cancelled: target.checked && "true" });
+  const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { checked: cancelled && "", onchange });
+  return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary)), h("div.links", other, more));
+}
+
+/** Door 2 comes before door 10. */
+const { compare } = new Intl.Collator("en", { numeric: true });
+const inOrder = (one, other) => Date.parse(one.start) - Date.parse(other.start) || compare(one.facility, other.facility) || compare(one.door, other.door);
+
+export function lines(appointments, open, hasDays) {
   const line = (each) =>
     h(
       "li",
       h(
         "button.line",
-        { "data-key": each.id, onclick: () => openAppointment(each) },
-        h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", length(each.minutes))),
+        { "data-key": each.id, onclick: () => open(each) },
+        h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", hasDays ? dayOf(each.start) : length(each.minutes))),
         " ",
-        h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.facility}, door ${each.door}`)),
+        h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.holder ?? each.facility}, door ${each.door}`)),
         (each.stranded || each.state !== "booked") && stateTag(each),
       ),
     );
-  const summary = appointments.length ? `${count(appointments.length, "appointment")}, by each facility's own clocks` : "No appointments";
-  drawView(h("div.lead", h("h2.title", dayInWords(day)), h("p.quiet", summary)), arrowKeys(h("ul.lines", appointments.map(line))));
+  const rest = appointments.length - LINES_MAX;
+  return [arrowKeys(h("ul.lines", appointments.toSorted(inOrder).slice(0, LINES_MAX).map(line))), rest > 0 && h("p.empty", `${number(rest)} more are not shown. Find one by its load.`)];
 }

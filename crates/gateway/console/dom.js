@@ -33,6 +33,23 @@ export const moment = (time) => new Date(time).toLocaleString([], { dateStyle: "
 
 export const field = (words, control) => h("label", words, control);
 
+export const input = (name, value, more) => h("input", { name, value, autocomplete: "off", ...more });
+
+export const checkbox = (words, more) => h("label.check", h("input", { type: "checkbox", ...more }), words);
+
+/** A button that submits no form. */
+export const button = (words, onclick, kind = "") => h(`button.${kind}`, { type: "button", onclick }, words);
+
+export const table = (heads, rows) =>
+  h("table", h("thead", h("tr", heads.map((head) => h("th", { scope: "col" }, head)))), h("tbody", rows.map((cells) => h("tr", cells.map((cell) => h("td", cell))))));
+
+/** A link cannot carry the token, so the page fetches a file and hands it over. */
+export function saveFile(blob, name) {
+  const href = URL.createObjectURL(blob);
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
 export const facts = (pairs) => h("dl", pairs.map(([name, value]) => [h("dt", name), h("dd", value)]));
 
 /** A form that hands its fields to `submit`, and sends nothing itself. */

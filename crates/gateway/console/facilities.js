@@ -1,18 +1,19 @@
 // Every facility, and the editor for those that the firm owns.
 
-import { arrowKeys, facts, field, fill, form, h } from "./dom.js";
+import { arrowKeys, button, facts, field, fill, form, h } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, drawView, follow } from "./live.js";
 import { closePanel, heading, openPanel } from "./panel.js";
-import { address, drawTools, newButton } from "./place.js";
+import { address, drawTools, newButton, place } from "./place.js";
 import { request } from "./request.js";
+import { limitsInWords, listed, namesIn, ruleFields, typeFacts } from "./rules.js";
 import { session, writeButton } from "./session.js";
-import { length } from "./time.js";
+import { clock, dayOf, exactClock, length } from "./time.js";
 
 const DAYS = { mon: "Monday", tue: "Tuesday", wed: "Wednesday", thu: "Thursday", fri: "Friday", sat: "Saturday", sun: "Sunday" };
 
 export function showFacilities(signal) {
-  drawTools(h("h2.title", "Facilities"), session.mayWrite && newButton("Add a facility", () => openEditor()));
+  drawTools(h("h2.title", "Facilities"), session.mayManage && newButton("Add a facility", () => openEditor()));
   follow(signal, { read: (signal) => get("/v1/facilities", signal), draw, everyMs: 3 * POLLED_MS });
 }
 
@@ -32,31 +33,60 @@ function draw({ facilities }) {
 
 const hoursInWords = (times = []) => times.map((time, at) => (at % 2 ? "-" : at ? ", " : "") + time).join("");
 
+/** One end of a closure, which is a day or a time. */
+const plainTime = (end, name) => (end.length > 10 ? `${dayOf(end)} ${name(end)}` : end);
+
 function openFacility(id, how) {
   const box = h("div.stack", h("p.quiet", "Reading…"));
-  const closure = ({ start, end, door }) => ["Closed", `${start === end ? start : `${start} to ${end}`}${door ? `, door ${door}` : ""}`];
+  const closure = ({ start, end, door }) => ["Closed", `${start === end ? start : `${plainTime(start, exactClock)} to ${plainTime(end, exactClock)}`}${door ? `, door ${door}` : ""}`];
   const draw = (facility) =>
     fill(
       box,
       heading(facility.name, `${facility.id}, owned by ${facility.owner}`),
       facts([
-        ["Doors", facility.doors.join(", ")],
+        ["Doors", listed(facility.doors)],
         ["Slots", `${length(facility.slot_minutes)}, by ${facility.time_zone} time`],
         ...Object.entries(DAYS).map(([day, name]) => [name, hoursInWords(facility.hours[day]) || "Closed"]),
         ...facility.closures.map(closure),
+        ...typeFacts(facility),
       ]),
-      h("div.row", facility.owner === session.broker && session.mayWrite && h("button", { onclick: () => openEditor(facility) }, "Edit…"), h("a", { href: address({ view: "doors", facility: id }) }, "See its doors")),
+      h("p", [...limitsInWords(facility), ...(facility.requires_approval ? ["The owner approves each booking."] : [])].join(" ")),
+      h("div.row", facility.owner === session.broker && session.mayManage && [button("Edit…", () => openEditor(facility)), button("Block a door…", () => openBlock(id))], h("a", { href: address({ view: "doors", facility: id }) }, "See its doors")),
     );
   const read = (signal) => get(url`/v1/facilities/${id}`, signal);
   openPanel(box, (signal) => follow(signal, { read, draw, refused: (why) => fill(box, h("p", why)), everyMs: POLLED_MS }), how);
 }
 
 function closureRow({ start = "", end = "", door = "" } = {}) {
-  // A program may have closed only part of a day, which a date field could not hold.
-  const when = (name, value) => h("input", { name, value, required: "", type: value.length > 10 ? "text" : "date" });
+  // A door may be blocked for only part of a day, which a date field could not hold. Unless that is edited, it keeps its offset.
+  const when = (name, value) => h("input", { name, value: plainTime(value, clock), "data-stored": value, required: "", type: value.length > 10 ? "text" : "date" });
   const remove = h("button.link", { type: "button", onclick: () => row.remove() }, "Remove");
   const row = h("div.pair.closure", field("First day closed", when("start", start)), field("Last day closed", when("end", end)), field("Only door", h("input", { name: "door", value: door })), remove);
   return row;
+}
+
+function offerToStrand(answer, box, insist) {
+  if (answer?.status !== 409 || !answer.message.includes("would strand")) return;
+  fill(box, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", button("Save, and strand them", insist)));
+  box.scrollIntoView({ block: "nearest" });
+}
+
+/** Closes one door for a while. It sends nothing else of the plan, so it undoes no colleague's edit. */
+export function openBlock(id) {
+  const [door, asked] = [h("select", { required: "", autofocus: "" }), h("div.stack")];
+  const [from, until] = ["00:00", "23:59"].map((time) => h("input", { type: "datetime-local", value: `${place().day}T${time}`, required: "" }));
+  async function save(strands) {
+    fill(asked);
+    const [body, what] = [{ close: [{ door: door.value, start: from.value, end: until.value }] }, `door ${door.value} at ${id}`];
+    const answer = await request("PATCH", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Blocking ${what}`, done: `Blocked ${what}` });
+    if (answer?.isSaved && content.isConnected) openFacility(id, { keepsResult: true });
+    offerToStrand(answer, asked, () => save(true));
+  }
+  const fields = [field("Door", door), field("From", from), field("Until", until)];
+  const content = form(() => save(false), heading("Block a door", `At ${id}, by its clocks. To open it again, edit the facility and remove the closure.`), fields, h("div.row", writeButton("Block it")), asked);
+  content.addEventListener("input", () => fill(asked));
+  const draw = ({ doors }) => fill(door, ["", ...doors].map((value) => h("option", { value, selected: value === door.value && "" }, value || "Choose a door")));
+  openPanel(content, (signal) => follow(signal, { read: (signal) => get(url`/v1/facilities/${id}`, signal), draw }));
 }
 
 function openEditor(old) {
@@ -64,6 +94,7 @@ function openEditor(old) {
   const plan = old ?? { name: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, slot_minutes: 30, doors: [], hours: weekdays, closures: [] };
   const input = (name, value, more) => h("input", { name, value, autocomplete: "off", required: "", ...more });
   const [closures, asked] = [h("div.stack", plan.closures.map(closureRow)), h("div.stack")];
+  const rules = ruleFields(plan);
   const addClosure = () => closures.appendChild(closureRow()).querySelector("input").focus();
 
   const shifted = h("p.note.wary", { role: "alert" });
@@ -75,23 +106,19 @@ function openEditor(old) {
   async function save(fields, strands = false) {
     const id = old?.id ?? fields.code.value;
     fill(asked);
-    const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map(({ name, value }) => [name, value]));
+    const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map((each) => [each.name, (each.value === each.defaultValue && each.dataset.stored) || each.value]));
     const body = {
       name: fields.title.value,
       time_zone: fields.zone.value,
       slot_minutes: Number(fields.slot.value),
-      // A door's name may itself have a comma, if a program gave it.
-      doors: fields.doors.value === plan.doors.join(", ") ? plan.doors : fields.doors.value.split(",").filter((door) => door.trim()),
+      doors: namesIn(fields.doors, plan.doors),
       hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, [fields[day].value]])),
       closures: [...closures.children].map(closure),
+      ...rules.entered(),
     };
     const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
-    if (answer?.status === 409 && answer.message.includes("would strand")) {
-      const anyway = h("button", { type: "button", onclick: () => save(fields, true) }, "Save, and strand them");
-      fill(asked, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", anyway));
-      anyway.scrollIntoView({ block: "nearest" });
-    }
+    offerToStrand(answer, asked, () => save(fields, true));
   }
 
   const content = form(
@@ -99,7 +126,7 @@ function openEditor(old) {
     heading(old ? `Edit ${old.id}` : "Add a facility"),
     !old && field("Id", input("code", "", { placeholder: "such as ORD-17", autofocus: "" })),
     field("Name", input("title", plan.name, { autofocus: old && "" })),
-    field("Doors, with commas between", input("doors", plan.doors.join(", "), { placeholder: "such as 1-12, R1, R2" })),
+    field("Doors, with commas between", input("doors", listed(plan.doors), { placeholder: "such as 1-12, R1, R2" })),
     h("div.pair", field("Time zone", input("zone", plan.time_zone, { list: "zones", oninput: warnOfZone })), field("Slot, in minutes", input("slot", plan.slot_minutes, { type: "number", min: 5, max: 1440, step: 5 }))),
     shifted,
     h("datalist", { id: "zones" }, Intl.supportedValuesOf("timeZone").map((value) => h("option", { value }))),
@@ -107,6 +134,7 @@ function openEditor(old) {
     h("div.hours", Object.entries(DAYS).map(([day, name]) => field(name, input(day, hoursInWords(plan.hours[day]), { required: null, placeholder: "Closed" })))),
     closures,
     h("button.link", { type: "button", onclick: addClosure }, "Add a closure"),
+    rules.fields,
     h("div.row", writeButton("Save"), h("button", { type: "button", onclick: () => (old ? openFacility(old.id) : closePanel()) }, "Discard")),
     asked,
   );

@@ -1,9 +1,11 @@
 // The part of a form that finds a free door. It offers only times that are free now.
 
-import { field, fill, h } from "./dom.js";
+import { checkbox, field, fill, h } from "./dom.js";
 import { get, url } from "./gateway.js";
 import { POLLED_MS, follow } from "./live.js";
-import { clock, dayOf, exactClock, length } from "./time.js";
+import { limitsInWords } from "./rules.js";
+import { session } from "./session.js";
+import { clock, dayOf, exactClock, inZone, length } from "./time.js";
 
 /** The longest appointment that a gateway books. */
 const MINUTES_MAX = 1440;
@@ -11,29 +13,53 @@ const DOORS_NAMED_MAX = 4;
 
 /** The fields that choose a facility, a day, a length, a door and a time. `run` keeps their choices true. */
 export function doorFinder(wish) {
-  let [reading, page, wanted] = [new AbortController(), null, wish.start];
+  let [reading, page, wanted, shown] = [new AbortController(), null, wish.start, null];
   const select = (onchange, more) => h("select", { onchange, ...more });
   function changeFacility() {
     // Another facility's clocks may have another offset.
     wanted = wanted?.slice(0, 16);
-    search({ door: "" });
+    search({ door: "", load_type: "" });
   }
   const facility = select(changeFacility, { required: "" });
   const day = h("input", { type: "date", value: wish.day, required: "", onchange: () => day.value && search() });
   const [minutes, door] = [select(() => search({ minutes: Number(minutes.value) })), select(() => search({ door: door.value }))];
   const time = select(() => choose(time.value), { required: "", autofocus: wish.moving && "" });
-  const said = h("p.quiet", { "aria-live": "polite" });
+  const type = select(() => search({ load_type: type.value }));
+  const [earliest, latest] = [h("input", { type: "time", required: "" }), h("input", { type: "datetime-local", required: "" })];
+  const [typeField, timeField, windowFields] = [field("Type of load", type), field("Time", time), h("div.pair.window", field("Not before", earliest), field("Not after", latest))];
+  const [said, limits] = [h("p.quiet", { "aria-live": "polite" }), h("p.quiet")];
+  typeField.hidden = true;
+
+  function useWindow(isOn) {
+    timeField.hidden = time.disabled = said.hidden = isOn;
+    windowFields.hidden = earliest.disabled = latest.disabled = !isOn;
+    earliest.value = wanted ? clock(wanted) : "00:00";
+    latest.value = wish.latest_start?.slice(0, 16) ?? `${day.value}T23:59`;
+  }
+  const windowChoice = checkbox("Take the earliest start in a window", { checked: wish.latest_start && "", onchange: ({ target }) => useWindow(target.checked) });
+  useWindow(Boolean(wish.latest_start));
+  day.addEventListener("change", () => day.value && (latest.value = day.value + latest.value.slice(10)));
+
   const options = (box, pairs, chosen) => fill(box, pairs.map(([value, words]) => h("option", { value, selected: value === chosen && "" }, words)));
 
   async function read(signal) {
     const plan = await get(url`/v1/facilities/${wish.facility}`, signal);
-    const slots = Math.min(Math.ceil(wish.minutes / plan.slot_minutes), Math.floor(MINUTES_MAX / plan.slot_minutes));
-    const query = new URLSearchParams({ day: day.value, minutes: slots * plan.slot_minutes, ...(wish.moving && { moving: wish.moving }) });
-    return { plan, slots, ...(await get(`${url`/v1/facilities/${plan.id}/free`}?${query}`, signal)) };
+    const kind = new Map(Object.entries(plan.load_types ?? {})).get(wish.load_type);
+    const slots = Math.min(Math.ceil((kind ?? wish).minutes / plan.slot_minutes), Math.floor(MINUTES_MAX / plan.slot_minutes));
+    const query = new URLSearchParams({ day: day.value, minutes: slots * plan.slot_minutes, ...(wish.moving && { moving: wish.moving }), ...(kind && { load_type: wish.load_type }) });
+    const found = await get(`${url`/v1/facilities/${plan.id}/free`}?${query}`, signal);
+    const board = !found.free.length && (await get(url`/v1/facilities/${plan.id}/day?day=${query.get("day")}`, signal));
+    return { plan, slots, isClosed: board && board.closed.length === board.slots.length * plan.doors.length, ...found };
   }
 
   let choose = () => {};
-  function draw({ plan, slots, free }) {
+  function draw({ plan, slots, free, isClosed }) {
+    shown = plan;
+    const types = Object.keys(plan.load_types ?? {});
+    options(type, [["", "None"], ...types.map((each) => [each, each])], wish.load_type);
+    [typeField.hidden, minutes.disabled] = [Boolean(wish.moving) || !types.length, Boolean(type.value)];
+    const approval = wish.moving ? "A move must be approved again, and gives up the present time at once." : "The facility must approve each booking.";
+    limits.textContent = [...limitsInWords(plan), ...(plan.requires_approval && plan.owner !== session.broker ? [approval] : [])].join(" ");
     const lengths = Array.from({ length: Math.floor(MINUTES_MAX / plan.slot_minutes) }, (_, at) => (at + 1) * plan.slot_minutes);
     options(minutes, lengths.map((each) => [each, length(each)]), slots * plan.slot_minutes);
     options(door, [["", "First free"], ...plan.doors.map((each) => [each, each])], wish.door);
@@ -47,7 +73,7 @@ export function doorFinder(wish) {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
+      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : isClosed ? `${plan.name} is closed on this day.` : "Nothing is free for that long on this day.";
     };
     choose(wanted);
   }
@@ -58,6 +84,7 @@ export function doorFinder(wish) {
     reading = new AbortController();
     if (!wish.facility || !page) return;
     fill(time);
+    shown = null;
     const refused = (why) => (said.textContent = why);
     follow(AbortSignal.any([page, reading.signal]), { read, draw, refused, everyMs: POLLED_MS });
   }
@@ -70,9 +97,20 @@ export function doorFinder(wish) {
   }
 
   return {
-    fields: [!wish.moving && field("Facility", facility), h("div.pair", field("Date", day), field("Length", minutes), field("Door", door), field("Time", time)), said],
+    fields: [!wish.moving && field("Facility", facility), typeField, h("div.pair", field("Date", day), field("Length", minutes), field("Door", door), timeField), said, !wish.moving && windowChoice, windowFields, limits],
     facility: () => wish.facility,
-    chosen: () => ({ start: time.value, minutes: Number(minutes.value), ...(door.value && { door: door.value }) }),
+    chosen: () => ({
+      ...(time.disabled ? { start: inZone(`${day.value}T${earliest.value}`, shown.time_zone), latest_start: inZone(latest.value, shown.time_zone) } : { start: time.value }),
+      minutes: Number(minutes.value),
+      ...(door.value && { door: door.value }),
+      ...(type.value && !wish.moving && { load_type: type.value }),
+    }),
+    isReady: () => Boolean(shown),
+    /** Fills the lists now, even if the form has been closed. A scanner sends Enter before they have been read. */
+    async fillLists() {
+      if (!facility.value) drawFacilities(await get("/v1/facilities"));
+      if (facility.value && day.value) draw(await read());
+    },
     run(signal) {
       page = signal;
       if (!wish.moving) follow(signal, { read: (signal) => get("/v1/facilities", signal), draw: drawFacilities, everyMs: 60_000 });

@@ -38,10 +38,10 @@ export async function send(path, { headers, bearer = token.get(), signal = Abort
 }
 
 /** A load's details may have a whole number that is longer than a script's numbers are. It is kept as its digits. */
-const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (read?.source ?? `about ${value}`) : value));
+export const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (JSON.rawJSON?.(read.source) ?? `about ${value}`) : value));
 
 /** The routes that would have the log prove each read fresh, unless it names a height. */
-const READS = /^\/v1\/(appointments|facilities|stranded-appointments|trailers)\b/;
+const READS = /^\/v1\/(appointments|barred|facilities|stranded-appointments|trailers)\b/;
 
 /** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
  * The lowest will do, since a gateway reads no lower than any that it has shown. */
@@ -57,9 +57,12 @@ export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.ma
 
 export const explain = (error) => (error instanceof Refusal ? error.message : "Your peer does not answer.");
 
+/** A refusal of a read, which had nothing to change. */
+export const withoutLead = (why) => why.replace(/^Nothing changed: ./, (lead) => lead.at(-1).toUpperCase());
+
 /** However often it is sent under one `name`, a write takes effect once. */
 export async function write({ method, path, body, name }, bearer) {
-  const headers = { "content-type": "application/json", "idempotency-key": name };
+  const headers = { "content-type": "application/json", ...(name && { "idempotency-key": name }) };
   return parse(await (await send(path, { method, headers, bearer, body: JSON.stringify(body) })).text());
 }
 

@@ -1,7 +1,7 @@
 // Keeps a part of the page up to date. The page draws only what the log has proved, and never what it hopes is so.
 
 import { $, fill, h } from "./dom.js";
-import { ANSWER_MS_MAX, changes, explain, pause, repeat } from "./gateway.js";
+import { ANSWER_MS_MAX, changes, explain, pause, repeat, withoutLead } from "./gateway.js";
 import { doubt, session, untilStalled } from "./session.js";
 
 /** A part that no stream covers is read this often. */
@@ -105,18 +105,24 @@ async function withSpareConnection(work) {
 /** Empties the view if it was showing another place, and marks it as not read yet. */
 export function beginView() {
   const view = $("view");
-  if (view.dataset.place !== location.hash) fill(view, h("p.empty", "Reading…"));
+  if (view.dataset.place !== location.hash) drawView(h("p.empty", "Reading…"));
   Object.assign(view.dataset, { place: location.hash });
   view.ariaBusy = true;
 }
 
+/** The key of the view's control that last had the keyboard. While it has no such control, the view holds the keyboard itself. */
+let focusedKey = null;
+
 /** Replaces the view, and keeps the keyboard's place and the scroll. */
 export function drawView(...content) {
   const view = $("view");
-  const [key, { scrollTop, scrollLeft }] = [view.contains(document.activeElement) && document.activeElement.dataset.key, view];
+  const [hasFocus, { scrollTop, scrollLeft }] = [view.contains(document.activeElement), view];
+  if (document.activeElement !== view) focusedKey = document.activeElement.dataset.key;
   Object.assign(fill(view, content), { ariaBusy: false, scrollTop, scrollLeft });
-  if (key) (keyed(key) ?? view.querySelector("[data-key]"))?.focus({ preventScroll: true });
+  if (hasFocus && focusedKey) (keyed(focusedKey) ?? view.querySelector("button[data-key]") ?? view).focus({ preventScroll: document.activeElement !== view });
 }
 
+export const drawRefusal = (why) => drawView(h("p.empty", withoutLead(why)));
+
 /** The view's control with this key, or the one that covers the same place now. */
-export const keyed = (key) => $("view").querySelector(`[data-key~="${CSS.escape(key.split(" ")[0])}"]`);
+export const keyed = (key) => $("view").querySelector(`button[data-key~="${CSS.escape(key.split(" ")[0])}"]`);

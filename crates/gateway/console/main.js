@@ -1,6 +1,9 @@
 // Signs in, and runs the view that the address names. A tab that cannot be seen asks the peer for nothing.
 
-import { showDay } from "./day.js";
+import { showSheet } from "./batch.js";
+import { showBrokers } from "./brokers.js";
+import { showDay, showStranded } from "./day.js";
+import { showGate, showRequests, showVisitors } from "./dock.js";
 import { $ } from "./dom.js";
 import { showDoors } from "./doors.js";
 import { showFacilities } from "./facilities.js";
@@ -8,13 +11,15 @@ import { repeat, token } from "./gateway.js";
 import { beginView } from "./live.js";
 import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
-import { closePanel, runPanel } from "./panel.js";
-import { address, place, turnDay } from "./place.js";
+import { closePanel, escapePanel, runPanel } from "./panel.js";
+import { address, awaitLoad, place, turnDay } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
 import { explainSignIn, forgetDoubts, pulse, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
-const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities };
+const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities, sheet: showSheet, stranded: showStranded, visitors: showVisitors, requests: showRequests, gate: showGate, brokers: showBrokers };
+/** The tab of each view that has none of its own. */
+const TABS = { sheet: "day", stranded: "day", requests: "visitors", gate: "visitors", brokers: "visitors" };
 
 let running = new AbortController();
 
@@ -32,16 +37,20 @@ function route() {
     return enter(text);
   }
   turnDay();
-  const { view, facility } = place();
+  // A gate's token can use no other view.
+  const isGate = session.scope === "gate";
+  const { view, facility } = { ...place(), ...(isGate && { view: "gate" }) };
+  $("work").dataset.view = view;
   // Another window may change which facility is remembered, and this one must keep to its own.
   if (view === "doors" && facility && !given.has("facility")) history.replaceState(null, "", address({ facility }));
   const page = !token.get() ? "sign-in" : view === "federation" ? "operator" : "work";
   for (const main of document.querySelectorAll("main")) main.hidden = main.id !== page;
   for (const link of document.querySelectorAll("nav a")) {
     link.href = address({ view: link.dataset.view });
-    link.ariaCurrent = link.dataset.view === view ? "page" : null;
+    link.ariaCurrent = link.dataset.view === (TABS[view] ?? view) ? "page" : null;
   }
-  document.querySelector("nav").hidden = $("who").hidden = $("sign-out").hidden = page === "sign-in";
+  $("who").hidden = $("sign-out").hidden = page === "sign-in";
+  document.querySelector("nav").hidden = page === "sign-in" || isGate;
   if (page === "sign-in") return explainSignIn();
   if (document.hidden) return;
 
@@ -52,10 +61,10 @@ function route() {
     const status = await pulse(signal);
     if (!token.get()) return route();
     if (!status || signal.aborted) return;
-    if (turnDay()) return route();
+    if (turnDay() || isGate !== (session.scope === "gate")) return route();
     const isFirst = !isStarted;
     isStarted = true;
-    if (isFirst) followAppointments(status.height, signal);
+    if (isFirst && !isGate) followAppointments(status.height, signal);
     if (page === "operator") return showOperator(status, signal);
     if (!isFirst) return;
     (VIEWS[view] ?? showDay)(signal);
@@ -87,11 +96,12 @@ addEventListener("hashchange", () => {
 addEventListener("storage", (event) => event.key === "token" && location.reload());
 document.addEventListener("visibilitychange", route);
 document.addEventListener("keydown", (event) => {
-  if (event.key === "Escape") return closePanel();
+  if (event.key === "Escape") return escapePanel();
   if (event.altKey || event.ctrlKey || event.metaKey || event.target.closest("input, select, textarea") || !session.broker) return;
   const button = $("work").hidden ? null : $("tools").querySelector(`[aria-keyshortcuts="${CSS.escape(event.key.toUpperCase())}"]`);
   if (!button) return;
   event.preventDefault();
-  button.click();
+  if (button.matches("input")) awaitLoad();
+  else button.click();
 });
 route();

@@ -24,8 +24,8 @@ function missed(height) {
 
 function heard({ height, changes }) {
   told = height;
-  for (const { kind, height, appointment } of changes) {
-    announce(height, appointment);
+  for (const { height, appointment } of changes) announce(height, appointment);
+  for (const { kind, appointment } of changes.slice(-LINES_MAX)) {
     $("news").prepend(h("li", h("b", appointment.load ?? appointment.id), ` was ${changeInWords(kind)}`, h("div.quiet", where(appointment))));
     $("news").children[LINES_MAX]?.remove();
   }

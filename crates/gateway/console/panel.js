@@ -1,6 +1,6 @@
 // The panel beside the view, or over it on a phone. It holds one thing at a time.
 
-import { $, fill, h } from "./dom.js";
+import { $, button, fill, h } from "./dom.js";
 import { keyed } from "./live.js";
 import { clearResult } from "./request.js";
 
@@ -25,12 +25,24 @@ export function runPanel(signal) {
   run?.(AbortSignal.any([running.signal, page]));
 }
 
+/** For a panel that now has other things to follow. */
+export const rerunPanel = () => runPanel(page);
+
 export function closePanel() {
   const isOpen = $("panel").hasChildNodes();
   running.abort();
   run = null;
   fill($("panel"));
   if (isOpen) (opener?.isConnected ? opener : opener?.dataset.key && keyed(opener.dataset.key))?.focus();
+}
+
+/** Closes the panel for Esc, which is easily pressed by mistake. If that would discard typed text, it asks first. */
+export function escapePanel() {
+  const typed = [...$("panel").querySelectorAll("input")].find((each) => each.type === "text" && !each.readOnly && each.value && each.value !== each.defaultValue);
+  if (!typed || $("panel").querySelector(".discard")) return closePanel();
+  const question = h("div.note.wary.discard", { role: "alert" }, h("p", "Discard what you typed? Press Esc again to do so."), button("Discard it", closePanel));
+  $("panel").addEventListener("input", () => question.remove(), { once: true });
+  $("panel").appendChild(question).scrollIntoView({ block: "nearest" });
 }
 
 export const heading = (title, words) => h("div", h("h2.title", title), words && h("p.quiet", words));

@@ -4,11 +4,11 @@
 // it, and every tab that knows of it sends it again under its first name until it has the result. It takes effect once.
 // One that was left behind may have been booked in another way since, so only a dispatcher sends that on.
 
-import { $, fill, h, number } from "./dom.js";
-import { Refusal, explain, get, pause, token, url, write } from "./gateway.js";
+import { $, count, fill, h, number } from "./dom.js";
+import { Refusal, explain, get, parse, pause, token, url, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { session } from "./session.js";
-import { changeInWords, holdsDoor, remedy } from "./states.js";
+import { changeInWords, condition, holdsDoor, remedy } from "./states.js";
 import { dayOf, exactClock, where, withPlainTimes } from "./time.js";
 
 const RETRY_MS = 2000;
@@ -23,7 +23,7 @@ let [following, page] = [new AbortController(), AbortSignal.abort()];
 
 /** Another firm's peer may come to have this address, and must not be sent this firm's write. */
 const slot = () => `pending ${session.broker}`;
-const pending = () => JSON.parse(localStorage.getItem(slot()));
+const pending = () => parse(localStorage.getItem(slot()));
 const remember = (sent) => localStorage.setItem(slot(), JSON.stringify(sent));
 const isPending = ({ name }) => pending()?.name === name;
 /** A write that another tab has settled is still asked for here, to learn its result. One that was given up is not. */
@@ -39,14 +39,18 @@ function isLeft(sent) {
 
 /**
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. Returns the answer, with `isSaved`, or nothing if
- * the result is not known.
+ * the result is not known. A batch `hasOwnKeys`: the gateway derives a request key from each row, so that any run books it once.
  */
-export async function request(method, path, body, words) {
+export async function request(method, path, body, words, { hasOwnKeys } = {}) {
   resumeRequest();
   if (sending) return void $("result").querySelector("button")?.focus();
-  const sent = { method, path, body, words, name: crypto.randomUUID() };
-  noteTry();
-  remember(sent);
+  const sent = { method, path, body, words, hasOwnKeys, name: crypto.randomUUID() };
+  try {
+    noteTry();
+    remember(sent);
+  } catch {
+    return conclude({ result: "failed", message: "Nothing was sent: the browser has no room to remember this request. If it is a spreadsheet, split it." }, sent);
+  }
   return settle(sent, true);
 }
 
@@ -54,7 +58,7 @@ export async function request(method, path, body, words) {
 export const isUnconfirmed = () => Boolean($("result").querySelector(".unconfirmed, .left"));
 
 /** Goes on with a write that another tab, or this one before it was loaded, has left unconfirmed. */
-export const resumeRequest = () => session.mayWrite && !sending && pending() && settle(pending(), false);
+export const resumeRequest = () => (session.mayWrite || session.mayMark) && !sending && pending() && settle(pending(), false);
 
 async function settle(sent, isFirst) {
   sending = sent;
@@ -69,10 +73,7 @@ async function settle(sent, isFirst) {
       continue;
     }
     if (isPending(sent)) noteTry();
-    const answer = await write(sent, bearer).then(
-      (answer) => ({ result: "done", ...answer }),
-      (error) => ({ result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status }),
-    );
+    const answer = await (sent.hasOwnKeys ? tryBatch : tryWrite)(sent, bearer);
     if (sending !== sent) return;
     // Under a name, any other answer is the request's own, whichever try gets it.
     if (answer.result !== "unknown") {
@@ -85,7 +86,7 @@ async function settle(sent, isFirst) {
     }
     if (isPending(sent) && !pending().isUnconfirmed) remember({ ...sent, isUnconfirmed: true });
     sayUnconfirmed(sent);
-    fill($("result").querySelector(".why"), ` ${answer.message.replace("Not confirmed: ", "The reason: ")}`);
+    fill($("result").querySelector(".why"), ` ${causeIn(answer.message)}`);
     // The write itself may be the next change, and must not be shown beside "not confirmed".
     const waiting = new AbortController();
     await Promise.race([pause(RETRY_MS), new Promise((resume) => onChange(resume, waiting.signal))]);
@@ -93,6 +94,22 @@ async function settle(sent, isFirst) {
   }
   if (sending === sent) abandon(sent);
 }
+
+const tryWrite = (sent, bearer) =>
+  write(sent, bearer).then(
+    (answer) => ({ result: "done", ...answer }),
+    (error) => ({ result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status }),
+  );
+
+/** A batch goes under no name, so a refusal says nothing of an earlier try. Only a result for every row settles it. */
+async function tryBatch(sent, bearer) {
+  const answer = await tryWrite({ ...sent, name: null }, bearer);
+  const open = answer.rows ? answer.rows.find((row) => row.result === "unknown") : answer;
+  return open ? { result: "unknown", message: open.message ?? "" } : answer;
+}
+
+/** The gateway goes on to tell a program how to use its request key, which the console does for its user. */
+const causeIn = (message) => message.replace("Not confirmed: ", "The reason: ").replace(/ This request may have been saved.*/s, "");
 
 function abandon(sent) {
   if (isPending(sent)) localStorage.removeItem(slot());
@@ -102,19 +119,28 @@ function abandon(sent) {
 
 function conclude(answer, { path, words }) {
   const [{ result, height, appointment, stranded }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
-  if (isSaved && (answer.current || answer.current_space)) {
+  if (isSaved && answer.current_appointments) {
+    say("wary", `${words.done}, but some of it has been changed or given up since.`);
+    announce(height ?? 0);
+  } else if (answer.rows) {
+    say("wary", words.done);
+  } else if (isSaved && (answer.current || answer.current_space)) {
     // A repeat gives the first answer, which is no longer true.
     say("wary", `${words.done}, but ${answer.current ? since(answer.current) : "the space has since been given back."}`);
     announce(height ?? 0);
   } else if (isSaved) {
     // A door may have been booked since the owner was told whom the edit would strand.
     const strands = stranded?.map(({ holder, door, start }) => `${holder} at ${exactClock(start)} on ${dayOf(start)}, door ${door}`).join("; ");
-    say("good", [h("b", words.done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
+    const proviso = appointment && condition(appointment);
+    const done = answer.evicted === undefined ? words.done : `${words.done}: ${count(answer.evicted, "appointment")}`;
+    say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
-    const { space } = answer;
-    if (appointment) speakOf({ outdated, path: url`/v1/appointments/${appointment.id}`, isPast: (now) => now.id === appointment.id && now.sequence > appointment.sequence });
-    if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
+    const { space, appointments: stops } = answer;
+    if (appointment) speakOf({ outdated, path: url`/v1/appointments/${appointment.id}`, isPast: (now) => now.id === appointment.id && (now.sequence > appointment.sequence || now.state === "lapsed") });
+    const isPast = (now) => stops.some(({ id, sequence }) => now.id === id && now.sequence > sequence);
+    if (stops) speakOf({ outdated, path: url`/v1/appointments/${stops[0].id}`, isPast });
+    else if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
   } else {
     // A dispatcher does not need the names of the gateway's parameters.

@@ -3,7 +3,7 @@
 import { $, fill, h, number } from "./dom.js";
 import { explain, get, token } from "./gateway.js";
 
-export const session = { federation: null, broker: null, mayWrite: false, isHalted: false, height: 0 };
+export const session = { federation: null, broker: null, scope: null, mayWrite: false, mayManage: false, mayMark: false, isHalted: false, height: 0 };
 
 let flowing = new AbortController();
 /** Aborts when the log stalls. Reads and streams would then only wait, on the connections that the status needs. */
@@ -23,15 +23,15 @@ export async function pulse(signal) {
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
     // The heights that the page has reached mean nothing in a federation that was recovered or restored.
     if (session.broker && (session.mayWrite !== me.may_write || session.federation !== status.federation)) location.reload();
-    Object.assign(session, { federation: status.federation, broker: me.broker, mayWrite: me.may_write, height: status.height });
+    Object.assign(session, { federation: status.federation, broker: me.broker, scope: me.scope, mayWrite: me.may_write, mayManage: me.may_manage, mayMark: me.may_mark, height: status.height });
     if (status.stuck) flowing.abort();
     else if (flowing.signal.aborted) flowing = new AbortController();
     const whose = me.name === "owner" ? ` on ${status.name}` : `, as ${me.name}`;
-    fill($("who"), h("b", status.broker), h("span.quiet", whose, !me.may_write && " (read only)"));
+    fill($("who"), h("b", status.broker), h("span.quiet", whose, !me.may_write && !me.may_mark && " (read only)"));
     const block = `block ${number(status.height)}`;
     if (status.trouble) say("bad", "Stopped", status.trouble);
     else if (status.revoked) say("bad", "Not enrolled", "This peer can neither read nor book: it has been revoked, or is not enrolled yet.");
-    else if (status.stuck) say("wary", `Stalled at ${block}`, stalled(status.stuck));
+    else if (status.stuck) say("wary", "Stalled", stalled(status.stuck));
     else if (status.serving) say("good", `Live, ${block}`);
     else say("wary", `Catching up, ${block}`);
     return status;
@@ -129,3 +129,6 @@ function say(tone, state, trouble = "") {
 
 /** The button that sends a form's write. It is off while nothing can be saved. */
 export const writeButton = (words) => h("button.primary.writes", { disabled: session.isHalted && "" }, words);
+
+/** The same for a write that needs no form. */
+export const actButton = (words, onclick, more) => h("button.writes", { type: "button", onclick, disabled: session.isHalted && "", ...more }, words);

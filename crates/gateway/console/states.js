@@ -1,24 +1,35 @@
 // An appointment's states and changes, in a dispatcher's words.
 
 import { h } from "./dom.js";
-import { withPlainTimes } from "./time.js";
+import { when, withPlainTimes } from "./time.js";
 
 export const capital = (words) => words.replace(/^./, (first) => first.toUpperCase());
 
-export const holdsDoor = ({ state }) => ["booked", "held", "requested"].includes(state);
+/** The marks that a facility's owner can give. */
+export const MARKS = { arrived: "Arrived", completed: "Completed", no_show: "No-show" };
+
+export const holdsDoor = ({ state }) => ["booked", "held", "requested"].includes(state) || state in MARKS;
 
 /** Whether it can be moved and cancelled. A queued claim has no door, and is still in the log. */
-export const isLive = (appointment) => holdsDoor(appointment) || appointment.state === "queued";
+export const isLive = (appointment) => (holdsDoor(appointment) && !(appointment.state in MARKS)) || appointment.state === "queued";
 
 /** Green only for an appointment that can be kept as it is. */
 export function stateTag(appointment) {
   const { state, stranded } = appointment;
   if (stranded) return h("span.tag.bad", holdsDoor(appointment) ? "Must be moved" : `${capital(state)}: has no door`);
-  return h(`span.tag.${state === "booked" ? "good" : holdsDoor(appointment) ? "wary" : ""}`, capital(state));
+  const tone = { booked: "good", arrived: "good", completed: "good", held: "wary", requested: "wary", no_show: "bad" }[state] ?? "";
+  return h(`span.tag.${tone}`, MARKS[state] ?? capital(state));
+}
+
+/** What a hold or a request still needs. */
+export function condition({ state, lapses_at: lapse }) {
+  const unless = { held: "its holder confirms it", requested: "the facility approves it" }[state];
+  return unless && lapse && `It lapses at ${when(lapse)} unless ${unless}.`;
 }
 
 /** Why a stranded appointment cannot be kept, and what to do. */
-export const remedy = (appointment) => `${withPlainTimes(appointment.stranded)}. ${isLive(appointment) ? "Move or cancel it" : "Book it again"}.`;
+export const remedy = (appointment) =>
+  `${withPlainTimes(appointment.stranded)}${appointment.state === "evicted" && appointment.reason ? `, saying “${appointment.reason}”` : ""}. ${isLive(appointment) ? "Move or cancel it" : "Book it again"}.`;
 
 /** What follows "was". */
-export const changeInWords = (kind) => (kind === "restored" ? "allowed again" : kind);
+export const changeInWords = (kind) => ({ restored: "allowed again", arrived: "marked as arrived", completed: "marked as completed", no_show: "marked as a no-show" })[kind] ?? kind;

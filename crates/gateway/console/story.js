@@ -1,10 +1,12 @@
 // An appointment's history and proof, in a dispatcher's words. The peer has checked each thing that this says.
 
-import { fill, h, moment, number } from "./dom.js";
+import { fill, h, moment, number, saveFile } from "./dom.js";
 import { explain, get, read, url } from "./gateway.js";
 import { QUORUM, seatDots } from "./seats.js";
 import { capital, changeInWords } from "./states.js";
 import { where, withPlainTimes } from "./time.js";
+
+const RULINGS = ["evicted", "approved", "arrived", "completed", "no_show", "unmarked"];
 
 /** A history may need old blocks, so the peer is asked only when someone wants one. */
 export function story({ id }) {
@@ -23,9 +25,9 @@ async function tell(id) {
   // The seats that signed a block from before a recovery are not on record.
   const block = await get(`/v1/blocks/${revisions.at(-1).height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
   const line = ({ appointment, time, height }) => {
-    const { change, stranded } = appointment;
-    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, cancelled: "" }[change] ?? " by the facility's owner";
-    const deed = [h("b", capital(changeInWords(change))), how, stranded && change !== "evicted" && `: ${withPlainTimes(stranded)}`];
+    const { change, stranded, reason, load } = appointment;
+    const how = { booked: ` for ${where(appointment)}`, moved: ` to ${where(appointment)}`, edited: `: ${load}`, confirmed: "", cancelled: "" }[change] ?? " by the facility's owner";
+    const deed = [h("b", capital(changeInWords(change))), how, stranded && change !== "evicted" && `: ${withPlainTimes(stranded)}`, reason && RULINGS.includes(change) && `: “${reason}”`];
     return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
   };
   return [
@@ -37,14 +39,9 @@ async function tell(id) {
   ];
 }
 
-/** A link cannot carry the token, so the page fetches the file and hands it over. */
 function receipt(id) {
   const said = h("span.quiet", " Anyone who has the federation's genesis file can check it. It does not show the load.");
-  const save = async () => {
-    const href = URL.createObjectURL(await (await read(url`/v1/appointments/${id}/receipt`)).blob());
-    h("a", { href, download: `${id}.receipt` }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
-  };
+  const save = async () => saveFile(await (await read(url`/v1/appointments/${id}/receipt`)).blob(), `${id}.receipt`);
   const onclick = () => save().catch((error) => fill(said, ` ${explain(error)}`));
   return h("p", h("button.link", { onclick }, "Save the receipt."), said);
 }

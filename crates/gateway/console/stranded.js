@@ -1,42 +1,64 @@
 // Keeps a notice on screen for each of the firm's appointments that cannot be kept, whatever its day.
 
 import { openAppointment } from "./appointment.js";
-import { h } from "./dom.js";
+import { count, h } from "./dom.js";
 import { explain, get, repeat } from "./gateway.js";
 import { onChange } from "./live.js";
 import { notify } from "./notices.js";
+import { go } from "./place.js";
 import { doubt, session } from "./session.js";
 import { remedy } from "./states.js";
-import { where } from "./time.js";
+import { when, where } from "./time.js";
 
 /** The feed tells of every stranding. The list covers every day to come, so it is read seldom, and sooner
  * once the feed has missed something. */
 const LISTED_MS = 300_000;
 const MISSED_MS = 10_000;
+/** Up to this many appointments at one facility have a notice each. */
+const APART_MAX = 3;
 
-/** For each appointment with a notice: the `name` of what the notice says, and what `ends` it. */
+/** The appointments that cannot be kept, by id. */
+const known = new Map();
+/** What ends each notice, by the names of what it says. */
 const shown = new Map();
-/** The feed's changes since the last list, which may be older than they are when it comes. */
-let recent = [];
-let [listedAt, listedHeight, hasMissed] = [-Infinity, 0, false];
+/** The feed's last change to each appointment since the last list, which may be older than they are when it comes. */
+let recent = new Map();
+let [listedAt, listedHeight, hasMissed, isDrawDue] = [-Infinity, 0, false, false];
 
 const nameOf = ({ id, sequence, stranded }) => `${id} ${sequence} ${stranded}`;
 const hidden = () => JSON.parse(localStorage.getItem(`hidden ${session.broker}`)) ?? [];
 const keepHidden = (names) => localStorage.setItem(`hidden ${session.broker}`, JSON.stringify(names));
 
-function drop(id) {
-  shown.get(id)?.ends.abort();
-  shown.delete(id);
+function tell(appointment) {
+  if (appointment.stranded) known.set(appointment.id, appointment);
+  else known.delete(appointment.id);
 }
 
-function tell(appointment) {
-  const [{ id, load, stranded }, name, ends] = [appointment, nameOf(appointment), new AbortController()];
-  if (shown.get(id)?.name === name) return;
-  drop(id);
-  if (!stranded || hidden().includes(name)) return;
-  shown.set(id, { name, ends });
-  const words = [h("b", `${load ?? id} no longer stands`), ` at ${where(appointment)}: ${remedy(appointment)}`];
-  notify("bad", words, { open: () => openAppointment(appointment), until: ends.signal, onHide: () => keepHidden([...hidden(), name]) });
+/** One eviction may end thousands of appointments, which then share a notice. */
+function wantedNotices() {
+  const quiet = new Set(hidden());
+  const told = [...known.values()].filter((each) => !quiet.has(nameOf(each)));
+  const groups = Map.groupBy(told, (each) => `${each.state === "evicted"} ${each.facility}`);
+  return [...groups.values()].flatMap((group) => (group.length > APART_MAX ? [group] : group.map((each) => [each])));
+}
+
+function show(group) {
+  const [[first], ends] = [group, new AbortController()];
+  const reasons = [...new Set(group.map((each) => each.reason).filter(Boolean))].slice(0, APART_MAX).map((reason) => `, saying “${reason}”`);
+  const words =
+    group.length === 1
+      ? [h("b", `${first.load ?? first.id} no longer stands`), ` at ${where(first)}: ${remedy(first)}`]
+      : [h("b", `${count(group.length, "appointment")} no longer stand`), ` at ${first.facility}, from ${when(first.start)} on`, first.state === "evicted" && [": its owner has evicted them", reasons], "."];
+  const open = () => (group.length === 1 ? openAppointment(first) : go({ view: "stranded" }));
+  notify("bad", words, { open, until: ends.signal, onHide: () => keepHidden([...hidden(), ...group.map(nameOf)]) });
+  return ends;
+}
+
+function draw() {
+  isDrawDue = false;
+  const wanted = new Map(wantedNotices().map((group) => [group.map(nameOf).sort().join(), group]));
+  for (const [name, ends] of shown) if (!wanted.has(name) && shown.delete(name)) ends.abort();
+  for (const [name, group] of wanted) if (!shown.has(name)) shown.set(name, show(group.sort((one, other) => Date.parse(one.start) - Date.parse(other.start))));
 }
 
 export const listStrandedSoon = () => (hasMissed = true);
@@ -48,11 +70,11 @@ async function list(signal) {
     // A change of view does not end this read, since the notices are the same in every view.
     const { height, appointments } = await get("/v1/stranded-appointments");
     if (height < listedHeight) return;
-    [listedHeight, recent] = [height, recent.filter((change) => change.height > height)];
-    const newest = new Map([...appointments, ...recent.map((change) => change.appointment)].map((each) => [each.id, each]));
-    [...shown.keys()].filter((id) => !newest.has(id)).forEach(drop);
-    keepHidden(hidden().filter((name) => newest.has(name.split(" ")[0])));
-    newest.forEach(tell);
+    [listedHeight, recent] = [height, new Map([...recent].filter(([, change]) => change.height > height))];
+    known.clear();
+    [...appointments, ...[...recent.values()].map((change) => change.appointment)].forEach(tell);
+    keepHidden(hidden().filter((name) => known.has(name.split(" ")[0])));
+    draw();
     doubt(list);
   } catch (error) {
     hasMissed = true;
@@ -64,7 +86,9 @@ export const followStranded = (signal) => repeat(signal, 1000, () => list(signal
 
 onChange((change) => {
   if (!change.appointment || change.height <= listedHeight) return;
-  if (recent.some(({ appointment, height }) => appointment.id === change.appointment.id && height > change.height)) return;
-  recent.push(change);
+  if (recent.get(change.appointment.id)?.height > change.height) return;
+  recent.set(change.appointment.id, change);
   tell(change.appointment);
+  if (!isDrawDue) queueMicrotask(draw);
+  isDrawDue = true;
 });

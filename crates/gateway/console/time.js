@@ -44,9 +44,18 @@ export function exactClock(start) {
   return named.get(start);
 }
 
+export const when = (time) => `${exactClock(time)} on ${dayInWords(dayOf(time))}`;
+
+/** Gives a time that a field holds, such as `2027-01-04T08:00`, the offset that it has in `timeZone`. */
+export function inZone(local, timeZone) {
+  const format = new Intl.DateTimeFormat("en", { timeZone, timeZoneName: "longOffset" });
+  const withOffsetAt = (time) => `${local}:00${format.format(Date.parse(time)).split("GMT")[1] || "+00:00"}`;
+  return withOffsetAt(withOffsetAt(`${local}Z`));
+}
+
 /** An appointment's door and time. */
-export const where = ({ facility, door, start }) => `${exactClock(start)} on ${dayInWords(dayOf(start))}, door ${door} at ${facility}`;
+export const where = ({ facility, door, start }) => `${when(start)}, door ${door} at ${facility}`;
 
 /** A message of the gateway's, with its times as a dispatcher says them. */
 export const withPlainTimes = (words) =>
-  words.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:00[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));
+  words.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));

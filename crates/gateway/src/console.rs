@@ -29,7 +29,8 @@ const FILES: &[(&str, &str, &str)] = files! {
     "text/javascript; charset=utf-8":
         "main.js" "dom.js" "gateway.js" "session.js" "live.js" "place.js" "time.js" "panel.js" "request.js" "news.js"
         "day.js" "doors.js" "booking.js" "appointment.js" "story.js" "facilities.js" "trailers.js" "seats.js"
-        "operator.js" "chart.js" "health.js" "finder.js" "notices.js" "states.js" "stranded.js";
+        "operator.js" "chart.js" "health.js" "finder.js" "notices.js" "states.js" "stranded.js" "edit.js" "trip.js"
+        "batch.js" "rules.js" "owner.js" "dock.js" "visit.js" "brokers.js";
 };
 
 pub fn has(path: &str) -> bool {

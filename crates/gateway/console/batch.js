@@ -1,0 +1,107 @@
+// Books a spreadsheet or a weekly series: first a dry run, and then the bookings, with a result for each.
+
+import { button, count, field, fill, h, number, table } from "./dom.js";
+import { explain, withoutLead, write } from "./gateway.js";
+import { announce, drawView } from "./live.js";
+import { heading, openPanel } from "./panel.js";
+import { drawTools } from "./place.js";
+import { clearResult, request } from "./request.js";
+import { actButton, session } from "./session.js";
+import { where, withPlainTimes } from "./time.js";
+
+/** How many bookings go in one request. */
+const STEP = 500;
+const ENCODINGS = { "utf-8": "UTF-8", "windows-1252": "Windows-1252", "utf-16le": "UTF-16" };
+/** The words and the tone of each result, worst first. */
+const RESULTS = {
+  unknown: ["Not known", "wary"],
+  failed: ["Failed", "bad"],
+  invalid: ["Invalid", "bad"],
+  denied: ["Denied", "bad"],
+  taken: ["Taken", "wary"],
+  free: ["Free", ""],
+  booked: ["Booked", "good"],
+  already: ["Already booked", "good"],
+};
+
+function results(rows, unit) {
+  const groups = Object.keys(RESULTS).map((result) => rows.filter((row) => row.result === result).sort((one, other) => one[unit] - other[unit]));
+  const tag = (result, lead) => h(`span.tag.${RESULTS[result][1]}`, lead, RESULTS[result][0]);
+  const what = ({ message, appointment }) =>
+    message ? withoutLead(withPlainTimes(message)) : [h("b", appointment.load), ` ${where(appointment)}`, appointment.state !== "booked" && ` (${appointment.state})`, appointment.stranded && " (must be moved)"];
+  return [
+    h("div.row.totals", groups.map((group) => group.length > 0 && tag(group[0].result, `${number(group.length)} `))),
+    table([unit === "row" ? "Row" : "Week", "Result", ""], groups.flat().map((row) => [row[unit], tag(row.result), what(row)])),
+  ];
+}
+
+/** A box that tries `batch` out, and then offers to book it. `unit` is the field that tells its bookings apart. */
+function batchRunner(name, batch, unit) {
+  const box = h("div.stack.batch");
+  const again = button("Check again", check);
+
+  async function check() {
+    fill(box, h("p.quiet", "Checking…"));
+    try {
+      const { rows, total } = await write({ method: "POST", path: "/v1/appointment-batches", body: { ...batch, dry_run: true } });
+      const free = rows.filter((row) => row.result === "free").length;
+      const go = free > 0 && actButton(`Book ${count(free, "appointment")}`, () => book(total), { class: "primary writes" });
+      fill(box, h("p", { role: "status" }, "This is a dry run, which has booked nothing."), h("div.row", go, again), results(rows, unit));
+    } catch (error) {
+      fill(box, h("p.note.bad", { role: "alert" }, explain(error)), h("div.row", again));
+    }
+  }
+
+  async function book(total) {
+    const [rows, running] = [[], new AbortController()];
+    addEventListener("beforeunload", (event) => event.preventDefault(), { signal: running.signal });
+    // A tab that takes over an unconfirmed step has only these words to show.
+    const words = { doing: `Booking ${name}`, done: `Some or all of ${name} has been sent. Check it again to see each result, and to book only what is missing.` };
+    while (rows.length < total) {
+      fill(box, h("p", { role: "status" }, `${number(rows.length)} of ${number(total)} done…`), h("progress", { max: total, value: rows.length }));
+      const answer = await request("POST", "/v1/appointment-batches", { ...batch, offset: rows.length, limit: STEP }, words, { hasOwnKeys: true });
+      if (!answer?.rows) break;
+      rows.push(...answer.rows);
+      clearResult();
+    }
+    running.abort();
+    announce(session.height);
+    const outcome = rows.length < total ? `Stopped after ${number(rows.length)} of ${number(total)}. Some of the rest may be booked.` : "Finished.";
+    fill(box, h("p", { role: "status" }, h("b", outcome), " Running it again books only what is missing."), h("div.row", again), results(rows, unit));
+  }
+
+  check();
+  return box;
+}
+
+export function openSeries(first, weeks, back) {
+  const runner = batchRunner(`the series of ${first.load}`, { appointments: [first], weeks }, "week");
+  openPanel(h("div.stack", heading(`${first.load}, for ${count(weeks, "week")}`, "At the same time by the facility's clocks"), button("Back to the form", back, "link"), runner));
+}
+
+const file = h("input", { type: "file", accept: ".csv,.tsv,.txt", onchange: readSheet });
+const encoding = h("select", { onchange: readSheet }, Object.entries(ENCODINGS).map(([value, words]) => h("option", { value }, words)));
+/** It outlasts the view, so one who looks elsewhere during a long run comes back to its results. */
+const sheet = h("div.stack");
+let chosen = null;
+
+async function readSheet() {
+  chosen = file.files[0] ?? chosen;
+  // The same file may be chosen again once it has been corrected.
+  file.value = "";
+  if (!chosen) return;
+  try {
+    const csv = new TextDecoder(encoding.value, { fatal: true }).decode(await chosen.arrayBuffer());
+    fill(sheet, h("h2", chosen.name), batchRunner(chosen.name, { csv }, "row"));
+  } catch {
+    fill(sheet, h("p.note.bad", { role: "alert" }, `${chosen.name} cannot be read as text in ${ENCODINGS[encoding.value]}. Save it as “CSV UTF-8”, or choose its encoding.`));
+  }
+}
+
+export function showSheet() {
+  drawTools(h("h2.title", "Book a spreadsheet"));
+  if (!session.mayWrite) return drawView(h("p.empty", "You are signed in only to read."));
+  const example = h("pre", h("code", "facility,day,start,minutes,load,door,driver\nORD-17,2027-01-04,8:00,90,L123,,Sam"));
+  const help = "A CSV file needs the columns facility, start and load. It may have day, minutes, door, load_type, latest_start and hold_seconds. Any other column goes into the details. Times are by each facility's clocks.";
+  drawView(h("div.lead.stack", h("p.quiet", help), example, h("div.pair", field("Spreadsheet", file), field("Encoding", encoding)), sheet));
+}

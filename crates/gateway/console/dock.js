@@ -1,0 +1,55 @@
+// An owner's views of its visitors: a day's, those that wait for approval, and the gate's.
+
+import { lines, searchLead, searchQuery } from "./day.js";
+import { $, button, count, h } from "./dom.js";
+import { openBlock } from "./facilities.js";
+import { get, url } from "./gateway.js";
+import { drawRefusal, drawView, follow } from "./live.js";
+import { atOwnFacility } from "./owner.js";
+import { awaitLoad, dayTools, loadSearch, place } from "./place.js";
+import { session } from "./session.js";
+import { ends } from "./time.js";
+import { describeVisit, markButtons, openVisit } from "./visit.js";
+
+/** The gate warns of an appointment that is further off than this, such as next week's of the same load. */
+const NEAR_HOURS = 12;
+
+const visits = (id, query) => (signal) => get(`${url`/v1/facilities/${id}/appointments`}?${query}`, signal);
+const followVisits = (id, signal, query, draw) => follow(signal, { read: visits(id, query), draw, refused: drawRefusal, stream: url`/v1/facilities/${id}/changes` });
+
+export function showVisitors(signal) {
+  atOwnFacility(signal, [dayTools, loadSearch], (id, signal) => {
+    const block = session.mayManage && button("Block a door…", () => openBlock(id), "link");
+    const draw = ({ appointments }) => drawView(searchLead(appointments, `by the clocks of ${id}`, block), lines(appointments, openVisit, Boolean(place().load)));
+    followVisits(id, signal, searchQuery(), draw);
+  });
+}
+
+export function showRequests(signal) {
+  function draw({ appointments }) {
+    const summary = appointments.length ? `${count(appointments.length, "request")}, on any day` : "No request is waiting.";
+    drawView(h("div.lead", h("h2.title", "Waiting for approval"), h("p.quiet", summary)), lines(appointments, openVisit, true));
+  }
+  atOwnFacility(signal, [], (id, signal) => followVisits(id, signal, "state=requested", draw));
+}
+
+export function showGate(signal) {
+  const { load } = place();
+  atOwnFacility(signal, [loadSearch], (id, signal) => {
+    if (!load) return drawView(h("p.empty", "Scan or type a load's number, and press Enter."));
+    const draw = ({ appointments }) =>
+      drawView(appointments.length ? appointments.toSorted((one, other) => hoursOff(one) - hoursOff(other)).map(card) : h("p.empty", `${id} has no appointment for the load ${load}.`));
+    follow(signal, { read: visits(id, searchQuery()), draw, refused: drawRefusal });
+  });
+  // The next load may be half typed already.
+  if (!loadSearch.contains(document.activeElement)) awaitLoad();
+  // A scanner's Enter must search, and not press the last button again.
+  $("view").addEventListener("click", awaitLoad, { signal });
+}
+
+const hoursOff = (visit) => Math.max(ends(visit)[0] - Date.now(), Date.now() - ends(visit)[1], 0) / 3_600_000;
+
+function card(visit) {
+  const warning = hoursOff(visit) > NEAR_HOURS && h("p.note.wary", `Check the date: this appointment is over ${NEAR_HOURS} hours from now.`);
+  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(visit)));
+}

@@ -1,0 +1,73 @@
+// A plan's limits, approval and types: in words, and as fields of the facility's editor.
+
+import { button, checkbox, count, field, h, input } from "./dom.js";
+import { length } from "./time.js";
+
+export const limitsInWords = ({ limit_per_day: limit, min_notice_minutes: notice, max_days_ahead: days }) =>
+  [
+    limit !== undefined && `Each broker may have ${count(limit, "appointment")} a day.`,
+    notice && `Book at least ${length(notice)} ahead.`,
+    days !== undefined && `Book at most ${count(days, "day")} ahead.`,
+  ].filter(Boolean);
+
+export const typeFacts = ({ door_types: doors = {}, load_types: loads = {} }) => [
+  ...Object.entries(doors).map(([name, some]) => [`Doors of type ${name}`, listed(some)]),
+  ...Object.entries(loads).map(([name, { minutes, door_types: types }]) => [`Loads of type ${name}`, `${length(minutes)}, at ${types.length ? `a door of type ${types.join(" or ")}` : "any door"}`]),
+];
+
+export const listed = (names) => names.join(", ");
+
+/** The names in a field that began with `first`. A name may itself have a comma, if a program gave it. */
+export const namesIn = ({ value }, first) => (value === listed(first) ? first : value.split(",").map((name) => name.trim()).filter(Boolean));
+
+/** Rows that each give one type a name. `rest` makes a row's other `fields`, and says what is `entered` in them. */
+function typeRows(noun, placeholder, stored, rest) {
+  const [box, rows] = [h("div.stack"), new Map()];
+  function add([first, value] = []) {
+    const [name, { fields, entered }] = [input(null, first, { required: "", placeholder }), rest(value)];
+    const row = h("div.pair.closure", field(`Type of ${noun}`, name), fields, button("Remove", remove, "link"));
+    function remove() {
+      rows.delete(name);
+      row.remove();
+      checkNames();
+    }
+    rows.set(name, entered);
+    box.append(row);
+    return name;
+  }
+  function checkNames() {
+    const names = [...rows.keys()];
+    names.forEach((name) => name.setCustomValidity(names.find((each) => each.value === name.value) === name ? "" : "Another type has this name."));
+  }
+  box.addEventListener("input", checkNames);
+  Object.entries(stored ?? {}).forEach(add);
+  return { fields: [box, button(`Add a type of ${noun}`, () => add().focus(), "link")], entered: () => Object.fromEntries([...rows].map(([name, entered]) => [name.value, entered()])) };
+}
+
+function doorType(first = []) {
+  const doors = input(null, listed(first), { required: "", placeholder: "such as R1-R4" });
+  return { fields: field("Its doors", doors), entered: () => namesIn(doors, first) };
+}
+
+function loadType(first = { minutes: 60, door_types: [] }) {
+  const minutes = input(null, first.minutes, { type: "number", min: 5, max: 1440, step: 5, required: "" });
+  const types = input(null, listed(first.door_types), { placeholder: "Any" });
+  return { fields: [field("Minutes", minutes), field("At doors of type", types)], entered: () => ({ minutes: Number(minutes.value), door_types: namesIn(types, first.door_types) }) };
+}
+
+const LIMITS = { limit_per_day: "Appointments a day for each broker", min_notice_minutes: "Least notice, in minutes", max_days_ahead: "Most days ahead" };
+
+export function ruleFields(plan) {
+  const limits = Object.keys(LIMITS).map((name) => input(name, plan[name], { type: "number", min: 0, placeholder: "No limit" }));
+  const approval = checkbox("Approve each booking of another firm", { checked: plan.requires_approval && "" });
+  const [doors, loads] = [typeRows("door", "such as reefer", plan.door_types, doorType), typeRows("load", "such as frozen", plan.load_types, loadType)];
+  return {
+    fields: [h("h3", "Limits"), h("div.pair", limits.map((limit) => field(LIMITS[limit.name], limit))), approval, h("h3", "Types"), doors.fields, loads.fields],
+    entered: () => ({
+      ...Object.fromEntries(limits.filter(({ value }) => value).map(({ name, value }) => [name, Number(value)])),
+      requires_approval: approval.control.checked,
+      door_types: doors.entered(),
+      load_types: loads.entered(),
+    }),
+  };
+}

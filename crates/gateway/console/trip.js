@@ -1,0 +1,66 @@
+// The form that books a load's stops and its trailer space, all or nothing.
+
+import { button, count, field, fill, form, h, input } from "./dom.js";
+import { doorFinder } from "./finder.js";
+import { get, url } from "./gateway.js";
+import { follow } from "./live.js";
+import { closePanel, heading, openPanel, rerunPanel } from "./panel.js";
+import { request } from "./request.js";
+import { writeButton } from "./session.js";
+import { ends } from "./time.js";
+
+const STOPS_MAX = 10;
+
+export function openTrip({ facility, day }) {
+  const [load, notes] = [input(null, "", { required: "", autofocus: "" }), input(null, "")];
+  const [finders, stops, asked] = [new Set(), h("div.stack"), h("p.note.wary", { role: "alert" })];
+  const more = button("Add a stop", addStop, "link");
+  const runDay = input(null, day, { type: "date", required: "", onchange: rerunPanel });
+  const [trailer, pallets] = [h("select"), input(null, 1, { type: "number", min: 1, max: 1000, required: "" })];
+
+  function renumber() {
+    stops.querySelectorAll("h3").forEach((title, at) => fill(title, `Stop ${at + 1}`));
+    more.hidden = finders.size === STOPS_MAX;
+    if (stops.isConnected) rerunPanel();
+  }
+  function addStop() {
+    // Only the first stop is offered a time. A later one's depends on the drive.
+    const finder = doorFinder({ facility, day, minutes: 60, ...(finders.size && { start: "" }) });
+    function remove() {
+      finders.delete(finder);
+      box.remove();
+      renumber();
+    }
+    const box = stops.appendChild(h("div.stack.closure.stop", h("div.spread", h("h3"), finders.size > 0 && button("Remove", remove, "link")), finder.fields));
+    finders.add(finder);
+    renumber();
+  }
+
+  function drawTrailers({ trailers }) {
+    // A trailer that was chosen stays so, and is refused if it does not run. The trip must not be booked without it.
+    const names = new Set(["", trailer.value, ...trailers.map((run) => run.trailer)]);
+    fill(trailer, [...names].map((value) => h("option", { value, selected: value === trailer.value && "" }, value || "None")));
+  }
+
+  async function book() {
+    if (![...finders].every((finder) => finder.isReady())) return fill(asked, "The facilities have not been read yet. Try again.");
+    const appointments = [...finders].map((finder) => ({ facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) }));
+    const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
+    const doubt = `Stop ${early + 1} may start before stop ${early} has ended. Book again if you mean that.`;
+    if (early > 0 && asked.textContent !== doubt) return fill(asked, doubt).scrollIntoView({ block: "nearest" });
+    const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
+    const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
+    const answer = await request("POST", "/v1/trips", { appointments, space }, { doing: `Booking ${what}`, done: `Booked ${what}` });
+    if (answer?.isSaved && content.isConnected) closePanel();
+  }
+
+  addStop();
+  addStop();
+  const space = h("div.pair", field("Trailer", trailer), field("Pallets", pallets), field("Runs on", runDay));
+  const content = form(book, heading("Book a trip", "All of it is booked, or none of it."), field("Load", load), field("Notes", notes), stops, more, h("h3", "Trailer space"), space, h("div.row", writeButton("Book the trip")), asked);
+  content.addEventListener("input", () => fill(asked));
+  openPanel(content, (signal) => {
+    finders.forEach((finder) => finder.run(signal));
+    if (runDay.value) follow(signal, { read: (signal) => get(url`/v1/trailers?day=${runDay.value}`, signal), draw: drawTrailers, refused() {} });
+  });
+}
