@@ -34,7 +34,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [workloads](measurements/workloads.md), [checker](testing/checker.md) | Making load, and judging what came of it |
 | [protocol-layers](decisions/protocol-layers.md) | A runtime that names no role |
 | [threads](decisions/threads.md) | A peer's threads and queues |
-| [dev](decisions/dev.md), [gateway](decisions/gateway.md), [console](decisions/console.md) | A federation on one machine, and how people and programs reach a peer |
+| [dev](decisions/dev.md), [gateway](decisions/gateway.md), [console](decisions/console.md), [console-dock](decisions/console-dock.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](testing/simulation.md), [model-check](testing/model-check.md), [fuzzing](testing/fuzzing.md), [torture](testing/torture.md), [torture-gateways](testing/torture-gateways.md) | Four kinds of evidence, and the bugs that each found |
 | [schemes](testing/schemes.md), [simulated-load](testing/simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [proxies](decisions/proxies.md), [one-fair-queue](decisions/one-fair-queue.md) | Submitting through three members of the pool, and sharing the mempool and the payload among brokers |

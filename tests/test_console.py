@@ -408,7 +408,7 @@ def test_a_lost_answer_is_not_called_a_failure_and_books_once(desk):
 
 def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_own_refusal(desk):
     page = desk("b0")
-    answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked."})]
+    answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked. This request may have been saved: use its request key."})]
 
     def answer(route):
         route.fulfill(status=answers[-1][0], json=answers[-1][1], headers={"idempotency-key": route.request.headers["idempotency-key"]})
@@ -416,6 +416,7 @@ def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_ow
     page.route("**/v1/appointments", answer)
     book(page, "08:00", "1", "L1")
     expect(result(page)).to_contain_text("The reason: the token is revoked")
+    assert "request key" not in result(page).inner_text()
     answers.append((422, {"error": "Nothing changed: door 1 is closed."}))
     expect(result(page)).to_contain_text("door 1 is closed")
     expect(result(page)).not_to_contain_text("Not confirmed")

@@ -213,6 +213,13 @@ def test_a_trip_is_booked_whole_or_not_at_all(federation, desk, facility):
     expect(result(page).locator(".good")).to_contain_text("Booked 2 stops and 4 pallets on T-7 for TRIP")
     assert [each["start"] for each in ours(federation, "b0", facility)] == [at("06:00"), at("15:00")]
 
+    button(page, "Book a trip…").click()
+    field(page, "Load").fill("TRIP")
+    field(page, "Time").last.select_option(label="06:30")
+    expect(page.locator("#panel")).to_contain_text("Free at 06:00")
+    button(page, "Book the trip").click()
+    expect(page.locator("#panel .wary")).to_contain_text(re.compile("TRIP already has an appointment.*Stop 2 may start before"))
+
 
 def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facility):
     rivals = federation.book("b1", facility, at("09:00"), "in the way", door="1")

@@ -118,19 +118,26 @@ function inTurn(load, work) {
 
 const send = async (body, warning) => ({ answer: await request("POST", "/v1/appointments", body, { doing: `Booking ${body.load}`, done: `Booked ${body.load}`, held: `Held ${body.load}`, requested: `Requested ${body.load}`, warning }) });
 
-/** Gives a `doubt`, and sends nothing, if the load has a door at that facility and time already. Two sites may use one number. */
 async function sendUnlessBooked(body) {
+  const { doubt, warning } = await findTwin(body);
+  return doubt ? { doubt } : send(body, warning);
+}
+
+/** Gives a `doubt` if the load has a door at that facility and time already, or a `warning` if it has one elsewhere. Two sites may use one number. */
+export async function findTwin({ facility, start, latest_start: latest = start, minutes, load }) {
   const isSame = (one, other) => one?.localeCompare(other, "en", { sensitivity: "base", ignorePunctuation: true }) === 0;
+  // The gateway refuses a longer window.
+  const slack = Math.min(Math.max(Date.parse(latest) - Date.parse(start), 0) / 60_000, 7 * 1440);
   let days;
   try {
-    days = await Promise.all([-1, 0, 1].map((more) => get(url`/v1/appointments?day=${addDays(dayOf(body.start), more)}`)));
+    days = await Promise.all(Array.from({ length: 3 + Math.ceil(slack / 1440) }, (_, at) => get(url`/v1/appointments?day=${addDays(dayOf(start), at - 1)}`)));
   } catch (error) {
-    return { doubt: `The console cannot tell whether ${body.load} has a door at that time already. ${explain(error)}` };
+    return { doubt: `The console cannot tell whether ${load} has a door at that time already. ${explain(error)}` };
   }
-  const twins = days.flatMap((day) => day.appointments).filter((each) => !each.stranded && isSame(each.load, body.load) && overlap(each, body));
-  const here = twins.find((each) => isSame(each.facility, body.facility));
+  const twins = days.flatMap((day) => day.appointments).filter((each) => !each.stranded && isSame(each.load, load) && overlap(each, { start, minutes: minutes + slack }));
+  const here = twins.find((each) => isSame(each.facility, facility));
   if (here) return { doubt: `${here.load} already has an appointment at ${where(here)}.` };
-  return send(body, twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.`);
+  return { warning: twins[0] && `${twins[0].load} also has an appointment at ${where(twins[0])}.` };
 }
 
 export function openMove(appointment) {

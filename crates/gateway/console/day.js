@@ -38,7 +38,7 @@ export function searchLead(appointments, clocks, more) {
   const { day, load, cancelled } = place();
   const summary = appointments.length ? `${count(appointments.length, "appointment")}, ${clocks}` : load ? "No appointment has that load. Give the whole of its number." : "No appointments";
   const onchange = ({ target }) => go({ cancelled: target.checked && "true" });
-  const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { checked: cancelled && "", onchange });
+  const other = load ? h("a", { href: address({}) }, "Back to the day") : checkbox("Show cancelled", { "data-key": "cancelled", checked: cancelled && "", onchange });
   return h("div.lead.spread", h("div", h("h2.title", load ? `Load ${load}` : dayInWords(day)), h("p.quiet", summary)), h("div.links", other, more));
 }
 

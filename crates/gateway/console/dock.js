@@ -1,5 +1,6 @@
 // An owner's views of its visitors: a day's, those that wait for approval, and the gate's.
 
+import { detailsOf } from "./appointment.js";
 import { lines, searchLead, searchQuery } from "./day.js";
 import { $, button, count, h } from "./dom.js";
 import { openBlock } from "./facilities.js";
@@ -51,5 +52,5 @@ const hoursOff = (visit) => Math.max(ends(visit)[0] - Date.now(), Date.now() - e
 
 function card(visit) {
   const warning = hoursOff(visit) > NEAR_HOURS && h("p.note.wary", `Check the date: this appointment is over ${NEAR_HOURS} hours from now.`);
-  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(visit)));
+  return h("div.stack.visit", describeVisit(visit), warning, h("div.row", markButtons(visit)), detailsOf(visit));
 }

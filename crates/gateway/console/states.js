@@ -24,7 +24,7 @@ export function stateTag(appointment) {
 /** What a hold or a request still needs. */
 export function condition({ state, lapses_at: lapse }) {
   const unless = { held: "its holder confirms it", requested: "the facility approves it" }[state];
-  return unless && lapse && `It lapses at ${when(lapse)} unless ${unless}.`;
+  return unless && lapse && `It lapses at ${when(lapse)}, by the facility's clocks, unless ${unless}.`;
 }
 
 /** Why a stranded appointment cannot be kept, and what to do. */

@@ -1,9 +1,11 @@
 // The form that books a load's stops and its trailer space, all or nothing.
 
+import { findTwin } from "./booking.js";
 import { button, count, field, fill, form, h, input } from "./dom.js";
 import { doorFinder } from "./finder.js";
 import { get, url } from "./gateway.js";
 import { follow } from "./live.js";
+import { notify } from "./notices.js";
 import { closePanel, heading, openPanel, rerunPanel } from "./panel.js";
 import { request } from "./request.js";
 import { writeButton } from "./session.js";
@@ -13,7 +15,7 @@ const STOPS_MAX = 10;
 
 export function openTrip({ facility, day }) {
   const [load, notes] = [input(null, "", { required: "", autofocus: "" }), input(null, "")];
-  const [finders, stops, asked] = [new Set(), h("div.stack"), h("p.note.wary", { role: "alert" })];
+  const [finders, stops, asked] = [new Set(), h("div.stack"), h("div.stack", { role: "alert" })];
   const more = button("Add a stop", addStop, "link");
   const runDay = input(null, day, { type: "date", required: "", onchange: rerunPanel });
   const [trailer, pallets] = [h("select"), input(null, 1, { type: "number", min: 1, max: 1000, required: "" })];
@@ -42,16 +44,30 @@ export function openTrip({ facility, day }) {
     fill(trailer, [...names].map((value) => h("option", { value, selected: value === trailer.value && "" }, value || "None")));
   }
 
+  function object(why, choice) {
+    if (content.isConnected) fill(asked, h("p.note.wary", `Not booked yet. ${why}`), h("div.row", choice)).scrollIntoView({ block: "nearest" });
+    else notify("wary", `The trip of ${load.value} was not booked. ${why}`, {});
+  }
+
+  let isBusy = false;
   async function book() {
-    if (![...finders].every((finder) => finder.isReady())) return fill(asked, "The facilities have not been read yet. Try again.");
+    if (isBusy) return;
+    if (![...finders].every((finder) => finder.isReady())) return object("The facilities have not been read yet. Try again.");
     const appointments = [...finders].map((finder) => ({ facility: finder.facility(), ...finder.chosen(), load: load.value, ...(notes.value && { details: { notes: notes.value } }) }));
-    const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
-    const doubt = `Stop ${early + 1} may start before stop ${early} has ended. Book again if you mean that.`;
-    if (early > 0 && asked.textContent !== doubt) return fill(asked, doubt).scrollIntoView({ block: "nearest" });
     const space = trailer.value ? { trailer: trailer.value, day: runDay.value, pallets: Number(pallets.value) } : undefined;
     const what = `${count(appointments.length, "stop")}${space ? ` and ${count(space.pallets, "pallet")} on ${space.trailer}` : ""} for ${load.value}`;
-    const answer = await request("POST", "/v1/trips", { appointments, space }, { doing: `Booking ${what}`, done: `Booked ${what}` });
-    if (answer?.isSaved && content.isConnected) closePanel();
+    async function send() {
+      fill(asked);
+      const answer = await request("POST", "/v1/trips", { appointments, space }, { doing: `Booking ${what}`, done: `Booked ${what}` });
+      if (answer?.isSaved && content.isConnected) closePanel();
+    }
+    isBusy = true;
+    const doubts = (await Promise.all(appointments.map(findTwin))).map(({ doubt, warning }) => doubt ?? warning).filter(Boolean);
+    const early = appointments.findIndex((stop, at) => at && ends(stop)[0] < ends(appointments[at - 1])[1]);
+    if (early > 0) doubts.push(`Stop ${early + 1} may start before stop ${early} has ended.`);
+    if (doubts.length) object(doubts.join(" "), button("Book it all the same", send));
+    else await send();
+    isBusy = false;
   }
 
   addStop();

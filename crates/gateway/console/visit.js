@@ -24,7 +24,6 @@ function rule(visit, state, [doing, done, rest = ""], reason) {
 export const describeVisit = (visit) => [
   heading([visit.load ?? "(sealed)", " ", stateTag(visit)]),
   h("p", h("b", visit.holder), `: ${where(visit)}, for ${length(visit.minutes)}`),
-  detailsOf(visit),
   visit.stranded && visit.state !== "evicted" && h("p.note.bad", `It cannot be kept: ${withPlainTimes(visit.stranded)}.`),
   condition(visit) && h("p.note.wary", condition(visit)),
 ];
@@ -60,7 +59,7 @@ export function openVisit(first) {
   function draw(visit) {
     if (shown && looksAlike(shown, visit)) return;
     const hadFocus = box.contains(document.activeElement);
-    fill(box, describeVisit((shown = visit)), first.breaks && h("p.note.bad", `It was booked against the rules: ${withPlainTimes(first.breaks)}.`), actions(visit));
+    fill(box, describeVisit((shown = visit)), detailsOf(visit), first.breaks && h("p.note.bad", `It was booked against the rules: ${withPlainTimes(first.breaks)}.`), actions(visit));
     if (hadFocus) box.parentElement.focus();
   }
   function refused(why) {
