@@ -1,0 +1,40 @@
+# A dock's work in the console
+
+## The problem
+
+The gateway could [evict, mark, approve, hold and book sheets](dock-work.md), and the people who do that work use no terminal. The facility's editor sent a whole plan,
+so it would also have dropped every limit and type that the command line had set. And a trial as a dispatcher found that about seven doors fit on a screen.
+
+## Forty doors
+
+At 1280 by 760 the board has about 840 by 620 pixels beside the panel.
+
+| layout | an appointment of one hour gets | |
+| --- | --- | --- |
+| a column of 112 px for each door | 112 by 60 px, with 7 doors in sight | kept up to seven doors |
+| forty narrow columns | 19 by 50 px, or two letters | worked out, and not built |
+| a row for each door | 61 by 15 px, or a load's number | chosen from eight doors on |
+
+Both are one grid with its axes swapped, so the arrow keys and the placing of holdings are written once. On a phone the rows keep a finger's height, and the board scrolls.
+
+## A batch goes under no request key
+
+Every other write has a fresh key, and is sent again under it until its result is known. A batch under a fresh key books every row anew, so a dispatcher who corrects one row
+and runs the sheet again would book the rest twice. A key made from the file would keep each row's first refusal for good. With no key, the gateway derives each row's id from what it asks for.
+
+So each step of 500 rows goes through the same remembered request, but with no key. The gateway then echoes nothing, and a refusal cannot speak for an earlier try:
+only a result for every row settles a step. A dry run always comes first, which catches what is wrong with the file itself.
+
+## Smaller choices
+
+- **Notices.** Evicting a hoard ends thousands of appointments in one block. There was a notice for each, and each change searched all earlier ones. More than three at one facility now share a notice, drawn once for each event.
+- **A scanner** sends Enter before the form's lists have come, and the browser refused the empty required fields. The form now locks the load at once, and reads the lists when that booking's turn comes, so two scanned loads do not both get the same time.
+- **The gate** gives the keyboard back to its search after each button, or the next scan's Enter would press that button again. It lists no loads until one is named, since drivers can see it.
+- **Details** may hold numbers longer than a script's. They were shown as strings, and an edit would have saved them so. They are `JSON.rawJSON` now.
+- **Which doors suit a load type** is asked of the gateway's `free`, and not worked out again in the page.
+- **A second door for one load** is still looked for by the page before it books. The gateway's `warn` speaks only once the booking is saved.
+
+## What screenshots showed
+
+The page rewrites the times in the gateway's messages, and so spoiled the example in "is not a time, as in …". A long facility's name pushed a series' results out of the panel.
+On a phone the gate's buttons were below the load's details, out of sight. A hold's lapse did not say by whose clocks it was.
