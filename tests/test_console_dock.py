@@ -235,9 +235,10 @@ def test_a_sheet_and_a_series_book_only_what_is_missing(federation, desk, facili
     expect(totals).to_have_text(["1 Invalid", "1 Taken", "1 Free"])
     assert not ours(federation, "b0", facility)
     look_over(page, "sheet")
-    lose_an_answer(page, "**/v1/appointment-batches")
+    keys = lose_an_answer(page, "**/v1/appointment-batches")
     button(page, "Book 1 appointment").click()
     expect(totals).to_have_text(["1 Invalid", "1 Taken", "1 Already booked"])
+    assert keys[0] and set(keys) == {keys[0]}
     federation.ask("b1", f"DELETE /v1/appointments/{rivals}")
     button(page, "Check again").click()
     button(page, "Book 1 appointment").click()

@@ -17,13 +17,13 @@ At 1280 by 760 the board has about 840 by 620 pixels beside the panel.
 
 Both are one grid with its axes swapped, so the arrow keys and the placing of holdings are written once. On a phone the rows keep a finger's height, and the board scrolls.
 
-## A batch goes under no request key
+## A batch is a write like any other
 
-Every other write has a fresh key, and is sent again under it until its result is known. A batch under a fresh key books every row anew, so a dispatcher who corrects one row
-and runs the sheet again would book the rest twice. A key made from the file would keep each row's first refusal for good. With no key, the gateway derives each row's id from what it asks for.
+At first a batch under a fresh request key booked every row anew, so a dispatcher who corrected one row and ran the sheet again would have booked the rest twice. A key made from the file
+would have kept each row's first refusal for good. So 9f8d4033 sent batches with no key. The gateway then echoes nothing, no refusal can settle a request, and the page needed a second retry rule.
 
-So each step of 500 rows goes through the same remembered request, but with no key. The gateway then echoes nothing, and a refusal cannot speak for an earlier try:
-only a result for every row settles a step. A dry run always comes first, which catches what is wrong with the file itself.
+The gateway now recognizes a row that stands under any key. Each step of 500 rows has its own key and goes through the one remembered request, which is settled once no row is `unknown`.
+A reload finishes only that step, and tells the dispatcher to check the sheet again.
 
 ## Smaller choices
 

@@ -60,7 +60,7 @@ function batchRunner(name, batch, unit) {
     const words = { doing: `Booking ${name}`, done: `Some or all of ${name} has been sent. Check it again to see each result, and to book only what is missing.` };
     while (rows.length < total) {
       fill(box, h("p", { role: "status" }, `${number(rows.length)} of ${number(total)} done…`), h("progress", { max: total, value: rows.length }));
-      const answer = await request("POST", "/v1/appointment-batches", { ...batch, offset: rows.length, limit: STEP }, words, { hasOwnKeys: true });
+      const answer = await request("POST", "/v1/appointment-batches", { ...batch, offset: rows.length, limit: STEP }, words);
       if (!answer?.rows) break;
       rows.push(...answer.rows);
       clearResult();

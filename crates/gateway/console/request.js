@@ -39,12 +39,12 @@ function isLeft(sent) {
 
 /**
  * `words` has what to say while `doing` it, and once it is `done`, with any `warning`. Returns the answer, with `isSaved`, or nothing if
- * the result is not known. A batch `hasOwnKeys`: the gateway derives a request key from each row, so that any run books it once.
+ * the result is not known.
  */
-export async function request(method, path, body, words, { hasOwnKeys } = {}) {
+export async function request(method, path, body, words) {
   resumeRequest();
   if (sending) return void $("result").querySelector("button")?.focus();
-  const sent = { method, path, body, words, hasOwnKeys, name: crypto.randomUUID() };
+  const sent = { method, path, body, words, name: crypto.randomUUID() };
   try {
     noteTry();
     remember(sent);
@@ -73,7 +73,7 @@ async function settle(sent, isFirst) {
       continue;
     }
     if (isPending(sent)) noteTry();
-    const answer = await (sent.hasOwnKeys ? tryBatch : tryWrite)(sent, bearer);
+    const answer = await tryWrite(sent, bearer);
     if (sending !== sent) return;
     // Under a name, any other answer is the request's own, whichever try gets it.
     if (answer.result !== "unknown") {
@@ -95,17 +95,14 @@ async function settle(sent, isFirst) {
   if (sending === sent) abandon(sent);
 }
 
-const tryWrite = (sent, bearer) =>
-  write(sent, bearer).then(
-    (answer) => ({ result: "done", ...answer }),
-    (error) => ({ result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status }),
-  );
-
-/** A batch goes under no name, so a refusal says nothing of an earlier try. Only a result for every row settles it. */
-async function tryBatch(sent, bearer) {
-  const answer = await tryWrite({ ...sent, name: null }, bearer);
-  const open = answer.rows ? answer.rows.find((row) => row.result === "unknown") : answer;
-  return open ? { result: "unknown", message: open.message ?? "" } : answer;
+async function tryWrite(sent, bearer) {
+  try {
+    const answer = await write(sent, bearer);
+    // A batch is settled only once every row is.
+    return answer.rows?.find((row) => row.result === "unknown") ?? { result: "done", ...answer };
+  } catch (error) {
+    return { result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status };
+  }
 }
 
 /** The gateway goes on to tell a program how to use its request key, which the console does for its user. */
