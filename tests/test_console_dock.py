@@ -291,10 +291,33 @@ def test_loads_from_a_scanner_are_booked_though_the_lists_have_not_come(federati
     federation.add_facility("b3", facility, doors=["1"], hours={"mon": ["06:00", "18:00"]})
     page = desk("b0")
     expect(cell(page, "06:00", "1")).to_be_visible()
-    hold(page, "**/free?*")
+    first = hold(page, "**/v1/appointments")
+    page.evaluate("""() => {
+        const [send, typed] = [fetch, new Promise((resume) => (window.letListsCome = resume))];
+        window.fetch = async (path, how) => (path.includes("/free?") && (await typed), send(path, how));
+    }""")
     page.keyboard.type("nS-1\nnS-2\n")
+    page.evaluate("letListsCome()")
+    # The second form is offered the time that the first is about to get.
+    expect(page.locator("#panel")).to_contain_text("Free at 06:00")
+    first().continue_()
     expect(result(page)).to_contain_text("Booked S-2")
     assert [(each["load"], each["start"]) for each in ours(federation, "b0", facility)] == [("S-1", at("06:00")), ("S-2", at("07:00"))]
     page.keyboard.press("n")
     field(page, "Date").fill("2100-01-05")
     expect(page.locator("#panel")).to_contain_text("Cross-dock is closed on this day")
+
+
+def test_a_dispatchers_token_is_offered_none_of_an_owners_writes(federation, visit, facility):
+    federation.book("b1", facility, at("08:00"), "V-1")
+    federation.run("token", "create", "ann", "--scope", "dispatch", "--broker", "b3")
+    page = visit(federation.run("console", "--broker", "b3", "--as", "ann", "--facility", facility, "--day", DAY))
+    expect(button(page, "Find a door")).to_be_visible()
+    for view, opened, shown in [("Our dock", "V-1", "Booked"), ("Facilities", f"^{facility}:", "Slots")]:
+        go(page, view)
+        page.locator(".lines").get_by_role("button", name=re.compile(opened)).click()
+        expect(page.locator("#panel")).to_contain_text(shown)
+        expect(page.locator("#panel button, #tools .new, .links button")).to_have_text(["×"])
+    go(page, "Trailers")
+    expect(page.locator("#view")).to_contain_text("trailer")
+    expect(button(page, "Offer a trailer")).to_have_count(0)

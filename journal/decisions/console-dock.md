@@ -28,7 +28,7 @@ A reload finishes only that step, and tells the dispatcher to check the sheet ag
 ## Smaller choices
 
 - **Notices.** Evicting a hoard ends thousands of appointments in one block. There was a notice for each, and each change searched all earlier ones. More than three at one facility now share a notice, drawn once for each event.
-- **A scanner** sends Enter before the form's lists have come, and the browser refused the empty required fields. The form now locks the load at once, and reads the lists when that booking's turn comes, so two scanned loads do not both get the same time.
+- **A scanner** sends Enter before the form's lists have come, and the browser refused the empty required fields. The form now locks the load at once, and reads the lists when that booking's turn comes, so two scanned loads do not both get the same time. A first version kept a time that the form had been offered while it waited, and so refused the second load.
 - **The gate** gives the keyboard back to its search after each button, or the next scan's Enter would press that button again. It lists no loads until one is named, since drivers can see it.
 - **Details** may hold numbers longer than a script's. They were shown as strings, and an edit would have saved them so. They are `JSON.rawJSON` now.
 - **Which doors suit a load type** is asked of the gateway's `free`, and not worked out again in the page.
@@ -38,3 +38,8 @@ A reload finishes only that step, and tells the dispatcher to check the sheet ag
 
 The page rewrites the times in the gateway's messages, and so spoiled the example in "is not a time, as in …". A long facility's name pushed a series' results out of the panel.
 On a phone the gate's buttons were below the load's details, out of sight. A hold's lapse did not say by whose clocks it was.
+
+## A day at full size
+
+Measured once in Chromium, with four peers of a debug build, all on three cores of a very busy machine. A sheet of 1,000 rows for forty doors took 0.8 s for its dry run and 2.5 s to book.
+The gate found one of those loads in 0.3 s. Evicting the other 999 took 0.4 s, and their holder's console showed its notice 1.1 s after the owner began to type the reason.

@@ -58,9 +58,10 @@ export function openBooking({ load: firstLoad = "", notes: firstNotes = "", hold
     if (isSent || !(isEarly || content.reportValidity())) return;
     let body = isEarly ? null : entered();
     if (weeks.value > 1) return openSeries(body, Number(weeks.value), () => openPanel(content, finder.run));
+    const fillLists = finder.postpone();
     async function attempt(mayRepeat) {
       if (!body) {
-        const doubt = await finder.fillLists().then(() => !content.checkValidity() && "Choose a time that is free.", explain);
+        const doubt = await fillLists().then(() => !content.checkValidity() && "Choose a time that is free.", explain);
         if (doubt) return { doubt };
         body = entered();
       }

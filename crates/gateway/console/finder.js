@@ -106,10 +106,16 @@ export function doorFinder(wish) {
       ...(type.value && !wish.moving && { load_type: type.value }),
     }),
     isReady: () => Boolean(shown),
-    /** Fills the lists now, even if the form has been closed. A scanner sends Enter before they have been read. */
-    async fillLists() {
-      if (!facility.value) drawFacilities(await get("/v1/facilities"));
-      if (facility.value && day.value) draw(await read());
+    /** A scanner sends Enter before the lists have come. This gives a function that fills them later, even in a closed form,
+     * and forgets any time that was offered meanwhile. */
+    postpone() {
+      const start = wanted;
+      return async () => {
+        if (!facility.value) drawFacilities(await get("/v1/facilities"));
+        const found = facility.value && day.value && (await read());
+        wanted = start;
+        if (found) draw(found);
+      };
     },
     run(signal) {
       page = signal;

@@ -102,7 +102,9 @@ export function explainSignIn() {
 
 function stalled({ why, waiting_for: names }) {
   const waiting = names.length ? ` It is waiting for ${names.join(", ")}.` : "";
-  return `The federation is stalled, so nothing can be booked. No booking is lost. The cause: ${why}.${waiting}`;
+  // Rounds and seats mean nothing to a dispatcher.
+  const cause = $("operator").hidden ? "" : ` The cause: ${why}.`;
+  return `The federation is stalled, so nothing can be booked. No booking is lost.${cause}${waiting}`;
 }
 
 /** Notes why `part` is out of date or, without `why`, that it is up to date again. */

@@ -14,7 +14,7 @@ const RUNS_READ_MAX = 12;
 
 export function showTrailers(signal) {
   const { day } = place();
-  drawTools(dayTools, session.mayWrite && newButton("Offer a trailer", () => openOffer(day)));
+  drawTools(dayTools, session.mayManage && newButton("Offer a trailer", () => openOffer(day)));
   async function read(signal) {
     const { height, trailers } = await get(url`/v1/trailers?day=${day}`, signal);
     const whole = (run, at) => (at < RUNS_READ_MAX ? get(url`/v1/trailers/${run.trailer}/${day}`, signal) : run);
@@ -92,7 +92,7 @@ function openRun(trailer, day, how) {
     fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", run.bookings.map(booking)));
     if (hadFocus) standing.closest("#panel").focus();
     newest = run;
-    if (run.owner === session.broker && session.mayWrite && !owners.contains(document.activeElement)) drawSize(run);
+    if (run.owner === session.broker && session.mayManage && !owners.contains(document.activeElement)) drawSize(run);
   }
 
   const load = h("input", { name: "load", required: "", autocomplete: "off", autofocus: "" });
