@@ -308,7 +308,7 @@ def test_loads_from_a_scanner_are_booked_though_the_lists_have_not_come(federati
     expect(page.locator("#panel")).to_contain_text("Cross-dock is closed on this day")
 
 
-def test_a_dispatchers_token_is_offered_none_of_an_owners_writes(federation, visit, facility):
+def test_the_scope_dispatch_is_offered_none_of_an_owners_writes(federation, visit, facility):
     federation.book("b1", facility, at("08:00"), "V-1")
     federation.run("token", "create", "ann", "--scope", "dispatch", "--broker", "b3")
     page = visit(federation.run("console", "--broker", "b3", "--as", "ann", "--facility", facility, "--day", DAY))
