@@ -27,10 +27,10 @@ const FILES: &[(&str, &str, &str)] = files! {
     "image/svg+xml": "icon.svg";
     "text/css; charset=utf-8": "page.css" "work.css" "operator.css";
     "text/javascript; charset=utf-8":
+        "edit.js" "trip.js" "batch.js" "rules.js" "owner.js" "dock.js" "visit.js" "brokers.js"
         "main.js" "dom.js" "gateway.js" "session.js" "live.js" "place.js" "time.js" "panel.js" "request.js" "news.js"
         "day.js" "doors.js" "booking.js" "appointment.js" "story.js" "facilities.js" "trailers.js" "seats.js"
-        "operator.js" "chart.js" "health.js" "finder.js" "notices.js" "states.js" "stranded.js" "edit.js" "trip.js"
-        "batch.js" "rules.js" "owner.js" "dock.js" "visit.js" "brokers.js";
+        "operator.js" "chart.js" "health.js" "finder.js" "notices.js" "states.js" "stranded.js";
 };
 
 pub fn has(path: &str) -> bool {
