@@ -14,6 +14,7 @@ mod shred;
 mod spread;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use proofs::Round;
@@ -154,6 +155,14 @@ impl Payloads {
     /// How far we have got with the payload that was proposed for `round`.
     pub fn supply(&self, round: Round) -> Supply {
         self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
+    }
+
+    /// The payloads that we have rebuilt, of `rounds`.
+    pub fn ready(&self, rounds: Range<Round>) -> impl Iterator<Item = &Payload> {
+        self.assemblies.range(rounds).filter_map(|(_, assembly)| match &assembly.supply {
+            Supply::Ready(payload) => Some(&**payload),
+            _ => None,
+        })
     }
 
     /// Whether not one shred has come of the payload that was proposed for `round`.

@@ -19,7 +19,7 @@ use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::identity::all_signed;
 use proofs::seats::{ONE_HONEST, QUORUM, Seats};
-use proofs::transaction::{Admissible, Batch};
+use proofs::transaction::{Admissible, Batch, TransactionId};
 
 use super::prepared::Prepared;
 use super::{BLOCK_WEIGHT_MAX, FoldCertificate, weight};
@@ -66,6 +66,10 @@ impl Payload {
 
     pub fn transaction_count(&self) -> usize {
         self.transactions.len()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = TransactionId> {
+        self.transactions.iter().map(Admissible::id)
     }
 
     /// The bytes of a payload. An empty one has none.

@@ -15,7 +15,7 @@ use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
 use super::{Host, LIGHT_WEIGHT_MAX};
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
-use crate::dissemination::Sealed;
+use crate::dissemination::{Payloads, Sealed};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
 use crate::wire::{Part, SeatMessage};
@@ -213,7 +213,7 @@ impl Builder {
     pub fn advance(
         &mut self,
         cx: &mut Context<impl Host>,
-        (schedule, pacemaker): (&Schedule, &Pacemaker),
+        (schedule, pacemaker, payloads): (&Schedule, &Pacemaker, &Payloads),
         (tip, is_awaited): (&Arc<State>, bool),
         limits: Limits,
         may_fill: impl Fn(Round) -> bool,
@@ -235,7 +235,13 @@ impl Builder {
                 if !may_fill(round) {
                     open.draft = Draft::default();
                 }
-                self.seal(cx, schedule, round, schedule.parent.as_deref().unwrap_or(tip), limits);
+                // A parent whose state we lack is most likely the last round's block.
+                let (latest, undecided) = match &schedule.parent {
+                    Some(parent) => (parent, present..round),
+                    None => (tip, present.minus(1)..round),
+                };
+                open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
+                self.seal(cx, schedule, round, latest, limits);
             }
         }
         if !self.is_checking {

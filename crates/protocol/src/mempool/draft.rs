@@ -136,6 +136,24 @@ impl Draft {
         }
     }
 
+    /// Leaves out what `latest` has decided, and what is `pending` in earlier rounds' payloads. A client's hedge reaches
+    /// a later leader than its first copy did, and would be sent to every seat again.
+    ///
+    /// Batchers are told that these were not taken, since those earlier rounds may yet be skipped.
+    pub fn leave_out_copies(&mut self, latest: &State, pending: impl Iterator<Item = TransactionId>) {
+        let count = self.taken.len();
+        self.taken.retain(|_, each| !each.as_ref().is_some_and(|each| latest.has_decided(each)));
+        pending.for_each(|id| _ = self.taken.remove(&id));
+        if self.taken.len() == count {
+            return;
+        }
+        self.heavy.values_mut().for_each(|all| all.retain(|(id, _)| self.taken.contains_key(id)));
+        let mut light = std::mem::replace(&mut self.light, fair::Queue::new(BLOCK_WEIGHT_MAX));
+        for each in std::iter::from_fn(|| light.pop()).filter(|each| self.taken.contains_key(&each.item)) {
+            _ = self.light.push(each.sender, each.item, each.weight);
+        }
+    }
+
     /// The light weight of the heaviest broker other than `heaviest`.
     fn runner_up(&self, heaviest: Option<BrokerId>) -> usize {
         let brokers = self.offers.values().flat_map(|offer| offer.brokers.keys());

@@ -409,7 +409,7 @@ impl EpochState {
         }
         self.builder.advance(
             cx,
-            (&self.schedule, &held.pacemaker),
+            (&self.schedule, &held.pacemaker, &self.payloads),
             (&held.blocks.tip, is_awaited),
             held.cap.limits(),
             |round| self.agreement.may_fill(round),

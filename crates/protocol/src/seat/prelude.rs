@@ -101,6 +101,12 @@ impl Prelude {
                 self.builder.take_own(cx.now.tick, (schedule, state), held.cap.weight(), id, part);
             }
         }
-        self.builder.advance(cx, (schedule, pacemaker), (state, false), held.cap.limits(), |_| true);
+        self.builder.advance(
+            cx,
+            (schedule, pacemaker, &self.payloads),
+            (state, false),
+            held.cap.limits(),
+            |_| true,
+        );
     }
 }

@@ -151,3 +151,15 @@ fn a_payload_is_filled_though_no_share_has_room_for_a_transaction() {
     }
     assert_eq!(seal(draft, &log, [cap; 2], 0).1.len(), 2);
 }
+
+#[test]
+fn copies_of_what_an_earlier_payload_has_are_not_taken_and_use_no_room() {
+    let (log, mut draft) = (Log::default(), Draft::default());
+    let all = bookings(&log, 0, 6);
+    let ids = Vec::from_iter(all.iter().map(|each| each.id()));
+    offer(&mut draft, &log, (0, 0), all.clone(), BLOCK_WEIGHT_MAX);
+    draft.leave_out_copies(&tip_of(&log), ids[..3].iter().copied());
+    let (told, payload) = seal(draft, &log, [3 * weight(&all[0]); 2], 0);
+    assert_eq!(told[0].parts[0][..], [false, false, false, true, true, true]);
+    assert_eq!(Vec::from_iter(payload.iter().map(|each| each.id())), ids[3..]);
+}
