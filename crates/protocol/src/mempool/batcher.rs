@@ -34,6 +34,8 @@ struct Sent {
     leader: MemberId,
     /// Once the leader has answered, only what it says that it took.
     parts: Vec<Vec<Pending>>,
+    /// What was not sent because a notarized block has it already, by way of another batcher.
+    withheld: Vec<Pending>,
     is_sealed: bool,
     /// Whether the round is over, and what is left in `parts` is in a notarized block.
     is_notarized: bool,
@@ -59,7 +61,7 @@ pub struct Batcher {
 
 impl Sent {
     fn new(leader: MemberId) -> Self {
-        Self { leader, parts: Vec::new(), is_sealed: false, is_notarized: false }
+        Self { leader, parts: Vec::new(), withheld: Vec::new(), is_sealed: false, is_notarized: false }
     }
 }
 
@@ -246,7 +248,9 @@ impl Batcher {
             && weight < PART_WEIGHT
             && let Some(next) = self.backlog.pop()
         {
-            if self.waiting.has(&next.transaction.id()) {
+            if schedule.parent.as_ref().is_some_and(|parent| parent.has_decided(&next.transaction)) {
+                sent.withheld.push(next);
+            } else if self.waiting.has(&next.transaction.id()) {
                 weight += next.weight;
                 part.push(next);
             }
@@ -276,8 +280,8 @@ impl Batcher {
     /// Lets go of what was sent for the rounds up to `last`, now that `tip` is certified and they are settled.
     pub fn settle(&mut self, cx: &mut Context<impl Host>, tip: &State, last: Round) {
         let later = self.sent.split_off(&last.next());
-        let settled =
-            std::mem::replace(&mut self.sent, later).into_values().flat_map(|sent| sent.parts).flatten();
+        let settled = std::mem::replace(&mut self.sent, later).into_values();
+        let settled = settled.flat_map(|sent| sent.parts.into_iter().flatten().chain(sent.withheld));
         let awaited = settled.filter(|each| self.waiting.has(&each.transaction.id()));
         let (decided, lacking): (Vec<_>, Vec<_>) =
             awaited.partition(|each| tip.has_decided(&each.transaction));
