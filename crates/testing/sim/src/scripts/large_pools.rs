@@ -260,7 +260,10 @@ fn a_large_pool_with_long_epochs_keeps_its_promises_amid_liars_and_faults() {
 
 #[test]
 fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload_already_begun() {
-    play(Plan { latency_ms: 40, ..large(60) }, async |sim| {
+    let mut plan = Plan { latency_ms: 40, ..large(60) };
+    // Half of the small brokers are then left out of each pool.
+    plan.settings.crew = 1;
+    play(plan, async |sim| {
         let script = async {
             reach(sim, 50).await;
             let events = Rc::new(RefCell::new(Vec::new()));
