@@ -16,7 +16,9 @@ mod registry;
 mod rights;
 mod room;
 mod rotation;
+mod serial;
 mod snapshots;
+mod stake_lines;
 mod upgrade;
 mod window;
 
