@@ -283,4 +283,20 @@ mod tests {
             assert_eq!(hash(&blocks[..count], &lens, WHOLE), hash_widely(&blocks[..count], &lens, WHOLE));
         }
     }
+
+    #[test]
+    fn columns_give_the_librarys_digests_for_every_last_chunk_and_every_shape_of_tree() {
+        let mut bytes = vec![0; 200 * CHUNK_LEN];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        let shapes = (3..190).flat_map(|chunks| [chunks * CHUNK_LEN, chunks * (CHUNK_LEN + 1)]);
+        for len in (1..=2 * CHUNK_LEN + 1).chain(shapes) {
+            let (messages, count) = (bytes.windows(len).take(1 + len % (LANES + 3)), len.div_ceil(CHUNK_LEN));
+            let column = |number| {
+                let chunks = messages.clone().filter_map(|message| message.chunks(CHUNK_LEN).nth(number));
+                Column::of(&Vec::from_iter(chunks), number, count)
+            };
+            let digests = Column::digests(&Vec::from_iter((0..count).map(column)));
+            assert_eq!(digests, Vec::from_iter(messages.map(Hash::of_bulk)), "{len} bytes");
+        }
+    }
 }

@@ -181,15 +181,21 @@ impl Forwarder {
             _ if is_too_large => (read.refusal, read.untried) = (Cannot::TooLarge, Vec::new()),
             _ if !is_paid => (read.refusal, read.untried) = (Cannot::Busy, Vec::new()),
             Answer::Cannot(why) => read.refusal = *why,
-            Answer::Keeper(proof) if proof::may_be_true(&read.query, proof, table_at) => {
+            // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
+            Answer::Keeper(proof) if let Err(admitted_at) = read.client.check_readable(proof.height()) => {
+                read.refusal = Cannot::Behind(admitted_at)
+            }
+            Answer::Keeper(proof)
+                if let table = proof.height().and_then(table_at)
+                    && proof::may_be_true(&read.query, proof, table) =>
+            {
                 let Pending { client, client_id, .. } = self.pending.remove(&id)?;
                 self.ranking.note_answer(now.since(asked_at));
-                Vec::from_iter(self.awaited(id)).into_iter().for_each(|it| self.ranking.note_outrun(now, it));
-                // The keeper has admitted only this member, which may be too far behind to know that the client is revoked.
-                self.outbox.push(match client.check_readable(proof.height()) {
-                    Ok(()) => (client.link(), Message::Answer { id: client_id, advance, answer }),
-                    Err(admitted_at) => refusal(&client, client_id, Cannot::Behind(admitted_at)),
-                });
+                // A made-up answer wins every race, so only one that was checked puts its keeper before the others.
+                for outrun in Vec::from_iter(self.awaited(id).filter(|_| table.is_some())) {
+                    self.ranking.note_outrun(now, outrun);
+                }
+                self.outbox.push((client.link(), Message::Answer { id: client_id, advance, answer }));
             }
             _ => self.ranking.suspect(now, from),
         }

@@ -97,6 +97,15 @@ impl Member {
         self.reply(keeper, answer_of(&self.log, &keys(1)))
     }
 
+    /// Has a keeper answer from a log of its own, of so many `blocks`.
+    fn lie_ahead(&mut self, keeper: usize, blocks: u64) -> Vec<Sent> {
+        let mut other = Log::new(self.genesis.clone());
+        other.idle(blocks);
+        let asked = (self.keepers()[keeper], AskId::forwarded(self.forwarder.serial));
+        self.forwarder.handle_answer(self.now, asked, (None, answer_of(&other, &keys(1))), |_| None);
+        self.sent()
+    }
+
     /// Lets time pass until something is sent, or nothing is awaited.
     fn wait(&mut self) -> Vec<Sent> {
         let Some(wake_at) = self.forwarder.wake_at() else { return Vec::new() };
@@ -147,6 +156,33 @@ fn a_false_answer_is_not_passed_on_and_the_next_keeper_is_asked_at_once() {
         assert_eq!([member.read(0, 0), member.reply(0, lie(&member))], [[Asked(0)], [Asked(1)]]);
         assert_eq!([member.answer(1), member.read(0, 0)], [[Answered], [Asked(1)]]);
     }
+}
+
+#[test]
+fn a_liar_gains_no_rank_by_naming_a_height_that_the_member_cannot_check() {
+    for blocks in [5, 50] {
+        let mut member = Member { forwarder: Forwarder::default(), ..Member::new() };
+        assert_eq!(member.read(0, 0), [Asked(0), Asked(1)]);
+        assert_eq!(
+            [member.lie_ahead(1, blocks), member.answer(0)].concat(),
+            [Answered],
+            "{blocks} blocks ahead"
+        );
+        assert_eq!(member.read(0, 0), [Asked(0), Asked(1)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the liar is still asked first")]
+fn a_first_keeper_that_lies_about_heights_ahead_of_the_member_is_passed_over() {
+    let mut member = Member::new();
+    let is_passed_over = (0..10).any(|_| {
+        let asked = member.read(0, 0);
+        member.lie_ahead(0, member.log.tip.id.height.0 + 1);
+        member.log.idle(1);
+        asked != [Asked(0)]
+    });
+    assert!(is_passed_over, "the liar is still asked first");
 }
 
 #[test]
@@ -212,7 +248,7 @@ fn a_member_that_is_far_behind_passes_on_no_new_rows() {
     let replies = [31, 1].map(|blocks| {
         member.log.idle(blocks);
         member.read(0, 0);
-        member.answer(0)
+        [0, 1, 2].map(|keeper| member.answer(keeper)).concat()
     });
-    assert_eq!(replies, [[Answered], [Refused(Cannot::Behind(Height(0)))]]);
+    assert_eq!(replies, [vec![Answered], vec![Asked(1), Asked(2), Refused(Cannot::Behind(Height(0)))]]);
 }
