@@ -291,6 +291,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [What the fixes cost on a booking's path](measurements/cost-of-the-fixes.md)
 - [Two false alarms of the outside check](testing/outside-check.md)
+- [A second reading of deciding on several cores, and of one round of reads](testing/deciding-and-reads-reviewed.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
 - [The outside check of proxies, admission, shared freshness and budgets](testing/outside-check-of-many-gateways.md)
 - [A disk that stalled, and a run that was not oversold](testing/stalled-disk-and-pallet-positions.md)
