@@ -176,6 +176,8 @@ impl Forwarder {
         let (bytes, broker) = (encoded_len(&(&advance, &answer)), read.client.caller.broker());
         let is_too_large = bytes > ANSWER_BYTES_MAX || matches!(answer, Answer::Cannot(Cannot::TooLarge));
         let is_paid = self.budget.spend(now, broker, if is_too_large { TOO_LARGE_BYTES } else { bytes });
+        let mut is_checked = false;
+        let table_at = |height| table_at(height).inspect(|_| is_checked = true);
         match &answer {
             // Other keepers would do as much work for nothing.
             _ if is_too_large => (read.refusal, read.untried) = (Cannot::TooLarge, Vec::new()),
@@ -185,14 +187,11 @@ impl Forwarder {
             Answer::Keeper(proof) if let Err(admitted_at) = read.client.check_readable(proof.height()) => {
                 read.refusal = Cannot::Behind(admitted_at)
             }
-            Answer::Keeper(proof)
-                if let table = proof.height().and_then(table_at)
-                    && proof::may_be_true(&read.query, proof, table) =>
-            {
+            Answer::Keeper(proof) if proof::may_be_true(&read.query, proof, table_at) => {
                 let Pending { client, client_id, .. } = self.pending.remove(&id)?;
                 self.ranking.note_answer(now.since(asked_at));
                 // A made-up answer wins every race, so only one that was checked puts its keeper before the others.
-                for outrun in Vec::from_iter(self.awaited(id).filter(|_| table.is_some())) {
+                for outrun in Vec::from_iter(self.awaited(id).filter(|_| is_checked)) {
                     self.ranking.note_outrun(now, outrun);
                 }
                 self.outbox.push((client.link(), Message::Answer { id: client_id, advance, answer }));

@@ -21,8 +21,8 @@ pub fn make_checkable(query: &mut Query, shards: Shards) -> Option<Shard> {
     is_of_one.then_some(shard)
 }
 
-/// Whether `answer` proves what `query` asks, or is of a suitable height whose `table` the member lacks.
-pub fn may_be_true(query: &Query, answer: &Answer, table: Option<Hash>) -> bool {
+/// Whether `answer` proves what `query` asks, or is of a suitable height for which `table_at` has no root.
+pub fn may_be_true(query: &Query, answer: &Answer, table_at: impl FnOnce(Height) -> Option<Hash>) -> bool {
     let is_suitable = |height: &Height| match query.at() {
         Some(At::Exactly(wanted)) => *height == wanted,
         Some(At::AtLeast(least) | At::Preferably(least)) => *height >= least,
@@ -42,5 +42,5 @@ pub fn may_be_true(query: &Query, answer: &Answer, table: Option<Hash>) -> bool 
         (Query::History { key, .. }, Answer::History(proof)) => proof.check(table, key).is_ok(),
         _ => false,
     };
-    answer.height().as_ref().is_some_and(is_suitable) && table.is_none_or(proves)
+    answer.height().filter(is_suitable).is_some_and(|height| table_at(height).is_none_or(proves))
 }
