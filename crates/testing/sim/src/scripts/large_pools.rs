@@ -285,8 +285,18 @@ fn an_epoch_opens_with_the_same_leaders_seated_or_not_and_with_its_first_payload
             let skipped = sim.oracle().skipped_rounds();
             reach(sim, 75).await;
             assert_eq!((events.borrow()[0], sim.oracle().skipped_rounds()), ("begun", skipped));
-            let pool = sim.with(|world| world.hosts[0].status().unwrap().0.pool);
-            assert!(pool.roster().incumbents.leaders.iter().any(|leader| pool.stake(*leader) == 0));
+            // The draw decides which epoch is the first to have a leader in no crew.
+            loop {
+                let pool = sim.with(|world| world.hosts[0].status().unwrap().0.pool);
+                let stakes =
+                    Vec::from_iter(pool.roster().incumbents.leaders.iter().map(|id| pool.stake(*id)));
+                assert!(stakes.len() >= 8 && pool.epoch().0 <= 5, "{stakes:?} in epoch {}", pool.epoch());
+                if stakes.contains(&0) {
+                    break;
+                }
+                reach(sim, 60 * u64::from(pool.epoch().0) + 15).await;
+            }
+            assert_eq!(sim.oracle().skipped_rounds(), skipped);
             assert!(events.borrow().contains(&"leader told"));
         };
         under_load(sim, script).await;
