@@ -24,6 +24,8 @@ const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
+/// An overload is over once nothing has been refused for this long.
+const OVER_AFTER: Duration = Duration::from_secs(10);
 const RATE_SPAN: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,6 +59,8 @@ pub struct Controller<L, T> {
     ended_at: Option<Instant>,
     ended: Fading,
     refused_at: Option<Instant>,
+    /// The first refusal of the present overload.
+    overloaded_since: Instant,
     /// When the last of the refused callers has been asked back.
     returns_until: Instant,
     running: usize,
@@ -82,6 +86,7 @@ impl<L: Ord + Copy, T> Controller<L, T> {
             ended_at: None,
             ended: Fading::default(),
             refused_at: None,
+            overloaded_since: now,
             returns_until: now,
             running: 0,
             queue,
@@ -148,15 +153,20 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         Some(waker)
     }
 
-    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it.
+    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it, but
+    /// within as long as the overload has lasted, since a burst is soon over.
     pub fn refuse(&mut self, lane: L) -> Duration {
         let now = self.now;
-        self.refused_at = Some(now);
+        if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
+            self.overloaded_since = now;
+        }
         self.lanes.get_mut(&lane).expect("the operation has arrived").refused_at = Some(now);
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = (self.ended.at(now, RATE_SPAN) / RATE_SPAN.as_secs_f64()).max(self.limit.window / 2.0);
         let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
-        let retry_after = (self.returns_until - now).clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
+        let retry_after = (self.returns_until - now)
+            .min(now - self.overloaded_since)
+            .clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
         self.returns_until = now + retry_after + gap;
         retry_after
     }
@@ -217,10 +227,16 @@ mod tests {
     }
 
     #[test]
-    fn refused_callers_are_asked_back_one_after_another_and_within_five_minutes() {
-        let mut controller = limited_to(8.0, Instant::now());
+    fn refused_callers_are_asked_back_within_as_long_as_the_overload_has_lasted_and_five_minutes() {
+        let start = Instant::now();
+        let mut controller = limited_to(8.0, start);
         controller.arrive(0);
-        let seconds = Vec::from_iter((0..1000).map(|_| controller.refuse(0).as_secs()));
-        assert_eq!((&seconds[..3], seconds[999]), (&[1, 2, 3][..], 300));
+        let mut longest_at = |second, callers| {
+            controller.advance(start + Duration::from_secs(second));
+            (0..callers).map(|_| controller.refuse(0).as_secs()).max().unwrap()
+        };
+        assert!((0..400).all(|second| longest_at(second, 100) == second.clamp(1, 300)));
+        assert_eq!(longest_at(420, 100), 1, "a new burst");
+        assert!((1..20).all(|nth| longest_at(420 + 3 * nth, 1) == 1), "no one is ahead of these");
     }
 }

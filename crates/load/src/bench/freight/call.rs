@@ -30,23 +30,31 @@ pub struct Caller {
     pub patience: Duration,
 }
 
+/// Setting up and reading back are not measured, and wait out refusals for this long besides their patience.
+const REFUSALS_OUTLASTED: Duration = Duration::from_secs(600);
+
 /// The pauses between the calls of one request.
 struct Backoff {
     pause: Duration,
     /// The last answer's `Retry-After`.
     asked: Option<Duration>,
+    /// By how much more such waits may put off the deadline.
+    grace: Duration,
     deadline: Instant,
 }
 
 impl Backoff {
-    fn until(deadline: Instant) -> Self {
-        Self { pause: Duration::from_millis(50), asked: None, deadline }
+    fn until(deadline: Instant, is_measured: bool) -> Self {
+        let grace = if is_measured { Duration::ZERO } else { REFUSALS_OUTLASTED };
+        Self { pause: Duration::from_millis(50), asked: None, grace, deadline }
     }
 
     /// Says whether there is time for another call.
     async fn wait(&mut self) -> bool {
         self.pause = (self.pause * 2).min(Duration::from_secs(2));
-        let pause = self.pause.max(self.asked.take().unwrap_or_default());
+        let pause = self.pause.max(self.asked.unwrap_or_default());
+        let extension = self.asked.take().map_or(Duration::ZERO, |_| pause.min(self.grace));
+        (self.deadline, self.grace) = (self.deadline + extension, self.grace - extension);
         let has_time = Instant::now() + pause < self.deadline;
         if has_time {
             sleep(pause).await;
@@ -83,7 +91,8 @@ impl Caller {
     pub async fn run(&self, op: &Op, broker: &Broker, due: Instant, id: &str) -> Record {
         let mut record = self.unsent(op, broker, due, Ending::Invalid);
         let Ok(request) = self.request(op, id) else { return record };
-        let (is_read, mut backoff) = (request.method == Method::GET, Backoff::until(due + self.patience));
+        let (is_read, mut backoff) =
+            (request.method == Method::GET, Backoff::until(due + self.patience, !op.ask.what.is_setup()));
         loop {
             let start_us = self.clock.us(Instant::now());
             let answer = timeout_at(backoff.deadline, broker.call(&request)).await;
@@ -116,7 +125,8 @@ impl Caller {
 
     /// Reads `path`, again and again until that works or patience runs out.
     pub async fn read<T: DeserializeOwned>(&self, broker: &Broker, path: String) -> Result<T> {
-        let (request, mut backoff) = (Request::get(path), Backoff::until(Instant::now() + self.patience));
+        let (request, mut backoff) =
+            (Request::get(path), Backoff::until(Instant::now() + self.patience, false));
         loop {
             let read = async {
                 let (status, body, asked) = timeout_at(backoff.deadline, broker.call(&request)).await??;
