@@ -60,7 +60,7 @@ On 88 machines, b356357d booked 1,620 a second of 2,500, and 1,760 of 5,000, thr
 
 ## What is left
 
-- **A client has no limit until a server has answered.** In `refused_after_overload.py` a hundred new clients let in about 85,000 bookings in 4 s, which took a minute to end, so that case fails. A window that starts small and grows with what ends was not tried.
+- **A client has no limit until a server has answered.** In `refused_after_overload.py` a hundred new clients let in about 85,000 bookings in 4 s, which took a minute to end, so that case fails. On the same busy machine 7ef6f398 failed it too, with waits of 100 s. A window that starts small and grows with what ends was not tried.
 - Admitted bookings take about five times the usual wait.
 - A request that comes in a stall's first 6 s is held, and refused late if the stall goes on.
 - By reading, a broker whose heavy transactions double most rounds on slow links would have the others limited.
