@@ -2,20 +2,17 @@
 //!
 //! Many signatures of one digest add up to one, and a key has only one signature of any digest.
 
-mod hashed;
-
 use std::borrow::Borrow;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig};
+use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Decode, EncodeFixed};
-use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, ScalarReadCfg};
 
 use crate::{Hash, memo};
 
+const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// A batch with a false signature passes once in 2^128 tries.
@@ -65,13 +62,7 @@ impl VotingSecret {
     }
 
     pub fn sign(&self, digest: &Hash) -> BlsSignature {
-        let sign = || {
-            let secret =
-                Scalar::decode_cfg(commonware_codec::Copying(&self.0.to_bytes()), &ScalarReadCfg::RejectZero);
-            BlsSignature(
-                (hashed::to_curve(digest) * &secret.expect("a secret key is a scalar")).encode_fixed(),
-            )
-        };
+        let sign = || BlsSignature(self.0.sign(&digest.0, SIGNING, &[]).compress());
         let signature = memo::of("sign", &(self.0.to_bytes(), digest), sign);
         memo::note(MADE_BY, &signature, || Some::<Makers>(vec![(self.key(), *digest)]));
         signature
@@ -177,19 +168,17 @@ fn all_hold(claims: &[(BlsSignature, Vec<&VotingKey>, Hash)]) -> Option<()> {
         blake3::Hasher::new_keyed(&Hash::of("weights", claims).0).finalize_xof().fill(&mut weights);
         sum.add_aggregate(&others.mult(&weights, WEIGHT_BITS));
     }
-    let hashes =
-        G1::batch_to_affine(&Vec::from_iter(claims.iter().map(|(.., digest)| hashed::to_curve(digest))));
-    let weighted = hashes[1..].iter().zip(weights.chunks(WEIGHT_BITS / 8)).map(|(hash, weight)| {
-        blst_p1_affine::from([min_sig::Signature::from(*hash)].mult(weight, WEIGHT_BITS).to_signature())
-    });
-    let in_g1 = Vec::from_iter([sum.to_signature().into(), hashes[0]].into_iter().chain(weighted));
-    let mut in_g2 = vec![*MINUS_GENERATOR];
-    for (_, keys, _) in claims {
-        // Keys that add up to the point at infinity would sign anything.
-        in_g2
-            .push(Some(blst_p2_affine::from(sum_of(keys)?)).filter(|key| *key != blst_p2_affine::default())?);
+    let mut pairing = Pairing::new(true, SIGNING);
+    // The library takes a weight of no bits as 1, and `()` as no signature.
+    let weights = std::iter::once(&[][..]).chain(weights.chunks(WEIGHT_BITS / 8));
+    for ((_, keys, digest), weight) in claims.iter().zip(weights) {
+        let key = blst_p2_affine::from(sum_of(keys)?);
+        let added =
+            pairing.mul_n_aggregate(&key, false, &(), false, weight, 8 * weight.len(), &digest.0, &[]);
+        (added == BLST_ERROR::BLST_SUCCESS).then_some(())?;
     }
-    (blst_fp12::miller_loop_n(&in_g2, &in_g1).final_exp() == blst_fp12::default()).then_some(())
+    pairing.raw_aggregate(&MINUS_GENERATOR, &sum.to_signature().into());
+    (pairing.as_fp12().final_exp() == blst_fp12::default()).then_some(())
 }
 
 /// Added all at once, keys share their divisions.
@@ -233,18 +222,5 @@ impl fmt::Debug for BlsSignature {
 impl fmt::Debug for VotingSecret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "the secret key of {:?}", self.key())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_signature_is_the_standard_one_whether_or_not_its_hash_is_remembered() {
-        for nth in 0..40u8 {
-            let (secret, digest) = (VotingSecret::from_seed([nth; 32]), Hash([nth / 2 % 7; 32]));
-            assert_eq!(secret.sign(&digest).0, secret.0.sign(&digest.0, hashed::SIGNING, &[]).compress());
-        }
     }
 }

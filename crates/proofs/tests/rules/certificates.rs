@@ -194,3 +194,27 @@ fn a_signature_outside_the_group_or_at_infinity_is_refused() {
         assert!(!BlsSignature::are_by(&claims));
     }
 }
+
+/// Whoever has a secret also has its negation, so both keys can be enrolled.
+#[test]
+fn keys_that_add_up_to_infinity_sign_nothing_and_spoil_no_larger_sum() {
+    let (liar, honest, digest) = (voting("b0.0"), voting("b1.0"), Hash::ZERO);
+    let (key, honest_key, good) = (liar.key(), honest.key(), honest.sign(&digest));
+    let (mut negated_key, mut negated) = (*key.bytes(), liar.sign(&digest));
+    negated_key[0] ^= 0x20;
+    negated.0[0] ^= 0x20;
+    let negated_key: VotingKey = codec::decode(&negated_key).unwrap();
+    assert!(negated.is_by([&negated_key], &digest));
+
+    let infinity = BlsSignature::aggregate([liar.sign(&digest), negated]).unwrap();
+    for signature in [infinity, negated] {
+        assert!(!signature.is_by([&key, &negated_key], &digest));
+        let claims = [(good, vec![&honest_key], digest), (signature, vec![&key, &negated_key], digest)];
+        assert!(!BlsSignature::are_by(&claims));
+    }
+    // The library adds long lists in pairs, and some of these pairs cancel or are equal.
+    let signers =
+        [(&key, liar.sign(&digest)), (&negated_key, negated), (&honest_key, good), (&honest_key, good)];
+    let (keys, signatures): (Vec<_>, Vec<_>) = signers.repeat(40).into_iter().unzip();
+    assert!(BlsSignature::aggregate(signatures.into_iter().chain([infinity])).unwrap().is_by(keys, &digest));
+}
