@@ -265,6 +265,8 @@ pub enum Refusal {
         "the other brokers cannot spare this one's stake: it takes a resolution, by `harborline resolution propose --remove`"
     )]
     BelowFloor,
+    #[error("another resolution has set the same stake, budget or switch meanwhile")]
+    Superseded,
 }
 
 impl Card {

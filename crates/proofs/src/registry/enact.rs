@@ -40,6 +40,8 @@ pub struct Draft<'a> {
     /// The shards whose keepers something has happened to in this block.
     pub(super) touched: Vec<Shard>,
     has_removed_a_broker: bool,
+    /// Whether a new root key has voided a great many approvals in this block.
+    pub(super) has_voided_many: bool,
 }
 
 pub(super) fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
@@ -72,6 +74,7 @@ impl Registry {
             reported: BTreeSet::new(),
             has_filed: false,
             has_removed_a_broker: false,
+            has_voided_many: false,
         }
     }
 
@@ -300,10 +303,9 @@ impl Draft<'_> {
         unless(self.registry.brokers().all(|(other, it)| other == id || it.root != root), Refusal::Taken)?;
         let rekeys_earned = self.ration(account.rekeys_earned).ok_or(Refusal::TooOften)?;
         self.put_account(id, Account { rekeys_earned, ..account });
-        if !self.registry.is_root(id, &root) {
-            self.void_approvals(id);
-        }
-        self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))
+        let keeps_root = self.registry.is_root(id, &root);
+        self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))?;
+        if keeps_root { Ok(()) } else { self.void_approvals(id) }
     }
 
     /// The height by which one more change would be earned back too, unless that would be one too many.
@@ -382,6 +384,7 @@ impl Draft<'_> {
         self.registry.rows.head.v2.resigned_stake = 0;
         governance_ops.iter().try_for_each(|governance_op| self.governance_op(governance_op))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)?;
+        self.supersede_proposals(governance_ops);
         self.has_removed_a_broker |= governance_ops.iter().any(|it| matches!(it, GovernanceOp::Remove(_)));
         Ok(())
     }

@@ -17,6 +17,8 @@ use crate::{BrokerId, Height, Time};
 
 /// How many proposals of one broker's the registry holds. Together they have at most [`PROPOSED_OPS_MAX`] operations.
 const BROKER_PROPOSALS_MAX: usize = 8;
+/// Only one new root key in a block may void more approvals than this, since brokers can save them up for months.
+const VOIDED_APPROVALS_MAX: usize = 32;
 /// A registry proof shows about this much of the proposals.
 const PAGE_BYTES: usize = 128 << 10;
 
@@ -36,7 +38,7 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ProposalEnd {
     Passed(Height),
-    /// Enough stake approved, but the resolution could no longer be carried out. Nothing changed.
+    /// The resolution could no longer be carried out. Nothing changed.
     Failed(Refusal),
     Withdrawn,
 }
@@ -107,6 +109,19 @@ fn has_plain_name(governance_op: &GovernanceOp) -> bool {
     }
 }
 
+/// Whether both set the same thing, so that the later would undo the earlier.
+fn are_rivals(one: &GovernanceOp, other: &GovernanceOp) -> bool {
+    use GovernanceOp::{Budget, ForceSwitch, PostponeSwitch, Stake};
+    match (one, other) {
+        (Stake(one, _), Stake(other, _)) => one == other,
+        (Budget(_), Budget(_)) => true,
+        (ForceSwitch(one) | PostponeSwitch(one, _), ForceSwitch(other) | PostponeSwitch(other, _)) => {
+            one == other
+        }
+        _ => false,
+    }
+}
+
 impl Draft<'_> {
     /// The proposer's approval is the first.
     pub(super) fn propose(
@@ -115,6 +130,7 @@ impl Draft<'_> {
         governance_ops: &List<GovernanceOp, PROPOSED_OPS_MAX>,
         days: u16,
     ) -> Result<(), Refusal> {
+        self.check_root_stands(proposer)?;
         unless(!governance_ops.is_empty(), Refusal::Needless)?;
         unless(governance_ops.iter().all(has_plain_name), Refusal::Taken)?;
         let mut named = governance_ops.iter().filter_map(GovernanceOp::broker);
@@ -164,11 +180,15 @@ impl Draft<'_> {
         self.registry.proposal(number).filter(|it| it.is_open(self.time)).cloned().ok_or(Refusal::NotOpen)
     }
 
+    /// The parent's root key has signed, and an order earlier in this block may have replaced it.
+    pub(super) fn check_root_stands(&self, broker: BrokerId) -> Result<(), Refusal> {
+        let [old, new] = [self.parent, &self.registry].map(|it| it.broker(broker).map(|broker| broker.root));
+        unless(old == new, Refusal::NotRoot)
+    }
+
     /// The approval that brings over two-thirds of the stake carries the resolution out. To approve again counts again.
     pub(super) fn approve(&mut self, broker: BrokerId, number: u32) -> Result<(), Refusal> {
-        // The parent's root key has signed, and an order earlier in this block may have replaced it.
-        let [old, new] = [self.parent, &self.registry].map(|it| it.broker(broker).map(|broker| broker.root));
-        unless(old == new, Refusal::NotRoot)?;
+        self.check_root_stands(broker)?;
         let mut proposal = self.open_proposal(number)?;
         proposal.set_approval(broker, true);
         proposal.recount(&self.registry);
@@ -183,6 +203,7 @@ impl Draft<'_> {
 
     /// Takes `broker`'s approval back. If it is the proposer, that ends the proposal.
     pub(super) fn withdraw(&mut self, broker: BrokerId, number: u32) -> Result<(), Refusal> {
+        self.check_root_stands(broker)?;
         let mut proposal = self.open_proposal(number)?;
         proposal.set_approval(broker, false);
         proposal.recount(&self.registry);
@@ -191,20 +212,41 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Ends the proposals that would set anything that `done` has set. Their approvals were given before that, and
+    /// whoever adds the last could otherwise undo a newer resolution, at a time of its own choosing.
+    pub(super) fn supersede_proposals(&mut self, done: &[GovernanceOp]) {
+        let settings = Vec::from_iter(done.iter().filter(|it| are_rivals(it, it)));
+        if settings.is_empty() {
+            return;
+        }
+        let all = self.registry.rows.governance.proposals.clone();
+        for (number, proposal) in all.iter().filter(|(_, it)| it.is_open(self.time)) {
+            if proposal.governance_ops.iter().any(|own| settings.iter().any(|set| are_rivals(own, set))) {
+                let ended =
+                    Proposal { end: Some(ProposalEnd::Failed(Refusal::Superseded)), ..proposal.clone() };
+                self.registry.rows.governance.proposals.set(number, Some(ended));
+            }
+        }
+    }
+
     /// A root key may be replaced because it was stolen, so nothing that it approved counts any more.
-    pub(super) fn void_approvals(&mut self, broker: BrokerId) {
+    pub(super) fn void_approvals(&mut self, broker: BrokerId) -> Result<(), Refusal> {
         let (all, stake) = (
             self.registry.rows.governance.proposals.clone(),
             self.registry.broker(broker).map_or(0, |it| it.stake),
         );
-        for (number, proposal) in
-            all.iter().filter(|(_, it)| it.is_open(self.time) && it.is_approved_by(broker))
-        {
+        let approved =
+            Vec::from_iter(all.iter().filter(|(_, it)| it.is_open(self.time) && it.is_approved_by(broker)));
+        if approved.len() > VOIDED_APPROVALS_MAX {
+            unless(!std::mem::replace(&mut self.has_voided_many, true), Refusal::OutOfTurn)?;
+        }
+        for (number, proposal) in approved {
             let mut proposal = proposal.clone();
             proposal.set_approval(broker, false);
             // A recount of each would cost a look at every broker.
             proposal.approved_stake = proposal.approved_stake.saturating_sub(stake.into());
             self.registry.rows.governance.proposals.set(number, Some(proposal));
         }
+        Ok(())
     }
 }

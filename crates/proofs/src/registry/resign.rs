@@ -10,6 +10,7 @@ use crate::BrokerId;
 
 impl Draft<'_> {
     pub(super) fn resign(&mut self, broker: BrokerId) -> Result<(), Refusal> {
+        self.check_root_stands(broker)?;
         self.check_first_resolution()?;
         let mut resigned = self.registry.rows.head.v2.resigned_stake;
         if let Some(own) = self.registry.stake_of(broker) {

@@ -199,3 +199,48 @@ fn no_broker_leaves_the_seats_to_the_absent_and_one_with_no_stake_may_always_lea
     assert_eq!(give(&mut log, 0, BrokerOp::Resign), refused(Refusal::BelowFloor));
     assert_eq!([4, 5].map(|broker| give(&mut log, broker, BrokerOp::Resign)), [COMMITTED; 2]);
 }
+
+#[test]
+fn no_one_brings_back_an_old_stake_by_approving_a_forgotten_twin_of_its_resolution() {
+    let (mut log, stake) = (equal(7), |broker, amount| [Stake(BrokerId(broker), amount)]);
+    // Two brokers propose the same, and four approve both, so that either may pass.
+    (0..2).for_each(|broker| all_give(&mut log, broker..broker + 1, |_| proposal(&stake(6, 2))));
+    all_give(&mut log, 0..1, |_| proposal(&stake(5, 2)));
+    (0..2).for_each(|number| all_give(&mut log, 0..4, |_| BrokerOp::Approve(number)));
+    all_give(&mut log, 4..5, |_| BrokerOp::Approve(0));
+    assert!(has_just_passed(&log, 0));
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3, 4, 5], &stake(6, 1))), COMMITTED);
+
+    assert_eq!(give(&mut log, 6, BrokerOp::Approve(1)), refused(Refusal::NotOpen));
+    assert_eq!(log.tip.registry.broker(BrokerId(6)).unwrap().stake, 1);
+    assert_eq!(end(&log, 2), None, "it is about another broker");
+}
+
+#[test]
+fn brokers_cannot_save_up_approvals_for_one_block_to_void() {
+    let mut log = equal(40);
+    (0..8).for_each(|amount| all_give(&mut log, 0..12, |_| proposal(&[Stake(BrokerId(0), amount)])));
+    (0..96).for_each(|number| all_give(&mut log, 0..4, |_| BrokerOp::Approve(number)));
+    let rekey = |log: &Log, broker: u32| {
+        let root = NewRoot::sign((log.genesis.id(), BrokerId(broker)), &secret(&format!("new {broker}")));
+        log.order(broker, BrokerOp::Rekey { root: Some(root), witness: None })
+    };
+    let done = winners(&log.add(&Vec::from_iter((0..12).map(|broker| rekey(&log, broker)))));
+    let (many, few): (Vec<_>, Vec<_>) = done.into_iter().partition(|broker| *broker < 4);
+    assert_eq!((many.len(), few.len()), (1, 8));
+    assert_eq!(log.submit(rekey(&log, (many[0] as u32 + 1) % 4)), COMMITTED);
+}
+
+#[test]
+fn a_stolen_root_key_cannot_resign_its_broker_in_the_block_that_replaces_it() {
+    let mut log = equal(30);
+    for broker in (0..8).map(BrokerId) {
+        let root = Some(NewRoot::sign((log.genesis.id(), broker), &secret(&format!("new {broker}"))));
+        let theft = Action::BrokerOp { broker, sequence: 1, order: BrokerOp::Resign };
+        let both = [
+            log.order(broker.0, BrokerOp::Rekey { root, witness: None }),
+            log.act(&format!("b{}", broker.0), theft),
+        ];
+        assert_eq!(winners(&log.add(&both)), [0]);
+    }
+}

@@ -56,7 +56,7 @@ pub async fn give(root: &Root, number: u32, order: fn(u32) -> BrokerOp) -> Resul
 
 fn check_not_failed(end: Option<ProposalEnd>) -> Result<()> {
     let Some(ProposalEnd::Failed(why)) = end else { return Ok(()) };
-    bail!("enough stake has approved the resolution, but it failed and changed nothing: {why}")
+    bail!("the resolution failed and changed nothing: {why}")
 }
 
 async fn show_own(root: &Root, number: u32) -> Result<Option<ProposalEnd>> {
