@@ -27,6 +27,15 @@ struct Turn {
 
 /// Every round of so many epochs, among equal brokers. `act` is given the height and the leader's broker.
 fn run(brokers: usize, (epochs, epoch_blocks): (u32, u64), act: impl Fn(u64, u32) -> Deed) -> Vec<Turn> {
+    run_with_foresight(brokers, (epochs, epoch_blocks), |height, broker, _| act(height, broker))
+}
+
+/// The same, but `act` is also given the broker that is drawn to lead nine rounds on, as anyone can work out.
+fn run_with_foresight(
+    brokers: usize,
+    (epochs, epoch_blocks): (u32, u64),
+    mut act: impl FnMut(u64, u32, u32) -> Deed,
+) -> Vec<Turn> {
     let settings = Settings { epoch_blocks, crew: 1, ..settings() };
     let genesis = found(&vec![(1, 1); brokers], settings);
     let (mut next, registry) = (genesis.pool().clone(), genesis.registry());
@@ -35,14 +44,16 @@ fn run(brokers: usize, (epochs, epoch_blocks): (u32, u64), act: impl Fn(u64, u32
         let (pool, mut round, mut foreseen) = (next.clone(), Round(0), BTreeMap::new());
         while height < settings.closing(epoch) {
             round = round.next();
-            let holder = terms.holder(&pool, round);
+            let view = |round| (terms.holder(&pool, round), terms.leader(&pool.committee(round)));
+            let (holder, leader) = view(round);
             assert!(
-                foreseen.remove(&round).is_none_or(|it| it == holder),
+                foreseen.remove(&round).is_none_or(|it| it == (holder, leader)),
                 "a leader changed at short notice"
             );
-            foreseen.insert(round.plus(8), terms.holder(&pool, round.plus(8)));
-            let broker = pool.member(holder.unwrap_or(pool.committee(round).drawn_leader())).broker.0;
-            let deed = act(height.0, broker);
+            foreseen.insert(round.plus(8), view(round.plus(8)));
+            let broker = pool.member(leader).broker.0;
+            let deed =
+                act(height.0, broker, pool.member(pool.committee(round.plus(9)).drawn_leader()).broker.0);
             turns.push(Turn { height: height.0, broker, deed, is_trial: holder.is_none() });
             if deed != Deed::Skipped {
                 height = height.next();
@@ -125,4 +136,20 @@ fn one_broker_of_four_never_holds_most_of_the_terms() {
     assert_eq!(turns.windows(9).map(held).max(), Some(4));
     let later = turns.iter().filter(|turn| (220..229).contains(&turn.height));
     assert!(BTreeSet::from_iter(later.map(|turn| turn.broker)).len() > 2);
+}
+
+#[test]
+fn liars_that_skip_a_round_to_pass_their_term_to_another_liar_gather_no_more_terms() {
+    for (nth, percent_max) in [(3, 45), (10, 20)] {
+        let (lies, mut since) = (|broker: u32| broker.is_multiple_of(nth), BTreeMap::new());
+        let turns = run_with_foresight(600, (40, 1000), |height, broker, drawn| {
+            if lies(broker) && height > *since.entry(broker).or_insert(height) + 300 && lies(drawn) {
+                since.remove(&broker);
+                return Deed::Skipped;
+            }
+            Deed::Good
+        });
+        let percent = 100 * turns.iter().filter(|turn| lies(turn.broker)).count() / turns.len();
+        assert!(percent <= percent_max, "one broker in {nth} lies, and they led {percent}% of the rounds");
+    }
 }

@@ -44,8 +44,7 @@ impl Draw {
     /// Who leads `committee`, if the epoch's latest block so far was proposed in round `latest`.
     pub fn leader(&self, committee: &Committee, latest: Round) -> MemberId {
         if committee.pool().protocol() >= Protocol::V2 {
-            let holder = self.terms.holder(committee.pool(), committee.round());
-            return holder.unwrap_or_else(|| committee.drawn_leader());
+            return self.terms.leader(committee);
         }
         committee.leader_v1(|round| round <= latest && self.skipped.binary_search(&round).is_err())
     }

@@ -136,6 +136,7 @@ impl Proposed {
             self.date = Date::Wrong;
         }
         let is_valid = content.time >= parent.header().time + BLOCK_GAP
+            && (parent.header().epoch, parent.header().round) < (pool.epoch(), self.proposal.round)
             && (may_fill || !payload.has_transactions())
             && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch();
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };

@@ -202,3 +202,15 @@ fn a_replay_passes_only_the_verdicts_that_the_rules_give() {
     assert_eq!(replay(&log), Ok(()));
     assert_eq!(replay(&other), Err(proofs::BadProof("its transactions should have had other outcomes")));
 }
+
+#[test]
+fn a_step_whose_round_is_not_after_its_parents_crashes_no_one() {
+    let settings = proofs::settings::Settings { epoch_blocks: 1000, ..fixtures::settings() };
+    let mut log = Log::new(fixtures::found(&[(1, 1); 16], settings));
+    log.idle(60);
+    for round in [0, 1, 59, u32::MAX] {
+        let mut step = (*log.block(60).step).clone();
+        step.leaf.header.round = proofs::Round(round);
+        assert!(log.block(59).state.apply(log.pool(60), &step).is_err());
+    }
+}
