@@ -58,3 +58,8 @@ After a silence, a client now asks a member again if its stake, divided by one m
 Peers' polls for headers, and the archive's questions, now draw their batcher by stake too.
 
 `liars_that_are_most_of_the_batchers_by_number_cost_a_query_only_one_wait` has 60 silent batchers of 64, and replaces the expected failure that counted them.
+
+### What was tried against it
+
+Liars that said "busy" just before they would have counted as silent were still each asked before any member was asked again, and the rule for slight batchers no longer bounded them.
+A first query that takes over 50 ms to fail now counts as a silence does. That at most doubles a turn's queries, and only among unequal members.

@@ -19,6 +19,8 @@ use crate::{Error, Trouble};
 const GAP_MAX: Duration = Duration::from_secs(1);
 /// After this, a query is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A refusal that takes longer has cost time as a silence does.
+const QUICK_REFUSAL: Duration = Duration::from_millis(50);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
 pub const EXCUSES_MAX: Duration = Duration::from_secs(5);
 /// How long a peer gets to answer once another has said that it does not hold what is wanted, if it may well not.
@@ -187,16 +189,19 @@ struct Survey {
     grace: Duration,
     /// Those who have had their turn, once for each query.
     passed: Vec<PeerKey>,
+    /// When the last query was sent, if that was its peer's first in this turn.
+    newly_asked: Option<Instant>,
     waiting: Vec<(Arc<Remote>, Instant)>,
     /// The latest from each peer.
     troubles: Vec<(Arc<Remote>, Trouble)>,
 }
 
 impl Survey {
-    /// Whom to ask next in this turn. Only silence has a peer asked twice, so quick refusals bring no more queries.
+    /// Whom to ask next in this turn. Only lost time has a peer asked twice, so quick refusals bring no more queries.
     fn next(&self, peers: &PeerRanking, now: Instant) -> Option<Arc<Remote>> {
         let next = peers.pick(&self.passed)?;
-        if self.waiting.last().is_none_or(|(last, _)| self.passed.last() != Some(&last.key)) {
+        let is_silent = self.waiting.last().is_some_and(|(last, _)| self.passed.last() == Some(&last.key));
+        if !is_silent && self.newly_asked.is_none_or(|asked| now - asked <= QUICK_REFUSAL) {
             return Some(next);
         }
         let excluded = self.excluded(now);
@@ -204,6 +209,7 @@ impl Survey {
     }
 
     fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
+        self.newly_asked = (!self.passed.contains(&remote.key)).then_some(now);
         self.passed.push(remote.key);
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.waiting.push((remote, now));

@@ -39,7 +39,7 @@ fn keep_members_busy(wire: &Wire, spell: Duration) {
 async fn many_voters_with_a_fifth_of_the_stake_cannot_tell_a_client_that_it_is_not_enrolled() {
     let (client, wire) = Federation::with_ghosts(100).await.client();
     keep_members_busy(&wire, Duration::from_secs(4));
-    wire.have_ghosts_refuse(Cannot::NotEnrolled);
+    wire.have_ghosts_refuse(Cannot::NotEnrolled, Duration::ZERO);
     client.latest().await.unwrap();
 }
 
@@ -58,6 +58,19 @@ async fn liars_that_are_most_of_the_batchers_by_number_cost_a_query_only_one_wai
         let (client, wire) = federation.client();
         keep_members_busy(&wire, spell);
         timeout(spell + Duration::from_millis(4200), client.latest()).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_that_refuse_just_before_they_would_count_as_silent_cost_a_query_no_more() {
+    let federation = Federation::with_ghosts(100).await;
+    for (spell, delay) in [(2000, 150), (2000, 300), (5000, 900)] {
+        let [spell, delay] = [spell, delay].map(Duration::from_millis);
+        let ((client, wire), began) = (federation.client(), Instant::now());
+        keep_members_busy(&wire, spell);
+        wire.have_ghosts_refuse(Cannot::Busy, delay);
+        let (answer, took) = (client.latest().await, began.elapsed());
+        assert!(answer.is_ok() && took < spell + Duration::from_millis(4200), "{delay:?}: {took:?}");
     }
 }
 

@@ -384,8 +384,8 @@ impl Wire {
         *self.tamper.lock() = Box::new(tamper);
     }
 
-    /// From now on, the voters that do not run refuse every query for this reason.
-    pub fn have_ghosts_refuse(&self, why: protocol::wire::Cannot) {
+    /// From now on, the voters that do not run refuse every query for this reason, after this `delay`.
+    pub fn have_ghosts_refuse(&self, why: protocol::wire::Cannot, delay: Duration) {
         let wire = self.clone();
         tokio::spawn(async move {
             loop {
@@ -393,7 +393,7 @@ impl Wire {
                     let Message::Ask { id, .. } = message else { continue };
                     let answer = protocol::wire::Answer::Cannot(why);
                     let refusal = Message::Answer { id, advance: None, answer };
-                    _ = wire.sent_back.send((Instant::now(), ghost.key, refusal));
+                    _ = wire.sent_back.send((Instant::now() + delay, ghost.key, refusal));
                 }
                 sleep(DELAY).await;
             }
