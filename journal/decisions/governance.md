@@ -39,3 +39,14 @@ The usual marker for new fields does not fit: an invitation starts with bytes th
 
 Enrolling laptops with no voting key was simplest. But a firm whose office burns down would have no seats, the runbook's "invite the new peer, and retire the old" would have left firms with no voter,
 and a laptop could be given a vote only by a new card. So a laptop has a voting key and stands by. The list is in the broker's account, since a field of each entry would have changed every genesis, and so every seed of the simulation.
+
+## What was tried against it
+
+- **A forgotten twin.** Two firms propose the same stake, most approve both, and one passes. After a later resolution had taken the stake back, its holder restored it by approving the other.
+  A resolution now ends the open proposals that set what it has set.
+- **Saving up approvals.** A new root key rewrites each proposal that the old one approved. By arithmetic, 300 liars could have one block rewrite 720,000 rows.
+  A block now takes one key that voids over 32, and any number that void fewer. Voiding lazily would have left wrong counts in proofs.
+- **A replaced root key** could still resign or withdraw in the block that replaced it, since only approving checked for that.
+- **Left:** the two floors multiply. After a third of the stake has resigned, the draw need span only two-thirds of the rest. A firm's leaving sends no notice to those who have booked at its facilities, whose bookings stand.
+- **Held, by reading:** two resolutions in a block, the rollback of a failed one, a closed log, recovery and restore, pages that leave a proposal out, standby voters at a switch and as the last voter,
+  an invitation's count, forcing and postponing a switch, and version 1's rules.

@@ -29,3 +29,8 @@ The gain is modest: 5 to 15% of all bytes, and about 20 ms. One seed with 66 fau
 ## What was left alone
 
 A large payload has one group, and 1.42 times its bytes. A tenth of silent relays would need only 1.23. But if a further tenth lose power, 1.23 leaves 0.98 of a payload, and most rounds would wait for a repair.
+
+## What was tried against it
+
+This was by reading. A lying leader can have a relay send a shred once to its groups and once to everyone, so at most twice as much as before. A shred's index and its `is_grouped` cannot index past the relays.
+A later wave's relay that also had a group in the first wave, and was not sent that shred then, serves only its group. That costs one shred of a repair.

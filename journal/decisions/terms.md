@@ -57,3 +57,14 @@ A liar can pass its trial and fail later, at the old price. Only the rarity of t
 
 - The roster is drawn half an epoch ahead, so a leader that fails after the draw is tried once more at the edge. With 5% churn an hour that is about one edge in 80.
 - Headers cannot tell a slow leader from one of its neighbours, so half of those reviews end the wrong term first.
+
+## What was tried against it
+
+- **Passing a term on.** Anyone can foresee the drawn leaders. A liar skipped its round when the one nine rounds on was another liar's, which made the term the newest and ended an honest one early.
+  Running the rule alone for 40 epochs, a third of the stake led 66% of the rounds. Age now belongs to the lane, and the test holds a third to 45% and a tenth to 20%.
+  That alone would still let liars time an early end, or frame a neighbour, for a round drawn to a liar. So a review names its heir from a sequence that is fixed for the epoch.
+- **A round that is not after its parent's** made a tenth term, and a panic. A seat decides a proposal before it checks the parent's certificates, so a leader could name a later block of its own as the parent.
+  The test reaches the panic through a delta. Seats now refuse such a proposal, and the rule takes any round.
+- **Left, by arithmetic:** liars that can end any honest term at will, by framing it or attacking its machine, hold up to twice their share. An early end that the draw overtakes moves to the next epoch.
+- **Held, by reading:** members with no seat among proxies, in the archive and in feeds; a switch of versions, a restart and `audit` in mid-term; the trial's deadline, which grows with the timeout and is dropped after ten timeouts;
+  parts sent early across an edge; skipped rounds as ranges; reported step times; paced mending.

@@ -94,3 +94,8 @@ Runs and keepers' proofs were about 9 MB, the archive's gathering 2, freight's p
 | Fill the WAL with zeros ahead of its end | A vote's two syncs took 1.2 ms against 2.0 among 200 writers, and no less among 1 or 4 on a busy disk | It saved 0.01 ms of CPU a vote, and writes bytes twice |
 | Keep the store's files open | about 1% | A peer whose folder was replaced would go on voting into files that are gone |
 | Fewer copies of votes and certificates, which are 12 of a seat's 17 messages | about 0.1 ms for each | With two collectors, both lie in one round of a hundred |
+
+## What was tried against it
+
+**The remembered hashes were taken out too** (3ad8b4f6 has them). To sign with one, the voting secret went through an unwiped copy into a second library, for no gain in a member's total. `blst` alone signs and verifies again.
+No check had been weakened. A test now covers keys that add up to infinity, and long sums with points that cancel or repeat. By reading, the collector's shared points and the inbox's short line held.
