@@ -117,14 +117,18 @@ def test_a_dispatchers_day(visit, size, tmp_path):
         work_a_day(federation, visit(link), size)
 
 
+def look_over(page, name):
+    """Nothing may stick out of the screen, or be left over from a mistake."""
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    assert page.viewport_size["width"] == page.evaluate("innerWidth")
+    assert not re.search("undefined|null|NaN|object Object", page.locator("body").inner_text())
+    if folder := os.environ.get("HARBORLINE_TEST_SCREENS"):
+        page.screenshot(path=Path(folder) / f"{name}.png")
+
+
 def work_a_day(federation, page, size):
     def look(name):
-        """Nothing may stick out of the screen, or be left over from a mistake."""
-        assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
-        assert page.viewport_size["width"] == page.evaluate("innerWidth")
-        assert not re.search("undefined|null|NaN|object Object", page.locator("body").inner_text())
-        if folder := os.environ.get("HARBORLINE_TEST_SCREENS"):
-            page.screenshot(path=Path(folder) / f"{size}-{name}.png")
+        look_over(page, f"{size}-{name}")
 
     def go(view):
         page.keyboard.press("Escape")
@@ -404,7 +408,7 @@ def test_a_lost_answer_is_not_called_a_failure_and_books_once(desk):
 
 def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_own_refusal(desk):
     page = desk("b0")
-    answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked."})]
+    answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked. This request may have been saved: use its request key."})]
 
     def answer(route):
         route.fulfill(status=answers[-1][0], json=answers[-1][1], headers={"idempotency-key": route.request.headers["idempotency-key"]})
@@ -412,6 +416,7 @@ def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_ow
     page.route("**/v1/appointments", answer)
     book(page, "08:00", "1", "L1")
     expect(result(page)).to_contain_text("The reason: the token is revoked")
+    assert "request key" not in result(page).inner_text()
     answers.append((422, {"error": "Nothing changed: door 1 is closed."}))
     expect(result(page)).to_contain_text("door 1 is closed")
     expect(result(page)).not_to_contain_text("Not confirmed")
