@@ -5,6 +5,7 @@ mod outside;
 mod queue;
 mod recorders;
 mod rust;
+mod typescript;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -82,6 +83,7 @@ fn test(root: &Path, args: &Test) -> Result<()> {
     ];
     jobs.extend(outside::jobs(root, &mut skipped));
     jobs.extend(outside::checkers(root, &mut skipped));
+    jobs.extend(typescript::jobs(root, &mut skipped));
     jobs.extend(recorders::jobs(root, has_networks, &mut skipped));
     if !args.skip_nothing {
         skipped.push("the documents' examples that take minutes: give --skip-nothing".into());

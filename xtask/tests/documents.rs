@@ -12,7 +12,8 @@ fn root() -> &'static Path {
 }
 
 fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
-    let is_ours = |name: &str| !name.starts_with('.') && !["target", "corpus"].contains(&name);
+    let is_ours =
+        |name: &str| !name.starts_with('.') && !["target", "corpus", "node_modules"].contains(&name);
     let entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
     let paths =
         entries.filter(|entry| is_ours(&entry.file_name().to_string_lossy())).map(|entry| entry.path());

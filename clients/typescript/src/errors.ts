@@ -1,0 +1,25 @@
+/** A response that is no success, or that does not say how a write ended. */
+export class GatewayError extends Error {
+  override readonly name = "GatewayError";
+
+  constructor(
+    readonly status: number,
+    /** The response's JSON, or else its text. */
+    readonly body: unknown,
+  ) {
+    const { error, message } = Object(body);
+    super(error ?? message ?? `a response of status ${status} gave no result`);
+  }
+}
+
+/** A write may have been saved, or may yet be. Send it again under `requestKey` before booking elsewhere. */
+export class UnknownOutcome extends Error {
+  override readonly name = "UnknownOutcome";
+
+  constructor(
+    readonly requestKey: string,
+    cause: unknown,
+  ) {
+    super(`This write may still be saved: send it again with the Idempotency-Key ${requestKey}. ${cause}`, { cause });
+  }
+}

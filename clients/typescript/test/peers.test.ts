@@ -1,0 +1,196 @@
+/** The client against real peers. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { connect, type Harborline, type Retry, type Streams, UnknownOutcome } from "../src/index.js";
+import { takesRequestKey } from "../src/writes.js";
+import { startFederation, typesOf } from "./federation.js";
+
+const federation = await startFederation();
+const owner = connect(federation.gateway(0));
+const day = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
+const wish = (load: string) => ({ facility: "ORD-17", start: `${day}T15:00:00Z`, minutes: 60, load });
+
+async function ok<Data>(call: Promise<{ data?: Data; error?: unknown }>): Promise<Data> {
+  const { data, error } = await call;
+  return data ?? assert.fail(JSON.stringify(error));
+}
+
+const book = (client: Harborline, load: string, key?: string) =>
+  ok(client.POST("/v1/appointments", { body: wish(load), headers: { "Idempotency-Key": key } }));
+
+/** The ids of a load's appointments, as the facility's owner sees them. */
+async function visits(load: string) {
+  const params = { path: { id: "ORD-17" }, query: { day, load } };
+  return (await ok(owner.GET("/v1/facilities/{id}/appointments", { params }))).appointments.map(({ id }) => id);
+}
+
+async function until(isMet: () => boolean) {
+  for (let tries = 0; !isMet(); tries++) await (tries < 3000 ? sleep(20) : assert.fail(`never true: ${isMet}`));
+}
+
+describe("real peers", { timeout: 600_000 }, () => {
+  after(federation.stop);
+
+  test("the generated types are the gateway's", async () => {
+    const isCurrent = (await readFile("src/schema.ts", "utf8")) === (await typesOf(await federation.document()));
+    assert(isCurrent, "src/schema.ts is stale: run `npm run generate` in clients/typescript");
+  });
+
+  test("the routes that get keys, and those that stream, are the document's", async () => {
+    const streams: Record<keyof Streams, true> = {
+      "/v1/appointment-changes": true,
+      "/v1/facilities/{id}/appointment-changes": true,
+      "/v1/facilities/{id}/changes": true,
+      "/v1/watch/{path}": true,
+    };
+    type Operation = { parameters?: { name: string }[]; responses: { 200?: { content?: object } } };
+    const paths: Record<string, Record<string, Operation>> = JSON.parse(await federation.document()).paths;
+    for (const [path, methods] of Object.entries(paths)) {
+      for (const [method, { parameters = [], responses }] of Object.entries(methods)) {
+        assert.equal(
+          takesRequestKey(method.toUpperCase(), path),
+          parameters.some(({ name }) => name === "Idempotency-Key"),
+          `${method} ${path}`,
+        );
+        assert.equal(path in streams, "text/event-stream" in (responses[200]?.content ?? {}), path);
+      }
+    }
+  });
+
+  test("an owner opens a facility, and one of three rivals gets a door", async () => {
+    const open = ["06:00", "18:00"];
+    const hours = { mon: open, tue: open, wed: open, thu: open, fri: open, sat: open, sun: open };
+    const doors = Array.from({ length: 40 }, (_, index) => `${index + 1}`);
+    const plan = { name: "Cross-dock", time_zone: "America/Chicago", slot_minutes: 30, doors, hours };
+    await ok(owner.PUT("/v1/facilities/{id}", { params: { path: { id: "ORD-17" } }, body: plan }));
+    const body = { ...wish("race"), door: "1" };
+    const answers = await Promise.all(
+      [1, 2, 3].map((index) => ok(connect(federation.gateway(index)).POST("/v1/appointments", { body }))),
+    );
+    assert.deepEqual(answers.map(({ result }) => result).sort(), ["booked", "taken", "taken"]);
+  });
+
+  test("the guide's example works", async () => {
+    assert((await readFile("README.md", "utf8")).includes(await readFile("test/example.ts", "utf8")));
+    const { url, token } = federation.gateway(0);
+    const { stdout } = await promisify(execFile)(process.execPath, ["dist/test/example.js"], {
+      env: { GATEWAY: url, TOKEN: token },
+    });
+    assert.equal(stdout, "L123 booked\n");
+  });
+
+  test("mistakes are refused, and are not sent again", async () => {
+    const client = connect({ ...federation.gateway(1), onRetry: () => assert.fail("a retry") });
+    // @ts-expect-error: minutes are a number
+    const { error } = await client.POST("/v1/appointments", { body: { ...wish("bad"), minutes: "sixty" } });
+    assert.match(error?.error ?? "", /sixty/);
+    await book(client, "first", "reused");
+    const reused = await client.POST("/v1/appointments", {
+      body: wish("second"),
+      headers: { "Idempotency-Key": "reused" },
+    });
+    assert.equal(reused.response.status, 409);
+    const lost = client.follow("/v1/appointment-changes", { lastEventId: "5@0123456789abcdef" });
+    await assert.rejects(lost.next(), { name: "GatewayError", status: 409 });
+  });
+
+  test("a revoked token ends its stream, and is never told that a saved write failed", async () => {
+    const { token } = await ok(owner.POST("/v1/tokens", { body: { name: "ann", scope: "book" } }));
+    const client = connect({ ...federation.gateway(0), token });
+    await book(client, "ann", "ann-1");
+    const stream = client.follow("/v1/appointment-changes");
+    await stream.next();
+    await ok(owner.DELETE("/v1/tokens/{name}", { params: { path: { name: "ann" } } }));
+    await assert.rejects(book(client, "ann", "ann-1"), {
+      name: "UnknownOutcome",
+      requestKey: "ann-1",
+      message: /token/,
+    });
+    await assert.rejects(
+      async () => {
+        for await (const _ of stream);
+      },
+      { status: 401 },
+    );
+  });
+
+  test("a spreadsheet that is run again books only what is missing, though each run has a new key", async () => {
+    async function run(loads: string[], dry_run = false) {
+      const { rows } = await ok(
+        owner.POST("/v1/appointment-batches", { body: { appointments: loads.map(wish), dry_run } }),
+      );
+      return rows.map(({ result }) => result);
+    }
+    assert.deepEqual(await run(["row 1"], true), ["free"]);
+    assert.deepEqual(await run(["row 1"]), ["booked"]);
+    assert.deepEqual(await run(["row 1", "row 2"]), ["already", "booked"]);
+  });
+
+  test("a gateway that is killed mid-call books once, whether or not the write was saved by then", async () => {
+    const retries: Retry[] = [];
+    const options = { ...federation.gateway(1), onRetry: (retry: Retry) => retries.push(retry) };
+    let [isSaved, isKilled] = [false, false];
+    const losingFirstAnswer = async (request: Request, init?: RequestInit) => {
+      const response = await fetch(request, init);
+      if (isSaved) return response;
+      isSaved = true;
+      await until(() => isKilled);
+      throw new TypeError("the answer was lost");
+    };
+    const saved = book(connect({ ...options, fetch: losingFirstAnswer }), "saved");
+    await until(() => isSaved);
+
+    // A stall holds the second call open.
+    for (const index of [2, 3]) federation.signal(index, "SIGSTOP");
+    const open = book(connect(options), "open");
+    await sleep(500);
+    isKilled = federation.signal(1, "SIGKILL");
+    for (const index of [2, 3]) federation.signal(index, "SIGCONT");
+    await until(() => retries.length >= 6);
+    federation.restart(1);
+
+    assert.equal((await saved).repeat, true);
+    assert.deepEqual([(await saved).appointment?.id], await visits("saved"));
+    assert.deepEqual([(await open).appointment?.id], await visits("open"));
+    assert.equal(new Set(retries.map(({ requestKey }) => requestKey)).size, 2);
+  });
+
+  test("a write that outlasts its timeout is unknown, and its key settles it later", async () => {
+    for (const index of [2, 3]) federation.signal(index, "SIGSTOP");
+    const failure = await book(connect({ ...federation.gateway(0), writeTimeoutMs: 500 }), "stalled").catch(
+      (error) => error,
+    );
+    for (const index of [2, 3]) federation.signal(index, "SIGCONT");
+    assert(failure instanceof UnknownOutcome);
+    const { appointment } = await book(owner, "stalled", failure.requestKey);
+    assert.deepEqual(await visits("stalled"), [appointment?.id]);
+  });
+
+  test("a stream whose gateway is killed misses nothing and repeats nothing", async () => {
+    const [visitor, retries, seen] = [connect(federation.gateway(2)), [] as Retry[], [] as unknown[]];
+    const client = connect({ ...federation.gateway(0), onRetry: (retry) => retries.push(retry) });
+    const stream = client.follow("/v1/facilities/{id}/appointment-changes", { params: { path: { id: "ORD-17" } } });
+    await stream.next();
+    const following = (async () => {
+      for await (const event of stream) {
+        if (event.event === "changes") seen.push(...event.data.changes.map(({ appointment }) => appointment.load));
+        if (seen.includes("after")) break;
+      }
+    })();
+    await book(visitor, "before");
+    await until(() => seen.length > 0);
+    federation.signal(0, "SIGKILL");
+    await book(visitor, "während");
+    await until(() => retries.length > 0);
+    federation.restart(0);
+    await until(() => seen.length > 1);
+    await book(visitor, "after");
+    await following;
+    assert.deepEqual(seen, ["before", "während", "after"]);
+  });
+});
