@@ -1,5 +1,6 @@
 """The recipe in docs/guide/office.md, with a real nginx in front of a real peer."""
 
+import json
 import re
 import shutil
 import socket
@@ -56,6 +57,7 @@ def test_the_console_and_streams_work_behind_nginx_and_the_owners_token_does_not
         assert stream.readline() == b"event: changes\n"
         federation.run("put", "dock/s/1", "seen")
         assert any(b"seen" in line for line in stream)
+        paths = json.load(get("/openapi.json"))["paths"]
         assert b'"dock/a//b"' in get("/v1/keys/dock/a//b").read()
 
         federation.add_facility("b1", "F")
@@ -65,3 +67,6 @@ def test_the_console_and_streams_work_behind_nginx_and_the_owners_token_does_not
         expect(page.locator("#news")).to_contain_text("L1 was booked")
         federation.book("b2", "F", at("10:00"), "L2")
         expect(cell(page, "10:00", "1")).to_contain_text("b2")
+
+    streams = [re.sub("{.*?}", "F", path) for path, methods in paths.items() if '"text/event-stream":' in json.dumps(methods)]
+    assert streams and [path for path in streams if get(path).status != 200] == []
