@@ -10,3 +10,8 @@ nor which size of crew is best. 882db9df was measured on 88 two-core machines, a
 
 The first run showed a tail from cold and lying keepers, four times the payload in shreds, and machines that were saturated by their members. None of those shows on one machine.
 Have the changes since removed them, and what fills the same 88 machines now?
+
+## The third question
+
+The 88 machines are full at 3,000 a second, with the median one 75% busy. Does a federation of 20,000 peers and 500 million keys start at all, and does it carry the same load for each core?
+Its peers need 1.5 TB of memory, and the goal is stated for about 800 cores, so we use 100 machines of eight.
