@@ -63,3 +63,4 @@ Peers' polls for headers, and the archive's questions, now draw their batcher by
 
 Liars that said "busy" just before they would have counted as silent were still each asked before any member was asked again, and the rule for slight batchers no longer bounded them.
 A first query that takes over 50 ms to fail now counts as a silence does. That at most doubles a turn's queries, and only among unequal members.
+And with two queries in flight, each refusal made the other look silent. Four busy members were asked 100 times each, which used up their turns, and the query took 12.6 s. Silence now means that no one has answered.

@@ -191,6 +191,8 @@ struct Survey {
     passed: Vec<PeerKey>,
     /// When the last query was sent, if that was its peer's first in this turn.
     newly_asked: Option<Instant>,
+    /// Whether no peer has been heard from since the last query.
+    is_silent: bool,
     waiting: Vec<(Arc<Remote>, Instant)>,
     /// The latest from each peer.
     troubles: Vec<(Arc<Remote>, Trouble)>,
@@ -200,8 +202,7 @@ impl Survey {
     /// Whom to ask next in this turn. Only lost time has a peer asked twice, so quick refusals bring no more queries.
     fn next(&self, peers: &PeerRanking, now: Instant) -> Option<Arc<Remote>> {
         let next = peers.pick(&self.passed)?;
-        let is_silent = self.waiting.last().is_some_and(|(last, _)| self.passed.last() == Some(&last.key));
-        if !is_silent && self.newly_asked.is_none_or(|asked| now - asked <= QUICK_REFUSAL) {
+        if !self.is_silent && self.newly_asked.is_none_or(|asked| now - asked <= QUICK_REFUSAL) {
             return Some(next);
         }
         let excluded = self.excluded(now);
@@ -209,6 +210,7 @@ impl Survey {
     }
 
     fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
+        self.is_silent = true;
         self.newly_asked = (!self.passed.contains(&remote.key)).then_some(now);
         self.passed.push(remote.key);
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
@@ -216,6 +218,7 @@ impl Survey {
     }
 
     fn fail(&mut self, remote: Arc<Remote>, trouble: Trouble) {
+        self.is_silent = false;
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.troubles.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.troubles.push((remote, trouble));
