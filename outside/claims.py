@@ -1,13 +1,15 @@
-"""Replays the rows of one resource's folder, as docs/reference/claims.md describes them. It knows claims, releases and notes, which are all that freight's routes make."""
+"""Replays the rows of one resource's folder, as docs/reference/claims.md describes them."""
 
 import base64
 import re
 import struct
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
-NUMBER = r"([A-Q][0-9a-f]*)"
+NUMBER = r"([A-Z][0-9a-f]*)"
 ROW = re.compile(rf".*/{NUMBER * 2}\.([eho])\.{NUMBER * 4}")
+CLAIM, EVICTION = 0, 2  # the kinds of row, but for an amendment
 GRAIN = 300  # Every slot is a multiple of this many seconds.
 
 
@@ -20,7 +22,8 @@ class Change:
     id: str
     holder: str
     is_gain: bool
-    spots: set
+    spots: set  # A confirmation gains none.
+    lapse: int | None = None  # in milliseconds, if the gain is a hold
 
 
 class Reader:
@@ -47,33 +50,61 @@ def lane_names(rows: list[dict]) -> dict[int, str]:
     return names
 
 
-def replay(rows: list[dict], frozen: dict, strays: list[str]) -> list[Change]:
-    """Every change, in the log's order. `frozen` has the holder and spots of each booking of version 1. Rows that no route makes go to `strays`."""
-    placed = [([int(part[1:] or "0", 16) for part in match.groups()], row) for row in rows if (match := ROW.fullmatch(row["key"]))]
+def number_in(text: str) -> int:
+    """A bulk eviction's numbers are spelled so that they sort backwards."""
+    return int(text[1:] or "0", 16) ^ (16 ** (len(text) - 1) - 1 if ord(text[0]) != ord("@") + len(text) else 0)
+
+
+def replay(rows: list[dict], frozen: dict, strays: list[str], owner: str | None = None) -> list[Change]:
+    """Every change, in the log's order. `frozen` has the holder and spots of each booking of version 1.
+
+    Rows that no route makes go to `strays`. So do holds, confirmations and evictions, unless the `owner` is named.
+    """
+    placed = [(list(map(number_in, match.groups())), row) for row in rows if (match := ROW.fullmatch(row["key"]))]
     live: dict[tuple, tuple[str, str, set]] = {}
+    lapses: dict[tuple, int] = {}
+    groups: dict[tuple, list] = defaultdict(list)  # a page and a holder's number -> its claims there
     changes = []
-    for (page, _, _, *position), row in sorted(placed, key=lambda each: each[0][3:]):
+
+    def release(target: tuple, part: set | None = None) -> None:
+        id, holder, spots = live[target]
+        if time < lapses.get(target, time + 1):
+            lost = set(spots) if part is None else spots & part
+            spots -= lost
+            changes.append(Change(position[1], time / 1000, id, holder, False, lost))
+
+    for (page, number, _, *position), row in sorted(placed, key=lambda each: each[0][3:]):
         reader = Reader(row["value"])
-        time, is_amendment = reader.take("QB")
-        if not is_amendment:
+        time, fact = reader.take("QB")
+        if fact == CLAIM:
             id, is_hold = reader.take("10sB")
-            if is_hold:
+            if is_hold and not owner:
                 strays.append(row["key"])
                 continue
+            if is_hold:
+                lapses[tuple(position)] = reader.take("QB")[0]
             live[tuple(position)] = (id.hex(), row["writer"], spots := reader.spots())
-            changes.append(Change(position[1], time / 1000, id.hex(), row["writer"], True, set(spots)))
+            groups[page, number].append(tuple(position))
+            lapse = lapses.get(tuple(position))
+            changes.append(Change(position[1], time / 1000, id.hex(), row["writer"], True, set(spots), lapse))
+            continue
+        if fact == EVICTION:
+            if row["writer"] != owner:
+                strays.append(row["key"])
+            for target in groups[page, number]:
+                release(target)
             continue
         _, naming = reader.take("BB")
         target = reader.take("IQIH") if naming else (reader.take("10s").hex(), page)
         if target[0] in frozen:
             holder, spots = frozen[target[0]]
             live.setdefault(target, (target[0], holder, {spot for spot in spots if spot[1] // 86400 == page}))
-        effect = {0: "release", 2: "note"}.get(reader.take("B"))
-        if target not in live or not effect or effect == "release" and row["writer"] != live[target][1]:
+        effect = {0: "release", 1: owner and "confirm", 2: "note"}.get(reader.take("B"))
+        if target not in live or not effect or effect != "note" and row["writer"] not in (live[target][1], owner):
             strays.append(row["key"])
         elif effect == "release":
-            id, holder, spots = live[target]
-            lost = spots & reader.spots() if reader.take("B") else set(spots)
-            spots -= lost
-            changes.append(Change(position[1], time / 1000, id, holder, False, lost))
+            release(target, reader.spots() if reader.take("B") else None)
+        elif effect == "confirm" and time < lapses.get(target, 0):
+            del lapses[target]
+            changes.append(Change(position[1], time / 1000, *live[target][:2], True, set()))
     return changes

@@ -20,7 +20,8 @@ from model import NEVER, Model, Plan, Stamp, at, fold, instant
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
-WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release")
+WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
+UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar")  # Their `effects_of` check that they are in the log.
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
 
@@ -238,7 +239,7 @@ class Checker:
             effects = getattr(self, f"effects_of_{first['kind']}")(first, saved)
             self.expect(len(effects) <= 1, "a request took effect twice", [each.height for each in effects], first)
             for call in saved:
-                self.expect(effects or call["kind"] in ("cancel", "resize", "release"), "a confirmed write is not in the log", words(call), call)
+                self.expect(effects or call["kind"] in UNTRACED, "a confirmed write is not in the log", words(call), call)
             if effects:
                 self.refusals_of_what_was_saved(calls, effects[0])
             if any(verdict(call) != NO for call in calls):
@@ -281,7 +282,7 @@ class Checker:
                 return call["status"]
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
             present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
-            passing = ("repeat", "message", "ticket", "current", "current_space") if "result" in answer else present
+            passing = ("repeat", "message", "ticket", "current", "current_space", "current_appointments") if "result" in answer else present
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -293,8 +294,8 @@ class Checker:
         originals = [call for call in results if verdict(call) == SAVED and call["answer"].get("repeat") is False and call["answer"]["height"]]
         self.expect(len(originals) <= 1, "two calls under one key were each told that they were the first", "", calls[0])
 
-    def is_as_asked(self, revision, call, before=None):
-        body = call["body"]
+    def is_as_asked(self, revision, call, before=None, body=None):
+        body = body or call["body"]
         minutes = body.get("minutes") or before.shown["minutes"]
         is_right = (revision.start, revision.door, revision.shown["minutes"]) == (instant(body["start"]), fold(body.get("door", revision.door)), minutes)
         sealed = before.shown if before else body
@@ -567,7 +568,8 @@ class Checker:
         self.expect(Counter(found) == Counter(wanted), "a facility's day is wrong", set(found) ^ set(wanted), call)
         # Every client is honest, and every appointment is days ahead.
         unfounded = [] if call["is_old"] else answer["queued"] + answer["late_cancellations"] + answer["flooders"]
-        unfounded += [each for each in answer["holdings"] if each.get("disputed") or not call["is_old"] and each["state"] != "booked"]
+        states = {each.id: each.shown["state"] for each in self.model.booked(self.model.by_facility[facility], answer["height"])}
+        unfounded += [each for each in answer["holdings"] if each.get("disputed") or each.get("breaks") or not call["is_old"] and each["state"] != states.get(each["id"], "booked")]
         self.expect(not unfounded, "a day lists a queue, a dispute, a late cancellation or a flood that never was", unfounded, call)
         is_right = answer["facility"]["name"] == plan.plan["name"] and list(map(instant, answer["slots"])) == plan.slots(day)
         self.expect(is_right, "a day's plan or slots are wrong", answer["slots"], call)
@@ -582,12 +584,12 @@ class Checker:
 
     def may_show(self, call, revision, shown):
         plans = self.model.plans[revision.facility]
-        stranded = {revision.is_booked and plan.strands(revision) for height in self.heights(call, plans) if (plan := at(plans, height))}
+        stranded = {revision.is_evicted or revision.is_booked and plan.strands(revision) for height in self.heights(call, plans) if (plan := at(plans, height))}
         return plain(shown) == plain(revision.shown) and bool(shown["stranded"]) in stranded
 
     def read_list(self, call, answer):
-        booked = self.model.booked(self.model.by_broker[call["broker"]], answer["height"])
-        wanted = {each.id: each for each in booked if each.shown["start"][:10] == call["about"]["day"]}
+        newest = [at(revisions, answer["height"]) for revisions in self.model.by_broker[call["broker"]]]
+        wanted = {each.id: each for each in newest if each and each.is_listed and each.shown["start"][:10] == call["about"]["day"]}
         is_right = sorted(each["id"] for each in answer["appointments"]) == sorted(wanted)
         is_right = is_right and all(self.may_show(call, wanted[each["id"]], each) for each in answer["appointments"])
         self.expect(is_right, "a broker's list is wrong", answer, call)
@@ -617,19 +619,23 @@ class Checker:
             fields = dict(line.split(":", 1) for line in entry.splitlines())
             entries[fields["UID"].split("@")[0]].append((int(fields["SEQUENCE"]), instant(fields["DTSTART"]), instant(fields["DTEND"])))
         for revisions in self.model.by_broker[call["broker"]]:
-            is_due = lambda each: each and each.is_booked and each.start < call["began"] + 60 * 86400
+            is_due = lambda each: each and each.is_listed and each.start < call["began"] + 60 * 86400
             possible = [[(each.sequence, each.start, each.end)] if is_due(each) else [] for each in self.possible(call, revisions)]
             found = entries.pop(revisions[0].id, [])
             what = ["leaves out an appointment", "shows an appointment wrongly"][len(found)] if len(found) < 2 else "has an appointment twice"
             self.expect(found in possible, f"the calendar {what}", f"{revisions[0].id} is {found}, and may be {possible}", call)
         self.expect(not entries, "the calendar has what is not the broker's", list(entries), call)
 
-    def secrecy(self):
+    def readers(self):
         readers = {}
         for call in (calls[0] for calls in self.requests.values() if calls[0]["kind"] in ("book", "space")):
             owners = self.model.plans[fold(call["about"]["facility"])] if call["kind"] == "book" else self.model.sizes[run_of(call)]
             for secret in (call["body"]["load"], call["body"]["details"]["driver"]):
                 readers[secret] = {call["broker"], owners[0].owner}
+        return readers
+
+    def secrecy(self):
+        readers = self.readers()
         for call in self.calls:
             text = json.dumps(call["answer"])
             text += "".join(base64.b64decode(each).decode("latin-1") for each in re.findall(r'"base64": "([^"]*)"', text))
@@ -704,8 +710,8 @@ def load(path):
         return [json.loads(line) for line in file]
 
 
-def main(path):
-    checker = Checker(load(path))
+def main(path, kind=Checker):
+    checker = kind(load(path))
     violations, model = checker.run(), checker.model
     writes = Counter(verdict(call) for calls in checker.requests.values() for call in calls)
     print(f"{len(checker.calls)} calls. Of the writes, {writes[SAVED]} were confirmed, {writes[NO]} refused and {writes[UNKNOWN]} left unknown.")

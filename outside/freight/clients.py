@@ -91,6 +91,13 @@ class Office:
         self.old_keys = 0  # how many of `keyed` were first sent to the old program
         self.forged = set()  # the keys that a cheat has tried to write
         self.keyed = []  # every request that has a key, and whether it has had a result
+        self.followed_sites = []  # those whose owners follow their visitors
+
+    def dispatcher(self, broker, seed):
+        return Dispatcher(self, broker, seed)
+
+    def further_workers(self, seed):
+        return []
 
     def ask(self, peer, request, timeout=None):
         began = time.time()
@@ -138,12 +145,15 @@ class Dispatcher:
         self.gateways = office.federation.of(broker)
         self.mine, self.spaces = office.appointments[broker], office.spaces[broker]
 
-    def work(self, stop):
-        weights = {
+    def jobs(self):
+        return {
             self.book: 20, self.move: 20, self.cancel: 8, self.edit: 4, self.found: 1, self.resize: 2, self.book_space: 7,
             self.release: 7, self.repeat: 6, self.look: 6, self.day: 6, self.free: 3, self.list: 4, self.trailer: 3,
             self.calendar: 1, self.history: 1, self.pry: 1, self.visit: 1, self.recut: 4, self.cheat: 2,
         }  # fmt: skip
+
+    def work(self, stop):
+        weights = self.jobs()
         while not stop.wait(self.rng.random() * 0.2):
             self.rng.choices(list(weights), weights.values())[0]()
 

@@ -12,6 +12,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from firewall import Firewall
 from wires import Wires
 
 LENIENCE = 1  # How many times as long as usual each wait may last
@@ -31,9 +32,9 @@ class Peer:
     def __init__(self, federation, name, broker, port, public_port=None, flags=()):
         self.federation, self.name, self.broker = federation, name, broker
         self.dir = federation.dir / name
-        self.port, self.public_port, self.http_port = port, public_port or port + 1, port + 2
+        self.public_port, self.http_port = public_port or port + 1, port + 2
         self.process, self.flags = None, flags
-        federation.wires.add(name, self.public_port, self.port)
+        self.port = federation.wires.add(name, self.public_port, port)
 
     def place(self):
         listen, address = f"127.0.0.1:{self.port}", f"127.0.0.1:{self.public_port}"
@@ -52,7 +53,7 @@ class Peer:
         with open(self.dir / "output", "ab") as output:
             command = [self.federation.program, "peer", "--dir", self.dir, *self.flags]
             # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True, group=self.federation.wires.groups.get(self.name))
         self.federation.wires.pids[self.name] = self.process.pid
 
     def kill(self):
@@ -103,6 +104,10 @@ class Peer:
         status = self.status()
         return status.get("serving") and not status["mending"] and status["age_ms"] < 3000
 
+    def is_in_pool(self):
+        _, health = self.call("GET", "/v1/health")
+        return isinstance(health, dict) and bool(health.get("in_pool"))
+
     def wait_until_well(self, seconds=120):
         until(seconds, f"{self.name} to serve", self.is_well)
 
@@ -117,6 +122,10 @@ class Federation:
         self.wires = Wires()
         self.brokers = [f"b{nth}" for nth in range(brokers)]
         self.ports, self.peers, self.liars = range(base_port, base_port + 3 * peers, 3), [], []
+        self.others = []  # honest peers whose gateways no dispatcher uses
+
+    def everyone(self):
+        return self.peers + self.others + self.liars
 
     def of(self, broker):
         return [peer for peer in self.peers if peer.broker == broker]
@@ -147,7 +156,7 @@ class Federation:
         return self
 
     def __exit__(self, *_):
-        for peer in self.peers + self.liars:
+        for peer in self.everyone():
             peer.kill()
 
     def found(self):
@@ -187,26 +196,21 @@ class Federation:
         self.__exit__()
         self.program = os.path.abspath(program)
         meanwhile()
-        for peer in self.peers + self.liars:
+        for peer in self.everyone():
             peer.start()
         for peer in self.peers:
             peer.wait_until_well()
 
     def switch(self):
-        for peer in self.peers + self.liars:
+        for peer in self.everyone():
             self.command("upgrade", "ready", "--dir", peer.name)
         for peer in self.peers:
             until(180, f"{peer.name} to see the switch", lambda: peer.status().get("protocol") == 2)
 
     def wait_until_all_have_seats(self):
         """Until then a founder has all of its broker's seats, and two founders that are down stop the log."""
-
-        def in_pool(peer):
-            _, health = peer.call("GET", "/v1/health")
-            return isinstance(health, dict) and health.get("in_pool")
-
         deadline = time.monotonic() + 180 * LENIENCE
-        while not all(map(in_pool, self.peers)) and time.monotonic() < deadline:
+        while not all(map(Peer.is_in_pool, self.peers)) and time.monotonic() < deadline:
             for nth in range(10):  # An idle log is slow to reach the next draw.
                 self.peers[0].call("POST", "/v1/transactions", {"writes": {"trailer/tick": str(nth)}})
 
@@ -216,22 +220,42 @@ class WithLiars(Federation):
 
     def __init__(self, percent, *arguments):
         super().__init__(*arguments)
-        self.percent = percent
+        self.percent, self.flags, self.first_gateway = percent, [], 0
 
     def found(self):
-        flags = ["--peers", len(self.ports), "--brokers", len(self.brokers), "--liars", self.percent, "--epoch-blocks", self.epoch_blocks]
+        flags = ["--peers", len(self.ports), "--brokers", len(self.brokers), "--liars", self.percent, "--epoch-blocks", self.epoch_blocks, *self.flags]
         with subprocess.Popen([self.program, "dev", "--dir", self.dir, *map(str, flags)], stdout=subprocess.PIPE, text=True) as dev:
             is_ready = any(line.startswith("ready") for line in dev.stdout)
             listed = json.loads((self.dir / "peers.json").read_text()) if is_ready else []
             dev.terminate()
-        for each, port in zip(listed, self.ports):
+        for nth, (each, port) in enumerate(zip(listed, self.ports)):
             listen = tomllib.loads((self.dir / each["name"] / "settings.toml").read_text())["listen"]
             peer = Peer(self, each["name"], each["broker"], port, int(listen.rsplit(":", 1)[1]), ["--lie"] * each["liar"])
-            (self.liars if each["liar"] else self.peers).append(peer)
+            (self.liars if each["liar"] else self.peers if nth >= self.first_gateway else self.others).append(peer)
         assert self.liars, "`dev` failed, or no broker fits within that share of the stake"
         self.brokers = [broker for broker in self.brokers if self.of(broker)]
-        for peer in self.peers + self.liars:
+        self.start()
+
+    def start(self):
+        for peer in self.everyone():
             peer.configure()
             peer.start()
         for peer in self.peers:
             peer.wait_until_well()
+
+
+class LargePool(WithLiars):
+    """Only a pool of over 64 members forwards, relays shreds and defers certificates. Each broker has three gateways, of which two have no seats."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.wires, self.first_gateway = Firewall(), len(self.ports) - 3 * len(self.brokers)
+        self.flags = ["--crew", 1, "--voters", len(self.ports) - 2 * len(self.brokers), "--keepers", 10, "--whole-payloads-kib", 64]
+
+    def start(self):
+        # Or a caller's connection could take a dead peer's port.
+        Path("/proc/sys/net/ipv4/ip_local_reserved_ports").write_text(",".join(str(peer.port) for peer in self.everyone()))
+        super().start()
+
+    def wait_until_all_have_seats(self):
+        until(180, "a pool of over 64 members", lambda: sum(peer.is_in_pool() for peer in self.everyone()) > 64)

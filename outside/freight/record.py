@@ -4,22 +4,24 @@ import base64
 import itertools
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
-from clients import FORGED, MARK, Dispatcher, Office, Record, in_key, is_result
+from clients import FORGED, MARK, Office, Record, in_key, is_result
+from dock_clients import DockOffice
 from faults import Faults
-from federation import Federation, WithLiars, until
+from federation import Federation, LargePool, WithLiars, until
 from listeners import Follower, receive_webhooks
 
 
 def record_run(how):
     """Returns the path of the record."""
     shape = (how.old_program or how.program, how.dir, how.peers, how.brokers, how.base_port + 1, how.patience, how.epoch_blocks)
-    with WithLiars(how.liars, *shape) if how.liars else Federation(*shape) as federation:
+    with (LargePool if how.large_pool else WithLiars)(how.liars, *shape) if how.liars else Federation(*shape) as federation:
         path = federation.dir / "record.jsonl"
         record, stop = Record(path), threading.Event()
-        office = Office(federation, record)
+        office = (DockOffice if how.dock else Office)(federation, record)
         office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
         record.write("run", seed=how.seed, protocol=office.protocol, peers={peer.name: peer.broker for peer in federation.peers})
         federation.wait_until_all_have_seats()
@@ -30,9 +32,11 @@ def record_run(how):
             record.write("hook", peer=peer.name, secret=hook["secret"])
         followers = {broker: Follower(record, federation.of(broker)) for broker in federation.brokers}
         office.open()
+        followers |= {site.id: Follower(record, federation.of(site.owner), site.id) for site in office.followed_sites}
 
-        workers = [Dispatcher(office, federation.brokers[nth % len(federation.brokers)], f"{how.seed} {nth}").work for nth in range(how.clients)]
-        workers += [Dispatcher(office, broker, how.seed).pester for broker in federation.brokers]
+        workers = [office.dispatcher(federation.brokers[nth % len(federation.brokers)], f"{how.seed} {nth}").work for nth in range(how.clients)]
+        workers += [office.dispatcher(broker, how.seed).pester for broker in federation.brokers]
+        workers += office.further_workers(how.seed)
         strike = Faults(office, how.seed, how.faults).run if how.faults != ["none"] else threading.Event.wait
         with ThreadPoolExecutor(len(workers) + 1) as pool:
             running = [pool.submit(worker, stop) for worker in workers]
@@ -41,7 +45,7 @@ def record_run(how):
                     upgrade(office, how, strike)
                 running.append(pool.submit(strike, stop))
                 time.sleep(how.seconds)
-                until(60 * how.patient, "an appointment and some space to be booked", lambda: office.booked >= {"book", "space"})
+                until(60 * how.patient, "an appointment and some space to be booked", lambda: office.booked >= {"book", "trip" if how.dock else "space"})
             finally:
                 stop.set()
         for worker in running:
@@ -53,7 +57,7 @@ def record_run(how):
         except TimeoutError as why:
             record.write("stuck", why=str(why))
         note_exits(office)
-    for file in (file for peer in federation.peers + federation.liars for file in peer.dir.rglob("*") if file.is_file()):
+    for file in (file for peer in federation.everyone() for file in peer.dir.rglob("*") if file.is_file()):
         content = file.read_bytes()
         if MARK.encode() + b"-" in content:
             record.write("leak", file=str(file.relative_to(federation.dir)))
@@ -63,7 +67,7 @@ def record_run(how):
 
 
 def note_exits(office):
-    for peer in office.federation.peers + office.federation.liars:
+    for peer in office.federation.everyone():
         if peer.process.poll() is not None:
             office.record.write("stuck", why=f"{peer.name} exited by itself, with {peer.process.returncode}")
 
@@ -142,6 +146,7 @@ def read_back(office, followers):
         found = get(peer, f"/v1/appointments/{id}/history")
         record.write("history", broker=peer.broker, id=id, **found)
         changed[peer.broker].append(found["revisions"][-1]["height"])
+        changed[found["revisions"][-1]["appointment"]["facility"]].append(found["revisions"][-1]["height"])
         if id < "2" and "-" in found["revisions"][-1]["transaction"]:  # an eighth of those that were last changed under version 2
             saved = federation.attempt("appointment", "receipt", id, f"{id}.receipt", "--dir", peer.name)
             done = saved if saved.returncode else federation.attempt("verify", f"{id}.receipt", "--genesis", "p0/genesis")
@@ -158,7 +163,7 @@ def read_back(office, followers):
         if FORGED in str((row := get(federation.peers[0], f"/v1/keys/{key}"))["value"]):
             record.write("cheated", row=row)
 
-    changed, appointments = {broker: [0] for broker in federation.brokers}, set()
+    changed, appointments = defaultdict(lambda: [0]), set()
     with ThreadPoolExecutor(16) as pool:
         jobs = [pool.submit(look_for_forgery, key) for key in office.forged]
         for broker in federation.brokers:
@@ -177,8 +182,7 @@ def read_back(office, followers):
         for job in jobs:
             job.result()
 
-    for peer in federation.peers:
-
+    def last_reads(peer):
         def last(kind, path, **about):
             until(90, f"{peer.name} to answer {path}", lambda: is_result(*office.ask(peer, office.request(peer.broker, kind, "GET", path, **about))))
 
@@ -190,9 +194,15 @@ def read_back(office, followers):
         for site in office.sites:
             for day in map(str, site.days):
                 last("day", f"/v1/facilities/{quote(site.id)}/day?day={day}", facility=site.id, day=day)
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(last_reads, federation.peers))
+        if isinstance(office, DockOffice):  # A lapse is no transaction, so only the blocks' dates show its height.
+            heights = range(1, get(federation.peers[0], "/v1/facilities")["height"] + 1)
+            record.write("dates", times=list(pool.map(lambda height: get(federation.peers[0], f"/v1/blocks/{height}")["time"], heights)))
     record.write("end")
     for peer in federation.peers:
         through = lambda: get(peer, "/v1/webhooks")["webhooks"][0]["delivered_through"]
         until(150, f"{peer.name}'s webhook", lambda: through() >= max(changed[peer.broker]))
-    for broker, follower in followers.items():
-        until(60, f"{broker}'s feed", lambda: follower.height >= max(changed[broker]))
+    for name, follower in followers.items():
+        until(60, f"{name}'s feed", lambda: follower.height >= max(changed[name]))
