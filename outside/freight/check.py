@@ -2,6 +2,7 @@
 """Checks a record against what the documents promise. It shares no code with the recorder. Usage: check.py RECORD"""
 
 import base64
+import bisect
 import hmac
 import itertools
 import json
@@ -15,10 +16,11 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 import known
-from model import NEVER, Model, Plan, Stamp, at, fold, instant
+from model import MARKS, NEVER, Model, Plan, Stamp, at, fold, instant
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
+POSTDATING = 10  # and by which seats let a lying leader put it ahead
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
 UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar")  # Their `effects_of` check that they are in the log.
@@ -102,6 +104,14 @@ class Checker:
         for call in self.calls:
             if call["kind"] in WRITES:
                 self.requests[call["request"]].append(call)
+        told = sorted((call["ended"], call["answer"].get("height") or 0) for call in self.calls if isinstance(call["answer"], dict))
+        self.told = list(itertools.accumulate(told, lambda last, each: (each[0], max(last[1], each[1]))))  # a time, and the highest height told by then
+        self.model.correct_times(self.made)
+
+    def made(self, height, date):
+        """A lying leader may date a block ahead. That shows when a caller is told of its height before its date."""
+        nth = bisect.bisect_left(self.told, height, key=lambda each: each[1])
+        return self.told[nth][0] if nth < len(self.told) and SLACK < date - self.told[nth][0] <= POSTDATING else date
 
     def all(self, what):
         return [event for event in self.events if event["what"] == what]
@@ -420,7 +430,7 @@ class Checker:
         was_asked = lambda kind, subject, time: min(unrefused[kind, subject], default=NEVER) <= time
         kind = "the log has a write that was refused or never asked for"
         for each in (each for revisions in self.model.appointments.values() for each in revisions):
-            self.expect(id(each) in self.explained or each.is_owners or not each.is_booked and was_asked("cancel", each.id, each.time), kind, each.shown)
+            self.expect(id(each) in self.explained or each.is_owners or each.shown["state"] == "cancelled" and was_asked("cancel", each.id, each.time), kind, each.shown)
         for plan in (plan for plans in self.model.plans.values() for plan in plans):
             self.expect(id(plan) in self.explained, kind, plan)
         for space in self.model.spaces.values():
@@ -478,7 +488,7 @@ class Checker:
 
     def dates(self):
         """A read gives its block's date, and a block has one date, which is no earlier than those before it."""
-        dates = {(each.height, round(1000 * each.time)) for revisions in self.model.appointments.values() for each in revisions}
+        dates = {(each.height, round(1000 * each.date)) for revisions in self.model.appointments.values() for each in revisions}
         for call in (call for call in self.calls if call["status"] == 200 and not call["is_old"] and call["kind"] in ("day", "free", "list", "history", "trailer")):
             if self.expect("block_time" in call["answer"], "a read has no date", "", call):
                 dates.add((call["answer"]["height"], call["answer"]["block_time"]))
@@ -568,7 +578,8 @@ class Checker:
         self.expect(Counter(found) == Counter(wanted), "a facility's day is wrong", set(found) ^ set(wanted), call)
         # Every client is honest, and every appointment is days ahead.
         unfounded = [] if call["is_old"] else answer["queued"] + answer["late_cancellations"] + answer["flooders"]
-        states = {each.id: each.shown["state"] for each in self.model.booked(self.model.by_facility[facility], answer["height"])}
+        seen_as = lambda each: "booked" if each.shown["state"] in MARKS and not may_read(each) else each.shown["state"]  # A rival is shown no mark.
+        states = {each.id: seen_as(each) for each in self.model.booked(self.model.by_facility[facility], answer["height"])}
         unfounded += [each for each in answer["holdings"] if each.get("disputed") or each.get("breaks") or not call["is_old"] and each["state"] != states.get(each["id"], "booked")]
         self.expect(not unfounded, "a day lists a queue, a dispute, a late cancellation or a flood that never was", unfounded, call)
         is_right = answer["facility"]["name"] == plan.plan["name"] and list(map(instant, answer["slots"])) == plan.slots(day)
@@ -650,7 +661,8 @@ class Checker:
             said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
             found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
             wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
-            self.expect(event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
+            has_none = event["exit"] and last and last.shown["state"] == "lapsed" and "no receipt can be made" in event["text"]
+            self.expect(has_none or event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
 
     # ---- What is told of changes
 

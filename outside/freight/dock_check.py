@@ -4,12 +4,13 @@
 import itertools
 import sys
 from collections import Counter, defaultdict
+from datetime import datetime
 from typing import Any
 
 sys.dont_write_bytecode = True
-import check  # noqa: E402
-from check import EARLY, NO, SAVED, SLACK, Checker, gist, plain, run_of, verdict, words  # noqa: E402
-from model import MARKS, NEVER, UNMARKED, Revision, Stamp, at, fold, instant  # noqa: E402
+import check
+from check import EARLY, NO, SAVED, SLACK, Checker, gist, plain, run_of, verdict, words
+from model import MARKS, NEVER, UNMARKED, Revision, at, fold, instant
 
 # A change -> the states that it may follow, and the state that it gives, if that is always the same
 STEPS: dict[str, tuple[tuple, str | None]] = {
@@ -44,18 +45,37 @@ class DockChecker(Checker):
         super().__init__(events)
         self.written = Checker(events)
         self.written.violations = self.violations
-        self.times = [0, *(time / 1000 for event in self.all("dates") for time in event["times"])]
+        self.block_dates = [0, *(time / 1000 for event in self.all("dates") for time in event["times"])]
+        self.times = list(itertools.starmap(self.made, enumerate(self.block_dates)))
+        self.fill_in_lapses(events)
         self.by_reason = defaultdict(list)
         for revisions in self.model.appointments.values():
             for each in (each for each in revisions if each.shown["change"] in RULINGS):
                 self.by_reason[each.shown.get("reason")].append(each)
             last, lapse = revisions[-1], lapse_of(revisions[-1])
-            if height := next((height for height, time in enumerate(self.times) if time >= lapse), None):
-                revisions.append(Revision(height, self.times[height], last.broker, last.shown | {"state": "lapsed"}, False))
+            if height := next((height for height, date in enumerate(self.block_dates) if date >= lapse), None):
+                revisions.append(
+                    Revision(height, self.times[height], last.broker, last.shown | {"state": "lapsed"}, False)
+                )
                 revisions[-1].sequence += 1
         self.bars = defaultdict(list)  # an owner and a rival -> the calls of each request, in turn
         for calls in (calls for calls in self.requests.values() if calls[0]["kind"] == "bar"):
             self.bars[calls[0]["broker"], calls[0]["about"]["rival"]].append(calls)
+
+    def fill_in_lapses(self, found: Any) -> None:
+        """A hold that lacks its `lapses_at` is one violation. It then gets its claim's, so that all else is checked."""
+        if isinstance(found, dict) and found.get("state") in ("held", "requested") and "sequence" in found:
+            if not self.expect("lapses_at" in found, "a hold is shown without its lapse", found):
+                changes = self.model.changes[fold(found["facility"])]
+                height = self.model.appointments[found["id"]][found["sequence"]].height
+                lapses = [
+                    each.lapse for each in changes if each.id == found["id"] and each.lapse and each.height <= height
+                ]
+                found["lapses_at"] = datetime.fromtimestamp(
+                    lapses[-1] / 1000, self.plan(found["facility"]).zone
+                ).isoformat()
+        for inner in found.values() if isinstance(found, dict) else found if isinstance(found, list) else ():
+            self.fill_in_lapses(inner)
 
     def plan(self, facility: str) -> Any:
         return self.model.plans[fold(facility)][0]
@@ -76,7 +96,7 @@ class DockChecker(Checker):
                 sources, result = STEPS.get(change, ((), None))
                 is_right = state(before) in sources and (change == "moved" or state(each) == (result or state(before)))
                 self.expect(is_right, f"a step is not allowed [{state(before)}, {change}, {state(each)}]", where)
-                self.expect(each.time < lapse_of(before), "a hold was changed after it had lapsed", where)
+                self.expect(each.date < lapse_of(before), "a hold was changed after it had lapsed", where)
                 kept = ["door", "start", "minutes"] * (change != "moved") + ["load", "details"] * (change != "edited")
                 is_kept = all(each.shown[name] == before.shown[name] for name in kept)
                 self.expect(is_kept, "a revision changed more than it names", where)
@@ -84,7 +104,9 @@ class DockChecker(Checker):
                 where = f"{id} at height {each.height}"
                 count = self.count(each.broker, each.facility, each.start, each.height)
                 self.expect(count <= plan.plan.get("limit_per_day", NEVER), "a broker is over its daily limit", where)
-                is_barred = any(first < each.height <= last for first, last in self.barred_heights(plan.owner, each.broker))
+                is_barred = any(
+                    first < each.height <= last for first, last in self.barred_heights(plan.owner, each.broker)
+                )
                 self.expect(each.shown["change"] in RULINGS or not is_barred, "a barred broker wrote", where)
         for space in self.model.spaces.values():
             for first, last in self.barred_heights(self.model.sizes[space.run][0].owner, space.broker):
@@ -103,6 +125,9 @@ class DockChecker(Checker):
             for each in revisions
             if each.shown["change"] in ("booked", "moved", "confirmed", "approved")
         }
+        for before, each in itertools.chain(*map(itertools.pairwise, self.written.model.appointments.values())):
+            if each.shown["change"] == "moved" and each.spots() <= before.spots():  # It may keep its claim.
+                gains.setdefault((each.id, each.height), {lapse_of(before)})
         for key in gains.keys() | wanted.keys():
             self.expect(gains.get(key) == wanted.get(key), "a hold is not as its claims have it", key)
 
@@ -110,7 +135,7 @@ class DockChecker(Checker):
 
     def turns(self, owner: str, rival: str, method: str) -> list[tuple[list, list]]:
         """The calls of each bar or each lifting, with those of the request after it."""
-        pairs = itertools.pairwise([*self.bars[owner, rival], []])
+        pairs: Any = itertools.pairwise([*self.bars[owner, rival], []])
         return [(calls, later) for calls, later in pairs if calls[0]["method"] == method]
 
     def barred_heights(self, owner: str, rival: str) -> list[tuple[int, float]]:
@@ -173,8 +198,11 @@ class DockChecker(Checker):
         elif state(before) == "held":
             is_right = state(revision) == "held" and lapse_of(revision) == lapse_of(before)
         elif seconds := body.get("hold_seconds"):
-            is_right = state(revision) == "held" and revision.time < lapse_of(revision)
-            is_right = is_right and self.times[call["floor"]] <= lapse_of(revision) - seconds <= revision.time + 1 + EARLY
+            is_right = state(revision) == "held" and revision.date < lapse_of(revision)
+            is_right = (
+                is_right
+                and self.block_dates[call["floor"]] <= lapse_of(revision) - seconds <= revision.date + 1 + EARLY
+            )
         else:
             is_right = state(revision) == "booked"
         self.expect(is_right, "a booking or a move has the wrong state or lapse", revision.shown, call)
@@ -183,7 +211,9 @@ class DockChecker(Checker):
         super().is_current(call, effect)
         if call["answer"]["repeat"] and not call["answer"].get("current"):
             possible = filter(None, self.possible(call, self.model.appointments[effect.id]))
-            is_same = any(all(each.shown[name] == effect.shown[name] for name in ("state", "load")) for each in possible)
+            is_same = any(
+                all(each.shown[name] == effect.shown[name] for name in ("state", "load")) for each in possible
+            )
             self.expect(is_same, "a repeat hides what has become of its booking", words(call), call)
 
     def effects_of_trip(self, call: dict, saved: list) -> list:
@@ -197,7 +227,12 @@ class DockChecker(Checker):
                 self.is_as_answered(effects, [each | {"answer": answer}])
         heights = {effect.height for effects in parts for effect in effects}
         if space := call["body"].get("space"):
-            parts.append(self.effects_of_space(call | {"body": space}, saved))
+            # If any part has changed, a repeat gives them all.
+            told = [each | {"answer": dict(each["answer"])} for each in saved]
+            for answer in (each["answer"] for each in told):
+                if answer.get("current_space") == answer["space"]:
+                    del answer["current_space"]
+            parts.append(self.effects_of_space(call | {"body": space}, told))
             heights |= {effect.height for effect in parts[-1]}
         is_whole = not heights or len(heights) == 1 and all(len(effects) == 1 for effects in parts)
         self.expect(is_whole, "a trip was not booked whole and once", parts, call)
@@ -219,7 +254,9 @@ class DockChecker(Checker):
 
     def named(self, call: dict, saved: list, change: str) -> list:
         """Several may ask, so only an answer shows whose a cancellation or a confirmation was."""
-        heights = {each["answer"]["height"] for each in saved if "already" not in words(each) and not each["answer"]["repeat"]}
+        heights = {
+            each["answer"]["height"] for each in saved if "already" not in words(each) and not each["answer"]["repeat"]
+        }
         revisions = self.model.appointments.get(call["about"]["id"], [])
         return [each for each in revisions if each.height in heights and each.shown["change"] == change]
 
@@ -248,7 +285,11 @@ class DockChecker(Checker):
         effects, facility = self.by_reason[call["body"]["reason"]], call["about"]["facility"]
         for each in effects:
             found = each.shown | {"holder": each.broker}
-            is_right = found | asked == found and each.facility == fold(facility) and self.plan(facility).owner == call["broker"]
+            is_right = (
+                found | asked == found
+                and each.facility == fold(facility)
+                and self.plan(facility).owner == call["broker"]
+            )
             self.expect(is_right, "what was saved is not what was asked for", each.shown, call)
         return effects
 
@@ -260,7 +301,9 @@ class DockChecker(Checker):
         """A bulk eviction spares what is marked. It takes all else, but for what was booked or changed while it ran."""
         holder, floor = call["body"]["broker"], self.first_of(call)["floor"]
         effects = self.ruled_by(call, holder=holder, state="evicted")
-        histories = [each for each in self.model.by_facility[fold(call["about"]["facility"])] if each[0].broker == holder]
+        histories = [
+            each for each in self.model.by_facility[fold(call["about"]["facility"])] if each[0].broker == holder
+        ]
         for each in effects:
             was = state(self.model.appointments[each.id][each.sequence - 1])
             self.expect(was not in MARKS, "a bulk eviction took a marked appointment", f"{each.id}, {was}", call)
@@ -268,15 +311,27 @@ class DockChecker(Checker):
             self.explained.update(map(id, effects))
         for each in saved:
             ended = min(each["ended"] for each in saved) + SLACK
-            last = effects[0].height if effects else max(height for height, time in enumerate(self.times) if time <= ended)
+            last = (
+                effects[0].height if effects else max(height for height, time in enumerate(self.times) if time <= ended)
+            )
             is_calm = not effects or each["answer"]["height"] == last
             self.expect(is_calm, "what was saved is not what was confirmed", f"height {last}", each)
             for revisions in histories:
                 if any(floor < other.height <= last and other not in effects for other in revisions):
                     is_calm = False
                 else:
-                    self.expect(state(at(revisions, last)) not in UNMARKED, "a bulk eviction left an appointment", revisions[0].id, each)
-            self.expect(not is_calm or each["answer"]["evicted"] == len(effects), "a bulk eviction miscounted", len(effects), each)
+                    self.expect(
+                        state(at(revisions, last)) not in UNMARKED,
+                        "a bulk eviction left an appointment",
+                        revisions[0].id,
+                        each,
+                    )
+            self.expect(
+                not is_calm or each["answer"]["evicted"] == len(effects),
+                "a bulk eviction miscounted",
+                len(effects),
+                each,
+            )
         return list({each.height: each for each in effects}.values())
 
     def leftovers(self) -> None:
@@ -284,7 +339,11 @@ class DockChecker(Checker):
         for call in (call for call in self.calls if call["kind"] == "confirm" and verdict(call) != NO):
             asked.setdefault(call["about"]["id"], call["began"] - SLACK)
         for each in (each for revisions in self.model.appointments.values() for each in revisions):
-            if state(each) == "lapsed" or each.shown["change"] == "confirmed" and asked.get(each.id, NEVER) <= each.time:
+            if (
+                state(each) == "lapsed"
+                or each.shown["change"] == "confirmed"
+                and asked.get(each.id, NEVER) <= each.time
+            ):
                 self.explained.add(id(each))
         super().leftovers()
 
@@ -292,7 +351,9 @@ class DockChecker(Checker):
 
     def refusal(self, call: dict) -> None:
         call = self.first_of(call)
-        heights = [height for height, time in enumerate(self.times) if height > call["floor"] and time <= call["ended"] + SLACK]
+        heights = [
+            height for height, time in enumerate(self.times) if height > call["floor"] and time <= call["ended"] + SLACK
+        ]
         is_true = any(self.is_founded(call, height) for height in [call["floor"], *heights])
         self.expect(is_true, f"a refusal was never true [{call['kind']}: {gist(call)}]", words(call), call)
 
@@ -331,7 +392,11 @@ class DockChecker(Checker):
             wanted = sum(fold(other["facility"]) == fold(facility) for other in stops)  # They are on one day.
             count = self.count(call["broker"], facility, instant(stop["start"]), height, own)
             return count + wanted > rules.get("limit_per_day", NEVER)
-        return call["answer"].get("result") == "taken" and bool(choices) and self.are_taken(facility, choices, [height], own)
+        return (
+            call["answer"].get("result") == "taken"
+            and bool(choices)
+            and self.are_taken(facility, choices, [height], own)
+        )
 
     def may_show(self, call: dict, revision: Revision, shown: dict) -> bool:
         if state(revision) == "lapsed":  # No history gives its version.
@@ -373,14 +438,24 @@ class DockChecker(Checker):
         super().feeds()
         for facility, histories in self.written.model.by_facility.items():
             events = [event for event in self.all("visitors") if fold(event["facility"]) == facility]
-            found = [(each["height"], each["kind"], plain(each["appointment"])) for event in events for each in event["changes"]]
+            found = [
+                (each["height"], each["kind"], plain(each["appointment"]))
+                for event in events
+                for each in event["changes"]
+            ]
             revisions = itertools.chain(*histories)
-            wanted = [(each.height, each.shown["change"], plain(each.shown) | {"holder": each.broker}) for each in revisions]
+            wanted = [
+                (each.height, each.shown["change"], plain(each.shown) | {"holder": each.broker}) for each in revisions
+            ]
 
             def order(change: tuple) -> tuple:
                 return change[0], change[2]["id"], change[2]["sequence"]
 
-            wrong = [pair for pair in itertools.zip_longest(sorted(found, key=order), sorted(wanted, key=order)) if pair[0] != pair[1]]
+            wrong = [
+                pair
+                for pair in itertools.zip_longest(sorted(found, key=order), sorted(wanted, key=order))
+                if pair[0] != pair[1]
+            ]
             is_in_order = all(one[0] <= other[0] for one, other in itertools.pairwise(found))
             self.expect(is_in_order and not wrong, "a facility's feed is wrong", f"{facility}: {wrong[:1]}")
 

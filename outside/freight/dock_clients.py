@@ -2,6 +2,7 @@
 
 import secrets
 import threading
+import time
 from datetime import datetime, timedelta
 from typing import Any
 from urllib.parse import quote
@@ -41,7 +42,7 @@ class DockOffice(Office):
 class Clerk(Dispatcher):
     def jobs(self) -> dict:
         return {
-            self.book: 24, self.trip: 8, self.move: 12, self.cancel: 6, self.confirm: 6, self.amend: 5, self.rule: 20,
+            self.book: 24, self.trip: 8, self.move: 12, self.cancel: 6, self.confirm: 4, self.amend: 5, self.rule: 20,
             self.evict_all: 1.5, self.release: 5, self.repeat: 6, self.look: 5, self.day: 5, self.free: 2, self.list: 4,
             self.visits: 3, self.trailer: 2, self.calendar: 1, self.history: 1, self.pry: 1, self.barred: 2,
         }  # fmt: skip
@@ -71,7 +72,12 @@ class Clerk(Dispatcher):
         body = self.stop_at(site, site.start(self.rng), self.rng.random() < 0.5)
         if self.rng.random() < (0.03 if "requires_approval" in site.rules else 0.45):
             body["hold_seconds"] = self.rng.choice([2, 3, 5, 12])
-        self.write("book", "POST", "/v1/appointments", body, facility=site.id)
+        status, answer = self.write("book", "POST", "/v1/appointments", body, facility=site.id)
+        if status == 200 and answer["result"] == "booked" and body.get("hold_seconds") in (2, 3):
+            # The confirmation races the lapse.
+            id, lapse = answer["appointment"]["id"], datetime.fromisoformat(answer["appointment"]["lapses_at"])
+            time.sleep(max(0, lapse.timestamp() - time.time() - self.rng.random()))
+            self.write("confirm", "POST", f"/v1/appointments/{id}/confirm", id=id)
 
     def trip(self) -> None:
         first, second = self.rng.choices(self.office.sites, k=2)
@@ -134,7 +140,9 @@ class Clerk(Dispatcher):
         while not stop.wait(self.rng.uniform(1, 4)):
             rival = self.rng.choice([broker for broker in self.office.federation.brokers if broker != self.broker])
             for method in ("PUT", "DELETE"):
-                request = self.office.request(self.broker, "bar", method, f"/v1/barred/{rival}", None, True, rival=rival)
+                request = self.office.request(
+                    self.broker, "bar", method, f"/v1/barred/{rival}", None, True, rival=rival
+                )
                 while not (answer := self.office.insist(request)) and not stop.is_set():
                     pass
                 self.office.keyed.append((request, bool(answer)))

@@ -538,14 +538,14 @@ def repeat_a_change(events):
     events.append(next(each for each in every(events, "feed") if each["changes"]))
 
 
-def main(path):
-    true = Checker(load(path))  # It marks what the old program answered.
-    record, plants = pickle.dumps(true.events), [(kind, plant) for kind, plant, needs_upgrade in PLANTS if needs_upgrade == bool(true.all("replaced"))]
+def main(path, checker=Checker, faults=PLANTS):
+    true = checker(load(path))  # It marks what the old program answered.
+    record, plants = pickle.dumps(true.events), [(kind, plant) for kind, plant, needs_upgrade in faults if needs_upgrade == bool(true.all("replaced"))]
 
     def count(plant):
         events = pickle.loads(record)
         plant(events)
-        return Counter(kind for kind, _ in Checker(events).run())
+        return Counter(kind for kind, _ in checker(events).run())
 
     before, missed = count(lambda events: None), 0
     for kind, plant in plants:
