@@ -148,9 +148,9 @@ def deny_with_no_bar(events: list) -> None:
 
 @catches("the list of bars is wrong")
 def list_no_bar(events: list) -> None:
-    for each in every(events, "call"):
-        if (each["kind"], each["status"]) == ("barred", 200):
-            each["answer"]["barred"] = []
+    bar = call(events, "bar", lambda it: it["method"] == "PUT" and verdict(it) == SAVED and not it["answer"]["repeat"])
+    when = {"began": bar["ended"] + 0.1, "ended": bar["ended"] + 0.2}
+    events.append(bar | when | {"kind": "barred", "method": "GET", "answer": {"barred": []}})
 
 
 @catches("a broker is over its daily limit")
