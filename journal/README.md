@@ -294,6 +294,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Known issues](testing/known-issues.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [What the fixes cost on a booking's path](measurements/cost-of-the-fixes.md)
+- [What is in shreds, feeds and folds](measurements/bytes-of-shreds-feeds-and-folds.md)
 - [Two false alarms of the outside check](testing/outside-check.md)
 - [A second reading of deciding on several cores, and of one round of reads](testing/deciding-and-reads-reviewed.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
