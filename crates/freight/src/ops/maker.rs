@@ -1,13 +1,11 @@
 //! Who first made a facility or a run under protocol version 1.
 //!
 //! Version 1 let a stolen key delete a plan and its deed, and a rival then write either or both again. The present rows
-//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival, and its
-//! evictions do not count.
+//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival. Its
+//! evictions count, since a receipt and an import have no histories, and all readers must agree on who has a door.
 
-use std::sync::Arc;
-
-use client::{KeyRange, Snapshot};
-use proofs::claims::{Edit, Entry, Fact, Kind, Page, Party, Resource};
+use client::Snapshot;
+use proofs::claims::Page;
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Sharing;
 use proofs::row::Row;
@@ -42,35 +40,7 @@ pub fn too_often(what: impl std::fmt::Display) -> String {
     )
 }
 
-fn is_eviction(row: &Row) -> bool {
-    Entry::parse(row).is_some_and(|(_, entry)| {
-        matches!(
-            entry.fact,
-            Fact::Eviction | Fact::Amendment { by: Party::Owner, edit: Edit::Release(_), .. }
-        )
-    })
-}
-
 impl Freight {
-    /// If `rows` have evictions by a rival that took the name of `resource`, this is `all` of those pages' other rows.
-    /// `page` is the first of the pages.
-    pub(crate) async fn without_usurpers_evictions(
-        &self,
-        snapshot: &Snapshot,
-        (resource, page): (&Resource, Page),
-        rows: &[Row],
-        all: KeyRange,
-    ) -> Result<Option<Arc<[Row]>>, Error> {
-        let id = Name::of_label(&resource.name.label).filter(|_| rows.iter().any(is_eviction));
-        let Some(id) = id else { return Ok(None) };
-        match self.maker(snapshot, &id, (resource.name.kind == Kind::Trailer).then_some(page)).await? {
-            Maker::Broker(maker) if maker != resource.owner => Ok(Some(
-                snapshot.scan(&[all]).await?[0].iter().filter(|row| !is_eviction(row)).cloned().collect(),
-            )),
-            _ => Ok(None),
-        }
-    }
-
     /// Fails if another broker than the owner of `title` may have made the facility, or the trailer's `run`.
     pub(crate) async fn check_made_by_owner(
         &self,

@@ -6,11 +6,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use client::Errand;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use proofs::claims::Page;
 use proofs::codec::{decode, encode};
 use proofs::{Hash, Key, Shard, Value};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::ops::{frozen, keys};
 use crate::{Error, Freight, SealingKey};
@@ -19,9 +20,11 @@ const SHARDS_AT_ONCE: usize = 8;
 /// About what it takes to prove that one day's folder is empty, among many.
 const EMPTY_FOLDER_BYTES: usize = 400;
 
-/// Each shard's result is kept, so a request that gives up leaves the next one less to do.
+/// Each shard's result is kept, so a search that fails leaves the next one less to do.
 #[derive(Default)]
 pub struct Search {
+    /// One large shard can take longer than any request waits, so the search outlives the request that began it.
+    running: Mutex<Errand<Result<Vec<Page>, Error>>>,
     found: OnceLock<Vec<OnceCell<BTreeSet<Page>>>>,
     /// Every day that version 1 allowed. Only a shard that is too large to copy needs them.
     candidates: OnceCell<HashMap<Shard, Vec<Page>>>,
@@ -31,19 +34,28 @@ impl Freight {
     /// A saved result counts only if it is authenticated with the broker's `present` sealing key. No token can make one, and
     /// a thief's lapses when its peer is revoked.
     pub(crate) async fn old_days(&self, present: Option<&SealingKey>) -> Result<Vec<Page>, Error> {
-        let (place, generation) =
-            (keys::old_days(self.broker_name()), self.client().genesis().federation().generation.0);
-        let mac = |days: &[u32]| present.map(|key| key.digest(&format!("old days {generation} {days:?}")));
-        let saved = self.at_tip().snapshot().await?.rows(std::slice::from_ref(&place)).await?.remove(0);
+        let place = keys::old_days(self.broker_name());
+        let saved = self.at_tip().snapshot().await?.rows(&[place]).await?.remove(0);
         let saved = saved.and_then(|row| decode::<(Hash, Vec<u32>)>(row.value?.as_bytes()).ok());
-        if let Some((_, days)) = saved.filter(|(claimed, days)| mac(days) == Some(*claimed)) {
+        if let Some((_, days)) = saved.filter(|(mac, days)| self.mac_of_days(present, days) == Some(*mac)) {
             return Ok(days.into_iter().filter_map(Page::new).collect());
         }
+        let search = self.clone().search_old_days(present.cloned()).boxed();
+        self.known().old_days.running.lock().await.finish(search).await
+    }
+
+    fn mac_of_days(&self, key: Option<&SealingKey>, days: &[u32]) -> Option<Hash> {
+        let generation = self.client().genesis().federation().generation.0;
+        key.map(|key| key.digest(&format!("old days {generation} {days:?}")))
+    }
+
+    async fn search_old_days(self, present: Option<SealingKey>) -> Result<Vec<Page>, Error> {
         let shards = self.client().genesis().federation().settings.shards;
         let searches = Vec::from_iter(shards.all().map(|shard| Box::pin(self.old_days_in(shard))));
         let pages = stream::iter(searches).buffer_unordered(SHARDS_AT_ONCE).try_concat().await?;
         let days = Vec::from_iter(pages.iter().map(|page| page.day()));
-        if let Some(value) = mac(&days).and_then(|mac| Value::new(encode(&(mac, &days))).ok()) {
+        let (place, mac) = (keys::old_days(self.broker_name()), self.mac_of_days(present.as_ref(), &days));
+        if let Some(value) = mac.and_then(|mac| Value::new(encode(&(mac, &days))).ok()) {
             // Another program can search again.
             _ = Box::pin(self.broker().request().put(&[(place, Some(value))])).await;
         }
@@ -51,7 +63,7 @@ impl Freight {
     }
 
     async fn old_days_in(&self, shard: Shard) -> Result<BTreeSet<Page>, Error> {
-        let (Search { found, candidates }, shards) =
+        let (Search { found, candidates, .. }, shards) =
             (&self.known().old_days, self.client().genesis().federation().settings.shards);
         let deal = move || {
             let mut all = HashMap::<_, Vec<_>>::new();

@@ -257,13 +257,6 @@ impl Freight {
         rows: Arc<[Row]>,
         old: usize,
     ) -> Result<Arc<[Row]>, Error> {
-        if old > 0 {
-            let all = counted(resource, pages, old, Sieve::first);
-            let kept = self.without_usurpers_evictions(snapshot, (resource, pages[0]), &rows, all);
-            if let Some(kept) = Box::pin(kept).await? {
-                return Ok(kept);
-            }
-        }
         if old == 0 || rows.len() <= Limits::PROTOCOL.counted_rows {
             return Ok(rows);
         }

@@ -369,6 +369,32 @@ fn a_modified_client_cannot_take_a_trailers_deed_after_an_upgrade_in_place() {
     assert_b0_may_offer_t(&old.federation);
 }
 
+#[test]
+fn a_search_for_old_runs_is_finished_though_the_request_that_began_it_gives_up() {
+    let federation = &switched_with_old_runs(&[("t", 5)]).federation;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _program = runtime.block_on(async {
+        let (client, sent) = federation.tapped_client(Duration::from_millis(200));
+        let ((_, freight), day) = (federation.program(&client, 0).await, day_in(2));
+        let copies = |(_, message): &(_, Message)| {
+            matches!(message, Message::Ask { query: Query::Keeper(keeper::Query::Chunk { .. }), .. })
+        };
+        let is_searching = async {
+            while !sent.lock().iter().any(copies) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            () = is_searching => {}
+            _ = Box::pin(freight.put_trailer("t", &day, 4, Replaces::Any, None)) => panic!("it did not search"),
+        }
+        freight
+    });
+    eventually("the days are saved", || {
+        (!federation.peers[0].get("/v1/keys/@b0/.freight/old-days")["value"].is_null()).then_some(())
+    });
+}
+
 fn put_rows(peer: &Peer, rows: &Value) {
     peer.put(rows.as_object().unwrap().iter().map(|(key, value)| (key, as_text(value))).collect());
 }
@@ -428,8 +454,8 @@ fn evicting(owner: u32, page: Page, byte: u8) -> Claims {
     }])
 }
 
-#[test]
-fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
+/// b2 has taken the name of b0's facility F, and has evicted b1's old appointment there.
+fn evicted_by_a_usurper() -> Version1 {
     let old = Version1::open();
     let [maker, acme, rival, _] = &old.federation.peers[..] else { panic!() };
     put_rows(maker, &old_facility(plan(&["A"])));
@@ -439,10 +465,26 @@ fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
     maker.put(json!({"facility/f/plan": old_plan("F")}));
     old.federation.switch();
     old.federation.sign(2, &evicting(2, page(), 0x11)).unwrap();
-    has(
-        &acme.get(&format!("/v1/appointments/{}", "1".repeat(20))),
-        json!({"state": "booked", "sequence": 0}),
-    );
+    old
+}
+
+#[test]
+fn a_holder_its_receipt_and_a_restore_agree_on_an_eviction_by_a_rival_that_took_the_name() {
+    let (old, id) = (evicted_by_a_usurper(), "1".repeat(20));
+    let state = |log: &Federation| log.peers[1].get(&format!("/v1/appointments/{id}"))["state"].clone();
+    let shown = state(&old.federation);
+    old.federation.out(&format!("appointment receipt {id} receipt --broker b1"));
+    old.federation.run("verify receipt --genesis genesis").says(0, "b1 held door");
+    assert_eq!(state(&old.federation.restored()), shown);
+}
+
+#[test]
+#[should_panic(expected = "the rival has evicted it")]
+fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
+    let old = evicted_by_a_usurper();
+    let shown = old.federation.peers[1].get(&format!("/v1/appointments/{}", "1".repeat(20)));
+    assert_ne!(shown["state"], "evicted", "the rival has evicted it");
+    has(&shown, json!({"state": "booked", "sequence": 0}));
 }
 
 #[test]
