@@ -12,6 +12,7 @@ use proofs::claims::{Copies, Entry, Kind, Page, Sheet, State};
 use crate::error::require;
 use crate::model::convert::page_of;
 use crate::model::name::{Id, Name};
+use crate::model::remark::Remark;
 use crate::model::time::{Minute, parse_day};
 use crate::ops::frozen::{self, Era, Recorded};
 use crate::ops::lookup::unsieved;
@@ -175,9 +176,13 @@ impl Freight {
             let zone = zones.get(&label).cloned().unwrap_or(TimeZone::UTC);
             let date = |minute| Minute::of_claim(minute).wall_clock(&zone).date();
             for ((owner, page), entries) in pages {
+                // An owner evicts its own appointment by a release and a ruling that it signs as the holder.
+                let evicts =
+                    |it| matches!(Remark::in_entry(it), Some(Remark::Ruling(crate::State::Evicted, _)));
+                let has_released = has_cancelled || entries.iter().any(evicts);
                 // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
                 let view = Sheet::new(owner, page, entries, []).at(time);
-                for claim in view.claims().iter().filter(|it| has_cancelled || it.state != State::Released) {
+                for claim in view.claims().iter().filter(|it| has_released || it.state != State::Released) {
                     let [first, last] = [claim.area.span.start(), claim.area.span.end()].map(date);
                     ids.extend(
                         days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)),

@@ -1,7 +1,7 @@
 //! Barring a broker from all of this broker's facilities and trailers.
 //!
-//! A bar is an action on the registry, and a transaction with an action can write no marker. So a request first looks for its
-//! marker, then acts, and then stores the marker. One that is cut short in between has had no answer, and acts again.
+//! A bar is an action on the registry, and a transaction with an action can write no marker. So a request first saves its intent,
+//! with a marker, and then acts. A repeat finishes a request that was cut short, unless a later one has replaced that intent.
 
 use client::Tx;
 use proofs::registry::{Action, Registry, Topic};
@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::{quoted, require};
+use crate::freight::{from_row, to_value};
+use crate::ops::keys;
 use crate::ops::repeat::BY_CLAIMS;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::{Ask, Decision, Written, key_of_part};
 use crate::{Error, Freight, Saved};
 
 /// The brokers that this one has barred.
@@ -30,28 +32,39 @@ impl Freight {
         is_barred: bool,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
-        let ask = &Ask::of(request_key, &("bar", broker.trim().to_lowercase(), is_barred))?;
-        let look = |_: Tx| async move {
-            require!(
-                Box::pin(self.broker_named(broker)).await? != self.broker_id(),
-                "a broker cannot bar itself"
-            );
+        let request = ("bar", broker.trim().to_lowercase(), is_barred);
+        let ask = &Ask::of(request_key, &request)?;
+        let intend = |tx: Tx| async move {
+            let other = Box::pin(self.broker_named(broker)).await?;
+            require!(other != self.broker_id(), "a broker cannot bar itself");
+            tx.put(keys::bar(self.broker_name(), other), to_value(&is_barred)?);
             Ok(Decision::storing((), &()))
         };
-        if let Written::Earlier(_, marker) = self.rehearse(ask, look).await? {
-            return Ok(Saved::earlier((), marker.height));
-        }
+        let is_repeat = matches!(self.write(ask, &BY_CLAIMS, intend).await?, Written::Earlier(..));
         let act = async {
-            Ok(self.broker().act(Action::Bar { broker: self.broker_named(broker).await?, is_barred }).await?)
+            let broker = self.broker_named(broker).await?;
+            if is_repeat && !self.is_bar_due(broker, is_barred).await? {
+                return Ok(None);
+            }
+            Ok(Some(self.broker().act(Action::Bar { broker, is_barred }).await?))
         };
         let receipt = Box::pin(act).await.map_err(|trouble: Error| trouble.under_key(ask.key()))?;
-        let store = |_: Tx| async { Ok(Decision::storing((), &())) };
-        if ask.key.is_some()
-            && let Written::Earlier(_, marker) = self.write(ask, &BY_CLAIMS, store).await?
-        {
-            return Ok(Saved::earlier((), marker.height));
+        // A second marker gives every answer one height, at which the registry has the change.
+        let Some(key) = key_of_part(request_key, 1)? else { return Ok(Saved::now((), receipt.as_ref())) };
+        let (ask, store) =
+            (&Ask::of(Some(&key), &request)?, |_: Tx| async { Ok(Decision::storing((), &())) });
+        let written = self.write(ask, &BY_CLAIMS, store).await;
+        Ok(written.map_err(|_| Error::unfinished("its answer has not been stored"))?.stored(ask)?.0)
+    }
+
+    /// Whether the last request about `broker` was for `is_barred`, and the registry lacks that change.
+    async fn is_bar_due(&self, broker: BrokerId, is_barred: bool) -> Result<bool, Error> {
+        // The registry is read first, since a later request saves its intent before it acts.
+        if self.barred().await?.barred.contains(&self.name_of(broker).await?) == is_barred {
+            return Ok(false);
         }
-        Ok(Saved::now((), Some(&receipt)))
+        let intent = self.snapshot().await?.rows(&[keys::bar(self.broker_name(), broker)]).await?.remove(0);
+        Ok(intent.and_then(|row| from_row(&row)) == Some(is_barred))
     }
 
     /// The brokers that this one has barred.

@@ -101,3 +101,8 @@ pub fn sealing_terms(broker: &str) -> [Key; 2] {
 pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
     key(format!("@{broker}/.keys/grants/{to}"))
 }
+
+/// Whether the last request of `broker` about `barred` was to bar it.
+pub fn bar(broker: &str, barred: proofs::BrokerId) -> Key {
+    key(format!("@{broker}/.freight/bars/{}", barred.0))
+}

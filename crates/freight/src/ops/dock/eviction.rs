@@ -1,13 +1,19 @@
 //! Evicting all that one broker has to come at a facility.
 //!
-//! One row sweeps a whole page, and no later row of the holder's conflicts with it, so a hoarder cannot hold it up. A page that
-//! also has the broker's record, such as a visit that is over, gets a release for each other claim.
+//! One row sweeps a whole page. A page that also has the broker's record, such as a visit that is over, gets a release for
+//! each other claim. The first attempts conflict with a mark or a move that races them. Later ones conflict with nothing, so a
+//! hoarder cannot hold the eviction up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use client::Tx;
+use client::{Snapshot, Tx};
+use parking_lot::Mutex;
 use proofs::BrokerId;
-use proofs::claims::{Amendment, Change, Claim, Claims, Edit, Page, Party, Resource, Tag, Target};
+use proofs::claims::{
+    Against, Amendment, Change, Claim, Claims, Edit, Guard, Page, Party, Resource, Tag, Target,
+};
+use proofs::codec::List;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +32,9 @@ use crate::{Error, Saved, State};
 const AT_ONCE: usize = 512;
 /// A page with more claims to evict is swept, so that it fits in one transaction.
 const RELEASES_MAX: usize = 1000;
+const GUARDED_ATTEMPTS: usize = 5;
+/// A transaction has no time to read pages that have more rows than this.
+const ROWS_REREAD_MAX: usize = 20_000;
 
 /// Whose appointments are to go.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,6 +58,8 @@ struct Hoard {
     resource: Resource,
     holder: BrokerId,
     pages: BTreeMap<Page, Doomed>,
+    /// How many rows were read to find it.
+    rows: usize,
 }
 
 /// What is to be evicted in one page.
@@ -87,7 +98,14 @@ impl Hoard {
                 pages.insert(view.page(), Doomed { claims, is_swept: is_flooded || !has_record });
             }
         }
-        Self { resource, holder, pages }
+        Self { resource, holder, pages, rows: survey.sheets.iter().map(|sheet| sheet.counted().len()).sum() }
+    }
+
+    /// What makes `amendments` conflict with any new row about the holder in their pages, nearest first.
+    fn guards(&self, amendments: &[Amendment]) -> Vec<Guard> {
+        let guard =
+            |page| Guard { resource: self.resource.clone(), page, against: Against::RowsOf(self.holder) };
+        BTreeSet::from_iter(amendments.iter().map(|it| it.page)).into_iter().map(guard).collect()
     }
 
     /// One transaction's amendments, from the page of day `from` on.
@@ -124,20 +142,31 @@ impl Dock {
         key_of_part(request_key, 0)?;
         let hoard = &match Box::pin(self.hoard(broker)).await {
             Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
-            found => found,
+            found => found.map(Mutex::new),
         };
         let (mut all, mut next, mut nth) = (Saved::now(Evicted { evicted: 0 }, None), Some(0), 0);
         while let Some(from) = next {
             let key = key_of_part(request_key, nth)?;
             let ask = &Ask::of(key.as_deref(), &request)?.sealing();
+            let attempts = &AtomicUsize::new(0);
             let body = |tx: Tx| {
                 Box::pin(async move {
                     let hoard = hoard.as_ref().map_err(Error::clone)?;
-                    let reason = self.seal_reason(&tx, ask, hoard.holder, reason.as_ref()).await?;
+                    let holder = hoard.lock().holder;
+                    let reason = self.seal_reason(&tx, ask, holder, reason.as_ref()).await?;
+                    let is_guarded = attempts.fetch_add(1, Relaxed) < GUARDED_ATTEMPTS
+                        && hoard.lock().rows <= ROWS_REREAD_MAX;
+                    if is_guarded {
+                        let present = Box::pin(self.hoard_at(&tx.snapshot(), holder)).await?;
+                        *hoard.lock() = present;
+                    }
+                    let hoard = hoard.lock();
                     let (amendments, progress) =
                         hoard.amendments(from, &Remark::ruling(State::Evicted, reason.as_ref()));
                     if !amendments.is_empty() {
-                        tx.claim(Claims { amendments: list(amendments)?, ..Claims::default() });
+                        let guards =
+                            List::first_of(hoard.guards(&amendments).into_iter().filter(|_| is_guarded));
+                        tx.claim(Claims { amendments: list(amendments)?, guards, ..Claims::default() });
                     }
                     Ok(Decision::storing(progress, &progress))
                 })
@@ -162,8 +191,14 @@ impl Dock {
     /// A hoarder can fill more pages than a transaction has time to read, so they are read before it.
     async fn hoard(&self, broker: &str) -> Result<Hoard, Error> {
         let (freight, snapshot) = (&self.freight, &self.freight.snapshot().await?);
-        let (title, holder) = (self.owned(snapshot).await?, freight.broker_named(broker).await?);
+        self.owned(snapshot).await?;
+        let holder = freight.broker_named(broker).await?;
         self.check_may_evict(snapshot).await?;
+        self.hoard_at(snapshot, holder).await
+    }
+
+    async fn hoard_at(&self, snapshot: &Snapshot, holder: BrokerId) -> Result<Hoard, Error> {
+        let (freight, title) = (&self.freight, self.owned(snapshot).await?);
         let wanted = [(title, vec![[freight.now().minus(DAY_MINUTES).page(), Page::LAST]])];
         Ok(Hoard::new(&freight.surveys(snapshot, &wanted, Doors::All).await?[0], holder, freight.now()))
     }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{DAY, always_open, columns, in_days, plan, ruling_on, wish};
-use crate::harness::{Federation, has};
+use crate::harness::{Federation, eventually, has};
 
 #[test]
 fn an_eviction_and_its_sealed_reason_reach_the_holders_list_feed_and_calendar() {
@@ -49,6 +49,10 @@ fn an_eviction_and_its_sealed_reason_reach_the_holders_list_feed_and_calendar() 
     let own = owner.appoint(overnight);
     federation.run(&format!("facility evict F {own} --reason Mistake")).says(0, "evicted");
     has(&owner.get(&format!("/v1/appointments/{own}")), json!({"state": "evicted", "reason": "Mistake"}));
+    for list in [format!("/v1/appointments?day={day}").as_str(), "/v1/stranded-appointments"] {
+        assert_eq!(owner.lists(list, &["id", "state"]), json!([[own, "evicted"]]));
+    }
+    assert!(owner.download("/v1/calendar.ics").contains("SUMMARY:EVICTED"));
 }
 
 #[test]
@@ -120,4 +124,53 @@ fn a_barred_broker_is_denied_and_a_repeated_bar_does_not_undo_its_lifting() {
     has(&owner.once("bar", "PUT /v1/barred/b1", &Value::Null), json!({"result": "done", "repeat": true}));
     assert_eq!(owner.get("/v1/barred"), json!({"barred": []}));
     acme.appoint(wish("F", "08:00", 60, "L2"));
+}
+
+#[test]
+fn evicting_a_broker_sees_a_mark_and_a_move_that_overtake_it() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    let [marked, moved] = ["08:00", "10:00"].map(|clock| acme.appoint(wish("F", clock, 60, "L")));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (dock, withheld) = runtime.block_on(async {
+        let (client, withheld) = federation.client_that_withholds_transactions();
+        (federation.program(&client, 0).await.1.dock("F").unwrap(), withheld)
+    });
+    let all = freight::EvictionRequest { broker: "b1".into(), reason: None };
+    let eviction = runtime.spawn(async move { dock.evict_all(&all, None).await });
+    eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).map(drop));
+    owner.rule(&marked, "arrived");
+    let later = json!({"start": "2100-02-01T08:00:00Z"});
+    has(&acme.post(&format!("/v1/appointments/{moved}/move"), later), json!({"result": "booked"}));
+    *withheld.lock() = None;
+    let evicted = runtime.block_on(eviction).unwrap().unwrap().value.evicted;
+    assert_eq!(acme.lists("/v1/appointments?load=L", &["state"]), json!([["arrived"], ["evicted"]]));
+    assert_eq!(evicted, 1);
+}
+
+#[test]
+fn a_lifting_that_was_cut_short_is_finished_by_its_repeat_and_undoes_no_later_bar() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let (owner, lift) = (&federation.peers[0], "DELETE /v1/barred/b1");
+    let is_lifted = || owner.get("/v1/barred") == json!({"barred": []});
+    let cut_short = |key: &'static str, is_time: &dyn Fn() -> bool| {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (_, freight) = runtime.block_on(async {
+            let (client, _) = federation.tapped_client(std::time::Duration::from_millis(700));
+            federation.program(&client, 0).await
+        });
+        runtime.spawn(async move { freight.set_barred("b1", false, Some(key)).await });
+        eventually("it has got that far", || is_time().then_some(()));
+    };
+    owner.expect(200, "PUT /v1/barred/b1", Value::Null);
+    cut_short("late", &is_lifted);
+    owner.expect(200, "PUT /v1/barred/b1", Value::Null);
+    let first = owner.once("late", lift, &Value::Null);
+    assert!(!is_lifted(), "the repeat has lifted a later bar");
+    has(&owner.once("late", lift, &Value::Null), json!({"result": "done", "height": first["height"]}));
+
+    cut_short("early", &|| owner.get("/v1/keys/@b0/.freight/bars/1")["value"] == "false");
+    has(&owner.once("early", lift, &Value::Null), json!({"result": "done"}));
+    assert!(is_lifted());
 }
