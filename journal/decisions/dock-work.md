@@ -23,7 +23,7 @@ Before this, any row of the holder's counted as a move, and so accepted a strand
 
 A release and a reason for each of 7,974 bookings would be 16,000 rows in 16 transactions. A bulk eviction and one reason for each page are 398 rows in one.
 But keepers skip the rows before a bulk eviction, and it would evict this morning's completed visit too. So a page that has begun, or has a mark, gets single releases.
-Readers give a page's one ruling to every claim that its transaction ended. The pages are read before the transaction, and nothing is guarded, so a hoarder can neither outgrow the window nor make it conflict.
+Readers give a page's one ruling to every claim that its transaction ended. The pages are read before the transaction, and only the first five attempts are guarded, so a hoarder can neither outgrow the window nor make it conflict.
 A single eviction is guarded. Unguarded, a move that raced it would keep its new door while the owner was told "done".
 
 Later transactions use keys derived from the request's, and each marker stores where the next begins. A repeat walks that chain, and evicts nothing that was booked after it had finished.
@@ -31,7 +31,9 @@ Later transactions use keys derived from the request's, and each marker stores w
 ## A bar under a request key
 
 A transaction with an action can name no key, so a bar cannot commit with its marker. Ignoring the key would let a late retry undo the lifting of the bar. Storing the marker first would answer "done" for a bar that a crash had cut off.
-The request looks for its marker, acts, and then stores it. A retry between the last two acts again, which is allowed, since no answer has been given. Two calls with one key that overlap may both act.
+At first the request looked for its marker, acted, and then stored it. When a gateway died between the last two, the repeat lifted a later bar.
+Now every request first writes its intent in a row, with the marker, and a repeat acts only if the registry lacks an intent that still stands. A second marker gives all answers one height.
+An action is not conditional, so one that is still on its way can land after a later request's. Only a rule for seats would close that.
 
 ## Finding by load
 
@@ -62,6 +64,29 @@ Without a proof of freshness each such booking conflicts with its neighbours in 
 ## Tokens
 
 A `book` token has always been able to edit a facility, and programs rely on that. So the new scope is the narrower one, `dispatch`. A gate's request keys have a prefix, or a kiosk could use up the keys of its firm's loads.
+
+## What was tried against it
+
+On three real peers, two of them one broker's gateways.
+
+| what broke | the rule now | what was rejected |
+| --- | --- | --- |
+| A move made a confirmed appointment a request, which could lapse untold. So did a move of one that was booked before the plan asked for approval | It is refused without `give_up_approval` | To keep both times until the owner rules gives one appointment two places, in every list, receipt and limit |
+| A `PUT` from a program that knows no limits removed them all | What is left out stays | To refuse, as for closures, would break that program, and it may well name the version |
+| Evicting all took a visit that was marked meanwhile, and by reading counted one that had moved away | Five attempts read again inside the transaction, and guard the holder's rows | Always to guard would let the hoarder hold it up. So the race remains after five conflicts, or at a facility with over 20,000 rows to come |
+| An owner's eviction of its own appointment looked like a cancellation, and left its lists and calendar | A page with such a ruling has its released claims looked up too | |
+| A batch took a `limit` or an `offset` beyond its schema, which the OpenAPI check cannot see, since it allows that route 200 | Refused, with a test of its own | |
+| Under a `limit_per_day`, rows for one day conflict with each other: 60 took 12 s, and 55 of 200 failed | A known issue | To queue them would outlast the command line's wait, and make clear failures "unknown". Several rows must share a transaction |
+
+What held:
+
+- One sheet sent four times at once, with two keys and with none, booked each row once. So did one trip, sent four times under one key.
+- Moves, trips and a batch at once kept to a limit of three.
+- Of 16 holds that were confirmed about their deadline while a rival asked for the door, each went to exactly one of the two.
+- Each of eight evictions that raced a move ended with the appointment evicted.
+- Three bars at once under one key, a lifting and a repeat left the broker free.
+- No spelling of a path let a `gate` or a `dispatch` token do an owner's work, or a gate read a feed, a calendar or its firm's loads elsewhere.
+- Line breaks in details stayed text in the visitors' calendar.
 
 ## What is left
 

@@ -264,7 +264,7 @@ class Freight:
         """Makes a facility that this broker will own, or replaces its whole plan.
 
         An edit that would strand an appointment raises `Refused`, unless `strand` allows that.
-        `rules` are the limits and types that a `Facility` has, such as `limit_per_day`.
+        `rules` are the limits and types that a `Facility` has, such as `limit_per_day`. Those that are left out stay.
         """
         plan = _json(
             name=name or id,
@@ -402,14 +402,17 @@ class Freight:
         door: str | None = None,
         minutes: int | None = None,
         replaces: int | None = None,
+        give_up_approval: bool = False,
         request_key: str | None = None,
     ) -> Appointment:
         """If this raises `Taken`, the appointment stands where it was.
 
         `replaces` is its `version` when it was read. If it has been moved since, this raises `Refused`. Its `sequence`
         does as well, unless the federation began with a recovery or a restore.
+
+        Where a facility requires approval, a booked appointment moves only with `give_up_approval`, and is then a request.
         """
-        to = _json(start=start, door=door, minutes=minutes, replaces=replaces)
+        to = _json(start=start, door=door, minutes=minutes, replaces=replaces, give_up_approval=give_up_approval)
         return _one(Appointment, self._core.move_to(id, to, request_key))
 
     def cancel(self, id: str, *, replaces: int | None = None, request_key: str | None = None) -> None:

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Broker;
-use freight::{AppointmentRequest, Error, MoveRequest, Plan, Report, Saved, Secret, SpaceRequest, Stranding};
+use freight::{
+    AppointmentRequest, Error, MoveRequest, Report, Saved, Secret, SpaceRequest, Stranding, WholePlan,
+};
 use proofs::Height;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -129,7 +131,7 @@ impl Freight {
             py,
             self.open(py, request_key)?.put_facility(
                 id,
-                &parse::<Plan>(plan)?,
+                parse::<WholePlan>(plan)?,
                 replaces.parse().map_err(invalid)?,
                 stranding(strand),
                 request_key,

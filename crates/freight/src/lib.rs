@@ -62,5 +62,6 @@ pub use ops::site::{Facilities, Facility, FacilityEntry};
 pub use ops::trailer::{Capacity, SpaceRequest};
 pub use ops::trip::{Trip, TripRequest, TripSpace};
 pub use ops::version::Replaces;
+pub use ops::whole_plan::WholePlan;
 pub use ops::write::Saved;
 pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};

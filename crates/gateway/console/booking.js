@@ -143,7 +143,7 @@ export async function findTwin({ facility, start, latest_start: latest = start, 
 
 export function openMove(appointment) {
   const { id, facility, start, minutes, load } = appointment;
-  const finder = doorFinder({ facility, day: dayOf(start), minutes, load_type: appointment.load_type, moving: id });
+  const finder = doorFinder({ facility, day: dayOf(start), minutes, load_type: appointment.load_type, moving: id, isBooked: appointment.state === "booked" });
   let read = appointment;
   function draw(now) {
     if (now.sequence < read.sequence) return;

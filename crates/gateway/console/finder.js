@@ -42,6 +42,8 @@ export function doorFinder(wish) {
 
   const options = (box, pairs, chosen) => fill(box, pairs.map(([value, words]) => h("option", { value, selected: value === chosen && "" }, words)));
 
+  const givesUp = checkbox("Give up the confirmed time for a request", { hidden: "" });
+
   async function read(signal) {
     const plan = await get(url`/v1/facilities/${wish.facility}`, signal);
     const kind = new Map(Object.entries(plan.load_types ?? {})).get(wish.load_type);
@@ -60,6 +62,7 @@ export function doorFinder(wish) {
     [typeField.hidden, minutes.disabled] = [Boolean(wish.moving) || !types.length, Boolean(type.value)];
     const approval = wish.moving ? "A move must be approved again, and gives up the present time at once." : "The facility must approve each booking.";
     limits.textContent = [...limitsInWords(plan), ...(plan.requires_approval && plan.owner !== session.broker ? [approval] : [])].join(" ");
+    givesUp.hidden = !(wish.isBooked && plan.requires_approval && plan.owner !== session.broker);
     const lengths = Array.from({ length: Math.floor(MINUTES_MAX / plan.slot_minutes) }, (_, at) => (at + 1) * plan.slot_minutes);
     options(minutes, lengths.map((each) => [each, length(each)]), slots * plan.slot_minutes);
     options(door, [["", "First free"], ...plan.doors.map((each) => [each, each])], wish.door);
@@ -97,12 +100,13 @@ export function doorFinder(wish) {
   }
 
   return {
-    fields: [!wish.moving && field("Facility", facility), typeField, h("div.pair", field("Date", day), field("Length", minutes), field("Door", door), timeField), said, !wish.moving && windowChoice, windowFields, limits],
+    fields: [!wish.moving && field("Facility", facility), typeField, h("div.pair", field("Date", day), field("Length", minutes), field("Door", door), timeField), said, !wish.moving && windowChoice, windowFields, limits, givesUp],
     facility: () => wish.facility,
     chosen: () => ({
       ...(time.disabled ? { start: inZone(`${day.value}T${earliest.value}`, shown.time_zone), latest_start: inZone(latest.value, shown.time_zone) } : { start: time.value }),
       minutes: Number(minutes.value),
       ...(door.value && { door: door.value }),
+      ...(givesUp.control.checked && { give_up_approval: true }),
       ...(type.value && !wish.moving && { load_type: type.value }),
     }),
     isReady: () => Boolean(shown),

@@ -64,7 +64,7 @@ export function ruleFields(plan) {
   return {
     fields: [h("h3", "Limits"), h("div.pair", limits.map((limit) => field(LIMITS[limit.name], limit))), approval, h("h3", "Types"), doors.fields, loads.fields],
     entered: () => ({
-      ...Object.fromEntries(limits.filter(({ value }) => value).map(({ name, value }) => [name, Number(value)])),
+      ...Object.fromEntries(limits.map(({ name, value }) => [name, value ? Number(value) : null])),
       requires_approval: approval.control.checked,
       door_types: doors.entered(),
       load_types: loads.entered(),

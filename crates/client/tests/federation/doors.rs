@@ -314,7 +314,13 @@ async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(
     let (client, wire) = dock.federation.client();
     let (mover, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
     hold_up_claims(&wire, &is_held_up);
-    let to = MoveRequest { start: time(540), door: None, minutes: Some(5), replaces: Some(before.version) };
+    let to = MoveRequest {
+        start: time(540),
+        door: None,
+        minutes: Some(5),
+        replaces: Some(before.version),
+        give_up_approval: false,
+    };
     let meanwhile = timeout(Duration::from_secs(60), async {
         while !is_held_up.load(Relaxed) {
             sleep(Duration::from_millis(10)).await;
@@ -336,7 +342,13 @@ async fn overtake_a_move(request_key: Option<&str>, meanwhile: impl AsyncFnOnce(
 async fn a_move_that_a_colleague_overtakes_is_a_conflict_and_has_written_nothing() {
     for request_key in [None, Some("move")] {
         let colleague = async |dock: &mut Dock, id: &str| {
-            let to = MoveRequest { start: time(40), door: None, minutes: None, replaces: None };
+            let to = MoveRequest {
+                start: time(40),
+                door: None,
+                minutes: None,
+                replaces: None,
+                give_up_approval: false,
+            };
             dock.desks[1].move_to(id, &to, None).await.unwrap();
         };
         let refusal = overtake_a_move(request_key, colleague).await;
@@ -469,7 +481,8 @@ async fn follow_story(seed: u64, steps: usize) {
                 let (id, broker, ended) = match some.filter(|_| kind == 8) {
                     Some((id, (broker, _))) => {
                         let (start, door, minutes) = (time(wish.1), Some(wish.0.clone()), Some(wish.2));
-                        let to = MoveRequest { start, door, minutes, replaces: None };
+                        let to =
+                            MoveRequest { start, door, minutes, replaces: None, give_up_approval: false };
                         let moved = dock.desks[broker].move_to(&id, &to, None).await;
                         (id, broker, moved.map(|saved| saved.value))
                     }
@@ -515,7 +528,8 @@ async fn a_no_show_cannot_erase_itself() {
     let shown = dock.shown().await;
 
     dock.wait_until(120).await;
-    let to = MoveRequest { start: time(600), door: None, minutes: None, replaces: None };
+    let to =
+        MoveRequest { start: time(600), door: None, minutes: None, replaces: None, give_up_approval: false };
     for [on, off] in [[None; 2], [Some("on"), Some("off")]] {
         let acme = &dock.desks[1];
         for refusal in
@@ -586,7 +600,13 @@ async fn a_note_that_a_move_overtakes_does_not_leave_its_appointment_stranded_in
         let id = dock.book(1, ("A".into(), 60, 60)).await.unwrap().id;
         passed.store(1, Relaxed);
         until_sent(2).await;
-        let to = MoveRequest { start: time(90), door: None, minutes: Some(30), replaces: None };
+        let to = MoveRequest {
+            start: time(90),
+            door: None,
+            minutes: Some(30),
+            replaces: None,
+            give_up_approval: false,
+        };
         dock.desks[1].move_to(&id, &to, None).await.unwrap();
         passed.store(2, Relaxed);
         id
@@ -614,7 +634,13 @@ async fn a_change_that_was_signed_in_time_is_refused_in_a_block_that_is_too_late
     }
     let (shown, (client, wire)) = (dock.shown().await, dock.federation.client());
     let (acme, is_held_up) = (desk_of(&client, 1).await, Arc::new(AtomicBool::new(false)));
-    let to = |start| MoveRequest { start: time(start), door: None, minutes: None, replaces: None };
+    let to = |start| MoveRequest {
+        start: time(start),
+        door: None,
+        minutes: None,
+        replaces: None,
+        give_up_approval: false,
+    };
     let change = async |nth| match nth {
         0 => acme.cancel(&ids[0], None, None).await.map(drop),
         1 => acme.cancel(&ids[1], None, Some("off")).await.map(drop),

@@ -188,7 +188,13 @@ async fn a_feed_that_is_cancelled_and_resumed_at_random_tells_each_revision_once
         for step in 0..40 {
             let (door, start) = (["A", "B"][random.random_range(0..2)], 120 + 30 * step);
             let id = ids.get(random.random_range(0..=ids.len()));
-            let to = MoveRequest { start: time(start), door: None, minutes: None, replaces: None };
+            let to = MoveRequest {
+                start: time(start),
+                door: None,
+                minutes: None,
+                replaces: None,
+                give_up_approval: false,
+            };
             match (random.random_range(0..5), id) {
                 (0, Some(id)) => _ = dock.desks[1].move_to(id, &to, None).await,
                 (1, Some(id)) if step % 2 == 0 => _ = dock.desks[1].cancel(id, None, None).await,

@@ -23,7 +23,13 @@ impl Dock {
     }
 
     async fn move_to(&self, id: &str, start: u32) -> Height {
-        let to = MoveRequest { start: time(start), door: None, minutes: None, replaces: None };
+        let to = MoveRequest {
+            start: time(start),
+            door: None,
+            minutes: None,
+            replaces: None,
+            give_up_approval: false,
+        };
         self.desks[1].move_to(id, &to, None).await.unwrap().height.unwrap()
     }
 

@@ -136,7 +136,11 @@ impl Freight {
     pub async fn book_batch(&self, batch: &BatchRequest, request_key: Option<&str>) -> Result<Batch, Error> {
         let request_key = request_key.filter(|_| !batch.dry_run);
         key_of_part(request_key, 0)?;
-        require!(batch.limit != Some(0), "limit is at least 1");
+        require!(
+            batch.limit.is_none_or(|limit| (1..=BOOKINGS_MAX).contains(&limit))
+                && batch.offset <= BOOKINGS_MAX,
+            "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
+        );
         let mut orders = Box::pin(self.orders(batch, request_key)).await?;
         // A row that any door will do for must not take the one door that another names.
         orders.sort_by_key(|(_, order)| order.as_ref().ok().map(|it| it.wanted.freedom()));

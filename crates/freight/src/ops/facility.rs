@@ -24,7 +24,7 @@ use crate::ops::site::{Published, Site, StoredEntry, StoredPlan};
 use crate::ops::stranding::{NOTES_AT_ONCE, Suspects, Terms};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision};
-use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved};
+use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
 
 const DEFAULT_SLOT_MINUTES: u32 = 30;
 /// A plan must fit in a value, so it keeps the spelling of only so many doors that it has dropped.
@@ -134,14 +134,15 @@ impl PlanChanges {
 
     pub(crate) fn tidied(&self, id: &str, old: Option<&Plan>) -> Result<Plan, Error> {
         let mut new = self.applied(id, old)?.tidied(old.map_or(&[], |old| &old.doors))?;
-        let name = |door: &String| Name::new("door", door).ok();
-        let has_door = |door: &String| new.doors.iter().any(|listed| name(listed) == name(door));
         if let Some(old) = old.filter(|_| self.door_types.is_none()) {
-            new.door_types = old.door_types.clone();
-            new.door_types.values_mut().for_each(|doors| doors.retain(has_door));
+            let mut kept = old.door_types.clone();
+            kept.values_mut().for_each(|doors| doors.retain(|door| new.has_door(door)));
+            new.door_types = kept;
         }
         let stays = |closure: &&Closure| {
-            !self.reopen && closure.door.as_ref().is_none_or(has_door) && !new.closures.contains(closure)
+            !self.reopen
+                && closure.door.as_ref().is_none_or(|door| new.has_door(door))
+                && !new.closures.contains(closure)
         };
         new.closures =
             old.iter().flat_map(|old| &old.closures).filter(stays).chain(&new.closures).cloned().collect();
@@ -158,24 +159,28 @@ impl PlanChanges {
 
 impl Freight {
     /// Makes a facility that this broker will own, or replaces the plan of one that it owns. Unless the edit names the
-    /// version that it replaces, it may not drop a closure that is still to come.
+    /// version that it replaces, it may not drop a closure that is still to come. Limits and types that a [`Plan`] lacks
+    /// stay, and [`Self::change_facility`] removes them.
     pub async fn put_facility(
         &self,
         id: &str,
-        plan: &Plan,
+        plan: impl Into<WholePlan>,
         replaces: Replaces,
         stranding: Stranding,
         request_key: Option<&str>,
     ) -> Result<Saved<Facility>, Error> {
-        let (name, verb) = (&Name::new("facility", id)?, replaces.qualify("put facility"));
+        let WholePlan { ref plan, removes } = plan.into();
+        let verb = [&[replaces.qualify("put facility")], &removes[..]].concat().join(" without ");
+        let name = &Name::new("facility", id)?;
         let check = |plan| Schedule::new(name.clone(), plan).map(|schedule| schedule.plan);
         let (tidied, mut parsing) = (self.tidy_plan(id, plan, request_key).await, self.parsing(request_key));
         let tidied = parsing.or(tidied.and_then(check), || check(plan.clone()).ok())?;
         let parsed = (&verb, name.folded(), &tidied, stranding);
         let ask = &Ask::new(request_key, &parsed, &(&verb, name.folded(), plan, stranding))?.after(parsing);
+        let whole = WholePlan { plan: tidied, removes };
         let edit = Edit {
             id: name,
-            plan: &|_| Ok(tidied.clone()),
+            plan: &|old| Ok(whole.over(old)),
             replaces,
             stranding,
             is_blind: replaces == Replaces::Any,

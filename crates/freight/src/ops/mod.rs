@@ -44,4 +44,5 @@ pub mod trailer;
 pub mod trip;
 pub mod untold;
 pub mod version;
+pub mod whole_plan;
 pub mod write;

@@ -43,6 +43,10 @@ pub struct MoveRequest {
         skip_serializing_if = "Option::is_none"
     )]
     pub replaces: Option<u64>,
+    /// At a facility that requires approval, a move frees the present time at once, and the new one is only `requested`.
+    /// That lapses unless the owner approves it, so a `booked` appointment moves there only if this is true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub give_up_approval: bool,
 }
 
 fn ended(id: Id) -> Error {
@@ -124,14 +128,15 @@ impl Freight {
         let mut parsing = self.parsing(request_key);
         let (id, wanted) =
             (self.parse_id(id)?, &Wanted::parse(&mut parsing, &to.start, to.minutes, to.door.as_deref())?);
-        let parsed = ("move", id.to_string(), wanted.canonical(), to.replaces);
+        let verb = if to.give_up_approval { "move, giving up approval" } else { "move" };
+        let parsed = (verb, id.to_string(), wanted.canonical(), to.replaces);
         let ask = &Ask::new(
             request_key,
             &parsed,
             &("move", frozen::record_key(self.broker_name(), id).as_str(), to),
         )?
         .after(parsing);
-        let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to.replaces).await });
+        let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to).await });
         let written = match self.write(ask, &PLACED, body).await {
             Err(trouble) if trouble.is_past_deadline() => return Err(Box::pin(self.why_late(id)).await),
             written => written?,
@@ -153,13 +158,13 @@ impl Freight {
         tx: &Tx,
         id: Id,
         wanted: &Wanted,
-        replaces: Option<u64>,
+        to: &MoveRequest,
     ) -> Result<Decision<(Placing, Option<Load>)>, Error> {
         let snapshot = &tx.snapshot();
         let story = self.story(snapshot, id).await?;
         let (old, revision) = (story.newest(), story.moments().count());
         old.check_live()?;
-        self.check_changeable(&old, replaces)?;
+        self.check_changeable(&old, to.replaces)?;
 
         // The load is read now, so that nothing can fail once the move is saved.
         let (old, load) = self.open_one(old, snapshot).await?;
@@ -167,6 +172,13 @@ impl Freight {
             &wanted.moving((&old.door, old.span.minutes()), load.as_ref(), old.site.published.as_ref());
         let survey = self.survey(snapshot, old.site.id(), wanted.span(), Doors::Named).await?;
         let (survey, candidates) = self.candidates_for(tx, survey, (id, wanted), &[]).await?;
+        if old.state == State::Booked && candidates.needs_approval() && !to.give_up_approval {
+            return Err(Error::Conflict(format!(
+                "{} approves each move, so appointment {id} would lose its confirmed door and become a request, which may \
+                 lapse. To move it all the same, send a new request with give_up_approval, or --give-up-approval",
+                old.site.id()
+            )));
+        }
         let (span, lane) = candidates.best();
         // All of an appointment's claims lapse together, so a request takes all of its time anew.
         let hold = old.hold.filter(|hold| hold.confirmer == Party::Holder);

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use freight::{Error, Facilities, Facility, FacilityDay, FreeDoors, Plan, PlanChanges, Stranding};
+use freight::{Error, Facilities, Facility, FacilityDay, FreeDoors, Plan, PlanChanges, Stranding, WholePlan};
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -84,11 +84,11 @@ pub async fn put_facility(
     Query(edit): Query<Edit>,
     Query(over): Query<Over>,
     headers: HeaderMap,
-    Body(plan): Body<Plan>,
+    Body(plan): Body<WholePlan>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
     Ok(Json(
-        freight.put_facility(&id, &plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value,
+        freight.put_facility(&id, plan, over.replaces, edit.stranding(), once.key.as_deref()).await?.value,
     ))
 }
 

@@ -98,3 +98,28 @@ fn a_weekly_series_keeps_its_time_of_day_when_the_clocks_change_and_can_be_made_
         json!([["2100-03-08T08:00:00-06:00"], ["2100-03-15T08:00:00-05:00"], ["2100-03-22T08:00:00-05:00"]]);
     assert_eq!(acme.lists("/v1/appointments?load=%3Dmilk", &["start"]), starts);
 }
+
+/// The OpenAPI check lets this route answer 200 to a malformed request, since a malformed row has a result of its own.
+#[test]
+fn a_batch_that_is_malformed_outside_its_rows_is_refused_whole() {
+    let federation = Federation::start("--peers 1 --shards 2");
+    for (field, value) in [("weeks", 0), ("weeks", 261), ("limit", 0), ("limit", 10_001), ("offset", 10_001)]
+    {
+        let batch = json!({"appointments": [wish("F", "08:00", 60, "L")], field: value});
+        federation.peers[0].refuses(422, "POST /v1/appointment-batches", batch, field);
+    }
+}
+
+#[test]
+fn a_sheet_that_fills_a_large_daily_limit_is_booked_in_one_run() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let limited = with(always_open("UTC", 30), json!({"doors": ["1-250"], "limit_per_day": 200}));
+    federation.peers[1].expect(200, "PUT /v1/facilities/F", limited);
+    let rows = Vec::from_iter((0..200).map(|row| wish("F", "08:00", 60, &format!("L{row}"))));
+    let batch = federation.peers[0].post("/v1/appointment-batches", json!({"appointments": rows}));
+    let count =
+        |result: &str| batch["rows"].as_array().unwrap().iter().filter(|row| row["result"] == result).count();
+    let listed = federation.peers[0].lists(&format!("/v1/appointments?day={DAY}"), &["id"]);
+    assert!((count("booked")..=200 - count("failed")).contains(&listed.as_array().unwrap().len()));
+    fixtures::may_fail(count("booked") == 200, format!("{} rows failed", count("failed")));
+}

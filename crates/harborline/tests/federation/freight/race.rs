@@ -80,7 +80,13 @@ async fn race(freight: &Freight, wave: u32, mut random: ChaCha12Rng) -> Told {
     let space = SpaceRequest { pallets: random.random_range(1..6), load: "L".into(), details: None };
     let (trailer, to) = (
         respell(&format!("Van{wave}"), random),
-        MoveRequest { start: some_start(random), door: None, minutes: None, replaces: None },
+        MoveRequest {
+            start: some_start(random),
+            door: None,
+            minutes: None,
+            replaces: None,
+            give_up_approval: false,
+        },
     );
     let (moves, cancels) = (random.random_bool(0.5), random.random_bool(0.2));
 

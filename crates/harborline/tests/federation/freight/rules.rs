@@ -158,10 +158,56 @@ fn a_request_keeps_its_door_until_the_owner_rules_and_a_move_needs_approval_agai
     }
     federation.run(&format!("facility approve F {id}")).says(0, "booked");
     has(&acme.get(&path), json!({"state": "booked", "change": "approved"}));
-    let moved = acme.post(&format!("{path}/move"), json!({"start": at("08:30")}))["appointment"].clone();
+    let later = json!({"start": at("08:30")});
+    acme.refuses(409, &format!("POST {path}/move"), later.clone(), "give_up_approval");
+    has(&acme.get(&path), json!({"state": "booked", "start": at("08:00")}));
+    let chosen = with(later, json!({"give_up_approval": true}));
+    let moved = acme.post(&format!("{path}/move"), chosen)["appointment"].clone();
     has(&moved, json!({"state": "requested", "lapses_at": at("08:30"), "minutes": 60}));
     assert_eq!(acme.get(&path), moved);
     owner.rule(id, "evicted");
     let states = acme.feeds("/v1/appointment-changes?from=0", 4, &["state"]);
     assert_eq!(states, json!([["requested"], ["booked"], ["requested"], ["evicted"]]));
+}
+
+#[test]
+fn a_booking_that_is_older_than_the_need_for_approval_is_given_up_only_by_choice() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    owner.expect(200, "PATCH /v1/facilities/F", json!({"requires_approval": true}));
+    let move_to =
+        |clock, flag| federation.run(&format!("appointment move {id} {} --broker b1{flag}", at(clock)));
+    move_to("09:00", "").says(1, "--give-up-approval");
+    move_to("09:00", " --give-up-approval").says(0, "09:00");
+    // A request has no approval to lose.
+    move_to("10:00", "").says(0, "10:00");
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "requested"}));
+}
+
+#[test]
+fn a_whole_plan_keeps_the_limits_and_types_that_it_leaves_out() {
+    let federation = Federation::start("--peers 1 --shards 2");
+    let (owner, put) = (&federation.peers[0], "PUT /v1/facilities/F");
+    let rules = json!({
+        "limit_per_day": 2, "min_notice_minutes": 60, "max_days_ahead": 30, "requires_approval": true,
+        "door_types": {"reefer": ["A", "B"]}, "load_types": {"frozen": {"minutes": 60, "door_types": ["reefer"]}},
+    });
+    owner.expect(200, put, with(plan(&["A", "B"]), rules.clone()));
+    has(&owner.expect(200, put, plan(&["A", "B", "C"])), rules.clone());
+    for _ in 0..2 {
+        has(&owner.once("hours", put, &plan(&["A", "B"])), rules.clone());
+    }
+    owner.replace_plan("F", plan(&["A"]));
+    has(&owner.get("/v1/facilities/F"), with(rules.clone(), json!({"door_types": {"reefer": ["A"]}})));
+
+    let none = json!({
+        "limit_per_day": null, "min_notice_minutes": null, "max_days_ahead": null, "requires_approval": false,
+        "door_types": {}, "load_types": {},
+    });
+    let removing = with(plan(&["A", "B"]), none);
+    assert_ne!(owner.ask(put, &[("idempotency-key", "hours")], &removing.to_string()).0, 200);
+    let saved = owner.expect(200, put, removing);
+    assert!(rules.as_object().unwrap().keys().all(|rule| saved.get(rule).is_none()), "{saved}");
 }

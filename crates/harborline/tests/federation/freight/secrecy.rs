@@ -62,7 +62,13 @@ fn no_rivals_disk_or_traffic_has_a_loads_text() {
             ..AppointmentRequest::new("ORD-9", &at("10:00"), 60, LOAD)
         };
         let id = freight.book(&request, Some(&format!("{LOAD} again"))).await.unwrap().value.id;
-        let to = MoveRequest { start: at("11:00"), door: None, minutes: None, replaces: None };
+        let to = MoveRequest {
+            start: at("11:00"),
+            door: None,
+            minutes: None,
+            replaces: None,
+            give_up_approval: false,
+        };
         assert_eq!(freight.move_to(&id, &to, Some(DRIVER)).await.unwrap().value.load.unwrap(), LOAD);
         freight
             .book_space("T7", DAY, &SpaceRequest { pallets: 4, load: LOAD.into(), details }, None)

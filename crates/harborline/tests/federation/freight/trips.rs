@@ -251,7 +251,13 @@ async fn only_a_first_booking_proves_freshness_unless_either_broker_demands_it()
     assert!(!proves_freshness(&sent, book(1, "F0", Some("second"))).await);
     assert!(!proves_freshness(&sent, book(1, "F0", None)).await);
     let id = book(1, "F0", None).await.unwrap().value.id;
-    let to = MoveRequest { start: at("11:00"), door: None, minutes: None, replaces: None };
+    let to = MoveRequest {
+        start: at("11:00"),
+        door: None,
+        minutes: None,
+        replaces: None,
+        give_up_approval: false,
+    };
     assert!(!proves_freshness(&sent, programs[1].move_to(&id, &to, Some("move"))).await);
     assert!(!proves_freshness(&sent, programs[1].cancel(&id, None, Some("cancel"))).await);
 

@@ -99,6 +99,9 @@ pub enum Command {
         /// Refuse unless its `version`, which `show --json` prints, is still this
         #[arg(long, value_name = "VERSION")]
         replaces: Option<u64>,
+        /// At a facility that requires approval, give up the confirmed time for a request, which may lapse
+        #[arg(long)]
+        give_up_approval: bool,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -243,7 +246,7 @@ pub fn run(command: Command) -> ExitCode {
                 &LoadChanges { load, details, replaces },
             )
         }),
-        Command::Move { id, start, minutes, door, replaces, how } => how.run(|gateway| {
+        Command::Move { id, start, minutes, door, replaces, give_up_approval, how } => how.run(|gateway| {
             let target = target(&["appointments", &id, "move"]);
             how.at_time(
                 gateway,
@@ -253,7 +256,7 @@ pub fn run(command: Command) -> ExitCode {
                     how.book(
                         gateway,
                         ("POST", &target),
-                        &MoveRequest { start, door: door.clone(), minutes, replaces },
+                        &MoveRequest { start, door: door.clone(), minutes, replaces, give_up_approval },
                     )
                 },
             )
