@@ -138,7 +138,7 @@ fn evicting_a_broker_sees_a_mark_and_a_move_that_overtake_it() {
         (federation.program(&client, 0).await.1.dock("F").unwrap(), withheld)
     });
     let all = freight::EvictionRequest { broker: "b1".into(), reason: None };
-    let eviction = runtime.spawn(async move { dock.evict_all(&all, None).await });
+    let eviction = runtime.spawn(async move { dock.evict_all(&all, Some("all")).await });
     eventually("it is sent", || withheld.lock().iter().flatten().find(|it| it.claims.is_some()).map(drop));
     owner.rule(&marked, "arrived");
     let later = json!({"start": "2100-02-01T08:00:00Z"});
