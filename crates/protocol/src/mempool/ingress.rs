@@ -1,13 +1,14 @@
 //! A member's ingress: it checks the signatures of what is submitted, so that no sender can crowd out another.
 //!
 //! Until its signature is checked, a transaction could be anyone's. So it is charged to the link's verified caller, and
-//! nothing that a link sends can change whose account that is.
+//! nothing that a link sends can change whose account that is. A key that brings a forgery is then checked with the strangers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofs::caller::{Class, Payer};
+use proofs::caller::{Caller, Class, Payer};
 use proofs::registry::{Action, BrokerOp};
-use proofs::transaction::{Rejected, SignedTransaction, Transaction};
+use proofs::transaction::{BadTransaction, Rejected, SignedTransaction, Transaction};
 use proofs::{BrokerId, PeerKey};
 
 use super::Host;
@@ -18,6 +19,8 @@ use crate::wire::Submission;
 
 /// That is 8 KiB for each of as many links as a peer takes.
 const UNCHECKED_WEIGHT_MAX: usize = 32 << 20;
+/// How long a key that has brought a forgery stays in the strangers' lane.
+const DEMOTION: Duration = Duration::from_secs(60);
 
 /// Each lane has one job at a time. A forgery makes its whole job several times slower, and so slows only its own lane.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,12 +63,14 @@ pub struct Ingress {
     /// By lane.
     is_checking: [bool; 2],
     check_at: [Tick; 2],
+    /// When each demoted key brought its forgery. Only members' and enrolled keys get in, which bounds this.
+    forgers: BTreeMap<PeerKey, Tick>,
 }
 
 impl Default for Ingress {
     fn default() -> Self {
         let queue = fair::Queue::new(UNCHECKED_WEIGHT_MAX);
-        Self { queue, is_checking: [false; 2], check_at: Default::default() }
+        Self { queue, is_checking: [false; 2], check_at: Default::default(), forgers: BTreeMap::new() }
     }
 }
 
@@ -80,7 +85,18 @@ pub fn carrying_weight(transaction: &Transaction) -> usize {
     }
 }
 
+fn demoted((_, broker, key): Payer) -> Payer {
+    (Class::Provisional, broker, key)
+}
+
 impl Ingress {
+    /// What `caller`'s transactions are charged to.
+    pub fn payer(&self, now: Tick, caller: &Caller) -> Payer {
+        let payer @ (class, _, key) = caller.payer();
+        let has_forged = self.forgers.get(&key).is_some_and(|at| now.since(*at) < DEMOTION);
+        if has_forged && Lane::of(class) == Lane::Enrolled { demoted(payer) } else { payer }
+    }
+
     /// Returns what there is no longer room for, which may be `unchecked` itself.
     pub fn admit(&mut self, payer: Payer, unchecked: Unchecked) -> Vec<Entry> {
         let weight = carrying_weight(&unchecked.submission.transaction);
@@ -134,9 +150,21 @@ impl Ingress {
         job
     }
 
-    pub fn verified(&mut self, job: &[Arrival]) {
+    pub fn verified(&mut self, now: Tick, job: &[Arrival]) {
         let (class, ..) = job.first().expect("no job is empty").payer;
         self.is_checking[Lane::of(class) as usize] = false;
+        self.forgers.retain(|_, at| now.since(*at) < DEMOTION);
+        for Arrival { payer: payer @ (.., key), transaction, .. } in job {
+            if Lane::of(class) == Lane::Enrolled
+                && matches!(transaction, Err((_, BadTransaction::BadSignature)))
+            {
+                self.forgers.insert(*key, now);
+                for Entry { item, weight, .. } in self.queue.remove(payer) {
+                    let evicted = self.queue.push(demoted(*payer), item, weight);
+                    debug_assert!(evicted.is_empty(), "the queue has just had room for these");
+                }
+            }
+        }
     }
 }
 
@@ -159,7 +187,6 @@ fn check(cx: &mut Context<impl Host>, job: Vec<Entry>) {
 mod tests {
     use fixtures::{Log, found, secret, settings};
     use proofs::Height;
-    use proofs::caller::Caller;
     use proofs::pass::Pass;
 
     use super::*;
@@ -235,6 +262,21 @@ mod tests {
         }
         let first = &links_of_next_job(&mut ingress, Lane::Enrolled)[..3];
         assert!(first.contains(&1) && first.contains(&2), "{first:?}");
+    }
+
+    #[test]
+    fn a_key_that_brings_a_forgery_is_checked_with_the_strangers_for_a_while_on_all_its_links() {
+        let (log, mut ingress) = (Log::new(found(&[(1, 2); 4], settings())), Ingress::default());
+        let (booking, now) = (log.sign(0, "dock/a=1"), Tick::default());
+        let callers = [(1, "b0.1"), (2, "b0.1"), (3, "b0.0")].map(|(link, key)| enrolled(&log, link, key));
+        assert!(callers.iter().all(|caller| admit(&mut ingress, *caller, &booking)));
+        let client = Client { key: callers[0].link(), known: Height(0) };
+        let transaction = Err((booking.id(), BadTransaction::BadSignature));
+        ingress.verified(now, &[Arrival { payer: callers[0].payer(), client, insist: false, transaction }]);
+        assert_eq!(links_of_next_job(&mut ingress, Lane::Enrolled), [3]);
+        assert_eq!(links_of_next_job(&mut ingress, Lane::Strangers), [1, 2]);
+        let are_demoted = |at| callers.map(|it| Lane::of(ingress.payer(at, &it).0) == Lane::Strangers);
+        assert_eq!([now, now + DEMOTION].map(are_demoted), [[true, true, false], [false; 3]]);
     }
 
     /// The links bring that broker's own transactions, which any member sees before they are in the log.

@@ -99,7 +99,7 @@ impl Mempool {
         submissions: Vec<Submission>,
     ) {
         let (federation, payer, role) =
-            (cx.federation().id, origin.caller.payer(), role_for(cx, &client.key));
+            (cx.federation().id, self.ingress.payer(cx.now.tick, &origin.caller), role_for(cx, &client.key));
         let (now, mut refused, mut unwanted) = (cx.now.tick, Vec::<Refusal>::new(), 0);
         for submission in submissions {
             let transaction = &submission.transaction;
@@ -157,7 +157,7 @@ impl Mempool {
         outcomes: &RecentOutcomes,
         arrivals: Vec<Arrival>,
     ) {
-        self.ingress.verified(&arrivals);
+        self.ingress.verified(cx.now.tick, &arrivals);
         let (mut refused, mut decided) = (Vec::<Refusal>::new(), Vec::new());
         for Arrival { payer, client, insist, transaction } in arrivals {
             let transaction = match transaction {
