@@ -14,6 +14,8 @@ use crate::Error;
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: RETRY_AFTER_MIN };
 /// Time alone makes room in a fraction of a window, so an operation that waits looks this often.
 const POLL: Duration = Duration::from_millis(175);
+/// No operation waits longer, even under a limit that only delays, such as the bound on a silent shard's reads.
+const WAIT_MAX: Duration = Duration::from_secs(7);
 
 /// The servers that could each take an operation.
 pub trait Servers {
@@ -72,6 +74,7 @@ impl<L: Ord + Copy> Admission<L> {
         servers: impl Servers,
     ) -> Result<Permit<'_, L>, Error> {
         let mut due = Instant::now() + REFUSAL_WAIT.saturating_sub(waited);
+        let gives_up_at = Instant::now() + WAIT_MAX;
         self.set_limit(servers.limit());
         let waiting = self.change(|controller| {
             let (waker, woken) = (!controller.arrive(lane)).then(oneshot::channel)?;
@@ -88,7 +91,7 @@ impl<L: Ord + Copy> Admission<L> {
                 Err(_) if Instant::now() < due => self.change(|_| ()),
                 Err(_) => {
                     self.set_limit(servers.limit());
-                    if woken.is_empty() && self.0.lock().sheds() {
+                    if woken.is_empty() && (due >= gives_up_at || self.0.lock().sheds()) {
                         return Err(self.refuse(lane, &servers));
                     }
                     due += REFUSAL_WAIT;

@@ -109,6 +109,13 @@ mod tests {
     }
 
     #[test]
+    fn half_of_the_servers_limit_nothing_once_the_others_have_answered() {
+        let (now, mut open) = (Instant::now(), (Grant::default(), true));
+        open.0.note_success(now);
+        assert_eq!(combine(now, &[shedding(now, 0.0), shedding(now, 0.0), open, open]), Limit::NONE);
+    }
+
+    #[test]
     fn a_server_that_swallows_its_work_does_not_lift_the_others_limits() {
         let now = Instant::now();
         let servers = [shedding(now, 2.0), shedding(now, 3.0), (Grant::default(), false)];

@@ -321,6 +321,22 @@ async fn a_limit_lets_in_no_surge_and_leaves_nothing_behind_once_it_is_lifted() 
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_limit_that_only_delays_holds_nothing_for_ever() {
+    struct Silent;
+    impl Servers for Silent {
+        fn limit(&self) -> Limit {
+            Limit { window: 1.0, sheds: false }
+        }
+
+        fn refresh(&self) {}
+    }
+    let admission = Admission::new(|_| 1);
+    let _running = admission.enter(0, Duration::ZERO, Silent).await.unwrap();
+    let next = tokio::time::timeout(8 * SECOND, admission.enter(0, Duration::ZERO, Silent)).await;
+    assert!(matches!(next, Ok(Err(crate::Error::Overloaded { .. }))));
+}
+
 /// Keepers answer 2,000 questions a second, and are asked three times that.
 #[tokio::test(start_paused = true)]
 async fn a_hundred_clients_do_not_bury_the_keepers() {

@@ -125,10 +125,14 @@ impl Servers for Group<'_> {
         self.1.map_or(limit, |_| Limit { window: limit.window.min(free as f64), ..limit })
     }
 
-    /// Most allowances come with answers. A question costs about a tenth of a booking, so only the oldest is asked for.
+    /// Most allowances come with answers. A question costs about a tenth of a booking, so only the oldest is asked for. But a
+    /// minority's limit holds only until the others are heard from, so then all are asked.
     fn refresh(&self) {
         let (servers, service) = (self.worth_asking(), self.service());
-        if !servers.iter().any(|server| server.grant(service).was_asked_lately(Instant::now())) {
+        let limiting = servers.iter().filter(|server| server.grant(service).window(Instant::now()).is_some());
+        if 2 * limiting.count() <= servers.len() {
+            servers.iter().for_each(|server| self.ask(server));
+        } else if !servers.iter().any(|server| server.grant(service).was_asked_lately(Instant::now())) {
             servers
                 .iter()
                 .min_by_key(|server| server.grant(service).updated_at())

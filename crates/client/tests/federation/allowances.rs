@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use freight::{AppointmentRequest, BatchRequest, RowResult, Stranding};
 use futures::future::join_all;
-use harborline_client::{Broker, Error};
+use harborline_client::{Broker, Error, with_retry_after};
 use proofs::Height;
 use protocol::Message;
 use protocol::wire::{Allowance, Answer, Query, Rejection, Service, Window};
 use tokio::time::{Instant, sleep};
 
 use crate::answers::turn_back;
-use crate::harness::{Federation, booking, broker_of, key};
+use crate::doors::{Dock, desk_of, time};
+use crate::harness::{Federation, Wire, booking, broker_of, key};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BUSY: Rejection = Rejection::Busy { retry_after_ms: 250 };
@@ -51,13 +53,12 @@ async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_stranger
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
-    let federation = Federation::start().await;
-    let (id, (broker, wire), mut liars) = (federation.genesis.id(), federation.broker(0), Vec::new());
+/// The first `count` proxies that are sent a transaction say "busy", and admit nothing from then on.
+fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize) {
+    let (id, mut liars) = (federation.genesis.id(), Vec::new());
     wire.tamper(move |peer, message| {
         let no = turn_back(id, &message, BUSY);
-        liars.extend((no.is_some() && liars.len() < 2 && !liars.contains(&peer)).then_some(peer));
+        liars.extend((no.is_some() && liars.len() < count && !liars.contains(&peer)).then_some(peer));
         match message {
             Message::Submit { .. } | Message::WantAllowance(_) if liars.contains(&peer) => {
                 [nothing_of(Service::Writes)].into_iter().chain(no).collect()
@@ -65,9 +66,75 @@ async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
             message => vec![message],
         }
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    have_proxies_lie(&federation, &wire, 2);
     for folder in ["a", "b", "c"] {
         assert_eq!(count_refusals(&broker, folder).await, 0);
     }
+}
+
+/// After ten idle seconds, makes 50 bookings at once that each take over a second. Returns how many failed.
+async fn count_refusals_of_a_burst(liars: usize) -> usize {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    have_proxies_lie(&federation, &wire, liars);
+    assert_eq!(count_refusals(&broker, "before").await, 0);
+    sleep(10 * SECOND).await;
+    let book = async |number: u32| {
+        broker.request().think(SECOND).book(&booking(&[&format!("dock/burst/{number}")], "L1")).await.err()
+    };
+    join_all((0..50).map(book)).await.into_iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_lying_proxy_gets_none_of_an_idle_clients_burst_refused() {
+    assert_eq!(count_refusals_of_a_burst(1).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "of the burst were refused")]
+async fn two_lying_proxies_get_none_of_an_idle_clients_burst_refused() {
+    let refused = count_refusals_of_a_burst(2).await;
+    assert!(refused == 0, "{refused} of the burst were refused");
+}
+
+/// Books a batch of 1,000 while the proxies admit nothing for a `spell`. Returns how many were booked, when the caller is told
+/// to come back, and how long it took.
+async fn book_a_batch(spell: Duration, request_key: Option<&str>) -> (usize, Option<Duration>, Duration) {
+    let dock = Dock::open().await;
+    dock.edit(&["A"], 15, Stranding::Refuse).await.unwrap();
+    let (client, wire) = dock.federation.client();
+    let (desk, began) = (desk_of(&client, 1).await, Instant::now());
+    wire.tamper(move |_, message| match message {
+        Message::WantAllowance(None) if began.elapsed() < spell => vec![nothing_of(Service::Writes)],
+        Message::Receipts { .. } if began.elapsed() < spell => vec![nothing_of(Service::Writes), message],
+        message => vec![message],
+    });
+    let row = |hour: u32| AppointmentRequest::new("F", &time(60 * hour), 60, &format!("L{hour}"));
+    let batch =
+        BatchRequest { appointments: (1..=20).map(row).collect(), weeks: Some(50), ..Default::default() };
+    let (batch, retry_after) = with_retry_after(desk.book_batch(&batch, request_key)).await;
+    let booked = batch.unwrap().rows.iter().filter(|row| row.result == RowResult::Booked).count();
+    (booked, retry_after, began.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_overload_only_delays_a_batch() {
+    for request_key in [None, Some("week 1")] {
+        let (booked, retry_after, _) = book_a_batch(3 * SECOND, request_key).await;
+        assert_eq!((booked, retry_after), (1000, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_overload_ends_a_batch_and_says_when_to_come_back() {
+    let (booked, retry_after, took) = book_a_batch(600 * SECOND, None).await;
+    assert!(booked < 1000 && retry_after.is_some() && took < 20 * SECOND, "{booked} in {took:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,12 +1,17 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::OnceLock;
+use std::time::Duration;
 
+use client::Error::{Overloaded, Unsettled};
 use client::{Ending, Tx};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::ToSpan;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use crate::error::require;
@@ -22,6 +27,8 @@ use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 const BOOKINGS_MAX: usize = 10_000;
 const WEEKS_MAX: u32 = 260;
 const AT_ONCE: usize = 256;
+/// How long after a batch's first refusal for overload its rows are still tried again. A burst's limit is lifted well within this.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What is to be booked. It has `appointments` or `csv`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -118,6 +125,25 @@ impl BatchRow {
     }
 }
 
+/// Runs `row` again whenever it is refused for overload, until `gives_up_at`, which the batch's first refusal sets. Refusals come
+/// at once, so a moment's overload would otherwise fail all the rows that are left.
+async fn outwait_overload<'a>(
+    gives_up_at: &OnceLock<Instant>,
+    row: impl Fn() -> BoxFuture<'a, Outcome>,
+) -> Outcome {
+    while gives_up_at.get().is_none_or(|at| Instant::now() < *at) {
+        match client::with_retry_after(row()).await {
+            (Err(Error::Client(Overloaded { .. } | Unsettled { .. })), Some(wait)) => {
+                let now = Instant::now();
+                sleep(wait.min(*gives_up_at.get_or_init(|| now + OVERLOAD_PATIENCE) - now)).await;
+            }
+            (outcome, _) => return outcome,
+        }
+    }
+    // Only this last refusal tells the batch's caller when to come back.
+    row().await
+}
+
 /// `typed`, so many `weeks` later by the clocks of `zone`.
 fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error> {
     let first = TypedTime::parse(typed)?.in_zone(zone)?;
@@ -148,15 +174,17 @@ impl Freight {
             }
         }
         let (recent, mut planned, mut left) = (&self.at_tip(), Vec::new(), &valid[..]);
+        let gives_up_at = OnceLock::new();
         while let Some((_, first)) = left.first() {
             let (wave, later) =
                 left.split_at(left.partition_point(|(_, it)| it.wanted.freedom() == first.wanted.freedom()));
             let mut bookings = Vec::new();
             for (_, order) in wave {
-                bookings.push(match batch.dry_run {
+                let row = move || match batch.dry_run {
                     true => async move { recent.foresee(order, &mut Vec::new()).await }.boxed(),
                     false => async move { self.book_row(order, request_key).boxed().await }.boxed(),
-                });
+                };
+                bookings.push(outwait_overload(&gives_up_at, row).boxed());
             }
             let outcomes: Vec<_> = stream::iter(bookings).buffered(AT_ONCE).collect().await;
             for ((numbers, order), mut outcome) in wave.iter().zip(outcomes) {
