@@ -58,10 +58,31 @@ Beside a simulated flood, the others' p99 is 745 ms against 434. Preferring the 
 
 On 88 machines, b356357d booked 1,620 a second of 2,500, and 1,760 of 5,000, through 2,700 gateways.
 
+## What was tried against it
+
+Counts are from the client's tests, with real seats and keepers in virtual time.
+
+| attack | what happened | now |
+| --- | --- | --- |
+| a batch of 1,000, while proxies admit nothing for 3 s | 256 were booked. A refused lane is refused at once, so all the other rows failed together | All are booked: rows are tried again for 15 s from the batch's first refusal. Keeping them in the queue was not tried, since the broker's other calls would wait behind them |
+| one lying proxy, 10 idle seconds, and 50 bookings of over a second each | 47 were refused. The honest proxies had not answered lately, and only the oldest allowance was asked for | None is: while only a minority limits, all are asked |
+| the same with two lying proxies | Part of the burst is refused, where 7ef6f398, by reading, only paced it | A known issue. If one proxy's "unlimited" stopped refusals, one liar could make every refusal of a real overload late |
+| a limit that only delays, as on a silent shard's reads | By reading, nothing bounded the wait once those of 7 and 14 s had gone | 7 s |
+| an enrolled key's forgeries | They slowed every job of the enrolled keys' lane | The key, with all that it has queued, moves to the strangers' lane for a minute. Its broker's other keys stay, since it may be stolen. Each key can still spoil one job a minute |
+| long and heavy rounds, whoever causes them | A gate limits every broker | A known issue, shown on a gate alone |
+| false reports from two of a gate's three brokers | One wait of 70 ms leaves the third limited while the lies last | The same |
+
+**What held.** On four real peers, before these fixes, imports of 1,000 and 5,000 rows booked every row, and so did 5,000 while two or three peers were paused for 1 or 3 s.
+The rest is by reading. A refusal comes before anything is signed, and is "unknown" under a request key. A bulk eviction that is refused part-way says that it is unfinished. A revocation's transaction passes no admission.
+A window is a whole number on the wire, and every duration made from a float is bounded first, so no allowance panics a client. Proxies that are new at an epoch's edge are unheard, like the idle ones above.
+A call that succeeds can still have a `Retry-After`, if a side write that it can do without was refused (`freight/ops/old_days.rs`). Its result is right.
+
+**Tests that the design changed.** The test of an overdue block had gone with no replacement, and now has one: no limit is set for that alone, and none is eased.
+`liars_that_admit_nothing_take_away_only_their_own_part` had come to accept a window of 2 from one liar, which hid the second fault above. The others are as strict as they were.
+
 ## What is left
 
 - **A client has no limit until a server has answered.** In `refused_after_overload.py` a hundred new clients let in about 85,000 bookings in 4 s, which took a minute to end, so that case fails. On the same busy machine 7ef6f398 failed it too, with waits of 100 s. A window that starts small and grows with what ends was not tried.
 - Admitted bookings take about five times the usual wait.
 - A request that comes in a stall's first 6 s is held, and refused late if the stall goes on.
-- By reading, a broker whose heavy transactions double most rounds on slow links would have the others limited.
 - Rust and Python callers under a request key get the time to come back only in the error's words.

@@ -59,7 +59,7 @@ We compared it, line by line, with those of 882db9df and dd16e7e4.
 | --- | --- |
 | The frozen machine's minute of loads, and the expelled owner's, had moved to the reference on sealing | Both are in the threat model again |
 | "Spreading its stake over many voters wins a broker few batchers" was gone | Restored, beside its known issue |
-| A link that brought a forgery was moved to the strangers' worker. The promise went with the code, in 46981296 | Restored, and listed as a known issue |
+| A link that brought a forgery was moved to the strangers' worker. The promise went with the code, in 46981296 | Restored, and [since met again](../decisions/admit-once.md#what-was-tried-against-it) |
 | A key that filled its broker's queue kept out no "other" key, and then no "lighter" one | It says what the fair queue gives each other key |
 | Room for 8 KB amid strangers had become "4 to 8 KB" | It is 8 KB by arithmetic, unless enrolled keys fill the same queue too. The limit no longer binds enrolled links |
 

@@ -83,6 +83,39 @@ fn reads_that_lag_limit_their_own_links_and_a_newcomer_only_if_most_brokers_repo
 }
 
 #[test]
+fn while_a_block_is_overdue_no_limit_is_set_for_that_alone_and_none_is_eased() {
+    let mut run = Run::default();
+    run.gate.set_silence(ms(700), ms(200));
+    assert_eq!(run.spend(ms(20_000), &brokers(1, ms(0)))[0], Allowance::Unlimited);
+    run.spend(ms(2000), &brokers(1, LATE));
+    let [early, late] = [400, 20_000].map(|time| run.spend(ms(time), &brokers(1, ms(0)))[0].window());
+    assert!(early.is_some_and(|window| window < 35.0) && late == early, "{early:?}, then {late:?}");
+}
+
+#[test]
+#[should_panic(expected = "a light broker was limited")]
+fn rounds_that_another_makes_long_and_heavy_limit_no_light_broker() {
+    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    for _ in 0..10 {
+        run.gate.note_block(1 << 20, Some(ms(700)));
+        allowances = run.spend(ms(700), &brokers(5, ms(0)));
+    }
+    assert!(allowances[0] == Allowance::Unlimited, "a light broker was limited");
+}
+
+#[test]
+#[should_panic(expected = "the honest broker is still limited")]
+fn false_reports_keep_no_broker_limited_whose_work_has_long_been_prompt() {
+    let (mut run, mut allowances) = (Run::default(), Vec::new());
+    for tenth in 0..600 {
+        let report = LoadReport { read_lag_ms: u16::MAX, is_refusing: true };
+        (1..3).for_each(|link| run.gate.report(run.now, &PeerKey([link; 32]), report));
+        allowances = run.spend(ms(100), &brokers(3, ms(if (50..54).contains(&tenth) { 70 } else { 0 })));
+    }
+    assert!(allowances[0] == Allowance::Unlimited, "the honest broker is still limited");
+}
+
+#[test]
 fn stalls_that_keep_coming_excuse_no_wait_that_is_longer_than_they_are() {
     let (mut run, mut allowances) = (Run::default(), Vec::new());
     for _ in 0..3 {
