@@ -18,6 +18,8 @@ use crate::harness::{Federation, Wire, booking, broker_of, key};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BUSY: Rejection = Rejection::Busy { retry_after_ms: 250 };
+/// The harness delivers no question for an allowance, so a test gives this answer for a proxy that has room.
+const ROOM: Message = Message::Allowance(Service::Writes, Allowance::Unlimited);
 
 pub fn nothing_of(service: Service) -> Message {
     Message::Allowance(service, Allowance::Shedding(Window::of(0.0)))
@@ -54,7 +56,7 @@ async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_stranger
 }
 
 /// The first `count` proxies that are sent a transaction say "busy", and admit nothing from then on.
-fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize) {
+fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize, others_answer: bool) {
     let (id, mut liars) = (federation.genesis.id(), Vec::new());
     wire.tamper(move |peer, message| {
         let no = turn_back(id, &message, BUSY);
@@ -63,6 +65,7 @@ fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize) {
             Message::Submit { .. } | Message::WantAllowance(_) if liars.contains(&peer) => {
                 [nothing_of(Service::Writes)].into_iter().chain(no).collect()
             }
+            Message::WantAllowance(None) if others_answer => vec![ROOM],
             message => vec![message],
         }
     });
@@ -72,7 +75,7 @@ fn have_proxies_lie(federation: &Federation, wire: &Wire, count: usize) {
 async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
-    have_proxies_lie(&federation, &wire, 2);
+    have_proxies_lie(&federation, &wire, 2, false);
     for folder in ["a", "b", "c"] {
         assert_eq!(count_refusals(&broker, folder).await, 0);
     }
@@ -82,7 +85,7 @@ async fn two_proxies_of_three_that_admit_nothing_get_no_booking_refused() {
 async fn count_refusals_of_a_burst(liars: usize) -> usize {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
-    have_proxies_lie(&federation, &wire, liars);
+    have_proxies_lie(&federation, &wire, liars, true);
     assert_eq!(count_refusals(&broker, "before").await, 0);
     sleep(10 * SECOND).await;
     let book = async |number: u32| {
@@ -112,6 +115,7 @@ async fn book_a_batch(spell: Duration, request_key: Option<&str>) -> (usize, Opt
     let (desk, began) = (desk_of(&client, 1).await, Instant::now());
     wire.tamper(move |_, message| match message {
         Message::WantAllowance(None) if began.elapsed() < spell => vec![nothing_of(Service::Writes)],
+        Message::WantAllowance(None) => vec![ROOM],
         Message::Receipts { .. } if began.elapsed() < spell => vec![nothing_of(Service::Writes), message],
         message => vec![message],
     });
