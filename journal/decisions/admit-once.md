@@ -66,7 +66,7 @@ Counts are from the client's tests, with real seats and keepers in virtual time.
 | --- | --- | --- |
 | a batch of 1,000, while proxies admit nothing for 3 s | 256 were booked. A refused lane is refused at once, so all the other rows failed together | All are booked: rows are tried again for 15 s from the batch's first refusal. Keeping them in the queue was not tried, since the broker's other calls would wait behind them |
 | one lying proxy, 10 idle seconds, and 50 bookings of over a second each | 47 were refused. The honest proxies had not answered lately, and only the oldest allowance was asked for | None is: while only a minority limits, all are asked |
-| the same with two lying proxies | Part of the burst is refused, where 7ef6f398, by reading, only paced it | A known issue. If one proxy's "unlimited" stopped refusals, one liar could make every refusal of a real overload late |
+| the same with two lying proxies | 49 were refused, where 7ef6f398, by reading, only paced them | A known issue. If one proxy's "unlimited" stopped refusals, one liar could make every refusal of a real overload late |
 | a limit that only delays, as on a silent shard's reads | By reading, nothing bounded the wait once those of 7 and 14 s had gone | 7 s |
 | an enrolled key's forgeries | They slowed every job of the enrolled keys' lane | The key, with all that it has queued, moves to the strangers' lane for a minute. Its broker's other keys stay, since it may be stolen. Each key can still spoil one job a minute |
 | long and heavy rounds, whoever causes them | A gate limits every broker | A known issue, shown on a gate alone |
@@ -79,6 +79,7 @@ A call that succeeds can still have a `Retry-After`, if a side write that it can
 
 **Tests that the design changed.** The test of an overdue block had gone with no replacement, and now has one: no limit is set for that alone, and none is eased.
 `liars_that_admit_nothing_take_away_only_their_own_part` had come to accept a window of 2 from one liar, which hid the second fault above. The others are as strict as they were.
+The client's harness delivers neither `WantAllowance` nor `LoadReport` to its peers, so there a test answers for the proxies.
 
 ## What is left
 
