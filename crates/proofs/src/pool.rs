@@ -14,7 +14,6 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
 use crate::seats::{SEATS, Seats, spread};
-use crate::terms::{Incumbents, LEADERS};
 use crate::verified::Verified;
 use crate::version::{Outdated, extended};
 use crate::{
@@ -28,6 +27,9 @@ const ABSENT_BATCHERS_MAX: usize = 16;
 
 /// How many seats a keeper may choose among, to be fed every block.
 pub const FEEDING_SEATS: usize = 3;
+
+/// How many members hold a [term](crate::terms) at once.
+pub const LEADERS: usize = 9;
 
 /// A peer's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -45,6 +47,15 @@ pub struct Member {
     /// Whether it was known to be present when the pool was drawn. If not, it is kept only so that the draw spans
     /// enough of the stake: it votes and may lead, but no round should count on it to batch, relay or collect.
     pub is_present: bool,
+}
+
+/// The terms that a roster takes over from the epoch before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incumbents {
+    /// The leaders of the epoch's first rounds, from the oldest lane to the newest. They need be in no crew.
+    pub leaders: List<MemberId, LEADERS>,
+    /// How many of the next reviews turn the oldest lane over.
+    pub early_ends: u8,
 }
 
 /// A pool as it is sent and stored.

@@ -20,10 +20,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::committee::{Committee, TERM_GAP, TERM_SPAN};
-use crate::pool::{MemberId, Pool};
+use crate::pool::{Incumbents, LEADERS, MemberId, Pool};
 use crate::{Epoch, Header, Height, Protocol, Round, Time};
 
-pub const LEADERS: usize = TERM_GAP as usize;
+const _: () = assert!(LEADERS == TERM_GAP as usize, "each lane has one leader");
+
 /// The oldest lane changes hands once in each epoch and at least this often, since headers do not show every kind of censorship.
 const TURNOVER_BLOCKS: u64 = 1000;
 /// A term may end for its age, and another for poor blocks, this often.
@@ -33,15 +34,6 @@ const SAMPLES_MAX: u8 = 8;
 const SAMPLES_MIN: u8 = 3;
 /// While blocks usually weigh less, a thin or late one may be chance.
 const TELLING_WEIGHT: u32 = 4 << 10;
-
-/// The terms that a roster takes over from the epoch before.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Incumbents {
-    /// The leaders of the epoch's first rounds, from the oldest lane to the newest. They need be in no crew.
-    pub leaders: List<MemberId, LEADERS>,
-    /// See [`Terms::early_ends`].
-    pub early_ends: u8,
-}
 
 /// What a block's header shows of its leader's work.
 #[derive(Clone, Copy, Debug)]

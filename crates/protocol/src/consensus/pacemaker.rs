@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use proofs::terms::LEADERS;
+use proofs::pool::LEADERS;
 use proofs::{Header, Height, PeerKey, Time};
 
 use crate::runtime::{Now, Tick, ms};

@@ -27,7 +27,7 @@ use proofs::table::Table;
 use proofs::transaction::{
     Admissible, Basis, BorrowedPart, BorrowedWrite, CORE_TRANSACTIONS_MIN, Transaction,
 };
-use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Round, Time, Writer, cores, sort};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Position, Protocol, Time, Writer, cores, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
@@ -37,22 +37,13 @@ use super::claims::FirstPage;
 use super::contention::{Reserved, publishes, reserved_names};
 use super::fingerprints::{Fingerprint, Fingerprints, Marker, marked_name};
 use super::room::{Cost, Room};
-use super::state::{Block, Changes, Contents, State};
+use super::state::{Block, Changes, Contents, Opening, State};
 use super::{Payload, claims, weight};
 
 /// So many transactions stay in a core's cache from one step of judging them alone to the next.
 const JUDGED_TOGETHER: usize = 128;
 /// So many are fetched from memory at once, as their turns in the block's order come.
 const PREFETCHED: usize = 32;
-
-/// What the leader adds to a block, besides its payload.
-#[derive(Clone, Copy, Debug)]
-pub struct Opening {
-    pub round: Round,
-    pub time: Time,
-    pub lot: BlsSignature,
-    pub nonces: Option<proofs::Nonces>,
-}
 
 /// A block that was decided here, with its pieces.
 pub struct Ran {

@@ -24,10 +24,10 @@ mod window;
 
 pub use billing::UNPAID_WEIGHT_MAX;
 pub use budgets::Budgets;
-pub use decide::{Opening, Ran};
+pub use decide::Ran;
 pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
 pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};
 pub use snapshot::{Gap, Patch, Snapshot, Sources};
-pub use state::{Block, Changes, State, StateDelta};
+pub use state::{Block, Changes, Opening, State, StateDelta};
 pub use weight::{BLOCK_WEIGHT_MAX, checking_weight, weight};
 pub use window::{WINDOW_BYTES_MAX, Window};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bls::BlsSignature;
 use proofs::body::Runs;
 use proofs::codec::{List, encoded_len};
 use proofs::committee::Committee;
@@ -18,7 +19,6 @@ use proofs::terms::Led;
 use proofs::transaction::BLOCK_TRANSACTIONS_MAX;
 use proofs::{BadProof, BlockId, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards, Time, cores};
 
-use super::Opening;
 use super::budgets::{Budgets, Charges, Debts, digest_with};
 use super::draw::Draw;
 use super::fingerprints::Fingerprints;
@@ -36,6 +36,15 @@ pub struct State {
     pub(super) draw: Draw,
     /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
     pub(super) frozen: Option<Arc<Registry>>,
+}
+
+/// What the leader adds to a block, besides its payload.
+#[derive(Clone, Copy, Debug)]
+pub struct Opening {
+    pub round: Round,
+    pub time: Time,
+    pub lot: BlsSignature,
+    pub nonces: Option<proofs::Nonces>,
 }
 
 /// What a block did to the state. It is about a third the size of the block, and needs no signature checked.

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use proofs::certificate::{Statement, VoteKind};
 use proofs::committee::Committee;
-use proofs::pool::{MemberId, Pool};
+use proofs::pool::{LEADERS, MemberId, Pool};
 use proofs::seats::SEATS;
-use proofs::terms::LEADERS;
 use proofs::{Height, PeerKey, Round};
 
 use crate::consensus::LEADER_WARNING_ROUNDS;
