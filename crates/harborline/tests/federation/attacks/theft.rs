@@ -445,6 +445,13 @@ fn tamper(federation: &Federation, request_key: &str, value: Option<Vec<u8>>) {
     });
 }
 
+/// A log that began with an import. Freight looks for version 1's markers only in such a log, or in one that ran version 1.
+fn with_old_rows() -> Federation {
+    let rows = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&rows, json!({"key": "dock/D/old", "value": "L0", "broker": "b0"}).to_string()).unwrap();
+    Federation::start(&format!("--peers 1 --import {}", rows.path().display()))
+}
+
 /// What the marker of `request` holds if its result is `result`.
 fn marker_of(request: &impl borsh::BorshSerialize, result: &[u8]) -> Vec<u8> {
     [&Hash::of("request", request).0[..16], result].concat()
@@ -496,7 +503,7 @@ fn a_planted_marker_that_names_a_choice_which_the_booking_lacks_makes_no_request
 
 #[test]
 fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() {
-    let federation = Federation::start("--peers 1");
+    let federation = with_old_rows();
     let acme = &federation.peers[0];
     add_facility(acme);
     let sealed = |text: &str| Hash::of("sealed digest", &(acme.secret("sealing"), text));
@@ -658,7 +665,7 @@ fn the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thief
 
 #[test]
 fn markers_that_an_earlier_version_stored_still_give_their_results() {
-    let federation = Federation::start("--peers 1");
+    let federation = with_old_rows();
     let (acme, new_root) = (&federation.peers[0], [7; 32]);
     add_facility(acme);
     let id = appoint(acme, "L1")["appointment"]["id"].as_str().unwrap().to_owned();
