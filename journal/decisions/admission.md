@@ -62,7 +62,7 @@ A minute at 27,000 a second from thousands committed 8,600 and 9,100 a second in
 
 ## A quiet broker in an overload
 
-`an_overloaded_client_spares_a_quiet_broker` holds that broker's slowest booking to 3 s, and has little margin. A usual one takes 1.8 s. The slowest were left by two leaders in a row, which had sealed with over 1 MiB unchecked.
+`an_overloaded_client_spares_a_quiet_broker` holds that broker's slowest booking to 3 s, and long had little margin. A usual one took 1.8 s. The slowest were left by two leaders in a row, which had sealed with over 1 MiB unchecked.
 
 | seeds 1 to 3 | the slowest, in ms | |
 | --- | --- | --- |
@@ -72,6 +72,22 @@ A minute at 27,000 a second from thousands committed 8,600 and 9,100 a second in
 | or rounds that aim 200 ms shorter | 2,430, 2,539, 3,114 | |
 | or four last jobs before a seal, and not two | 2,500, 2,629, 3,018 | |
 | or no seal ahead of the round while anything is unchecked | 2,286, 2,338, 2,583 | The best. By reading, a steady stream of parts would then delay every seal, so it needs timing on real peers first |
+
+On 6e63b51f the test failed. A trace of every seal showed the same cause, in a cycle of three rounds. Two leaders sealed ahead of their rounds after their two last jobs, each with about 0.8 to 1.7 MiB unchecked,
+and the third took a full payload of 2.4 MiB. So much of the load was sent to three leaders in turn.
+
+| no seal ahead of the round while this much is unchecked | the slowest, in ms, on seeds 1 to 3 | mean of the medians | mean goodput |
+| --- | --- | --- | --- |
+| no such rule | 3,232, 2,754, 3,194 | 1,720 | 12,570 |
+| anything | 2,103, 1,924, 2,179 | 1,400 | 12,430 |
+| over 256 KiB | 2,037, 2,228, 2,154 | 1,520 | 12,610 |
+| 256 KiB, and the leader also waits 100 ms into its own round | 2,173, 2,200, 2,108 | 1,460 | 12,860 |
+| 256 KiB, and the cap aims at rounds 200 ms shorter | 2,145, 2,204, 2,123 | 1,490 | 12,410 |
+| 256 KiB, and gates steer rounds to 1.67 times a light one | 1,818, 1,862, 2,146 | 1,350 | 12,310 |
+| **over an eighth of the cap, and over 256 KiB** | 2,328, 2,151, 2,413 | 1,490 | 12,790 |
+
+We chose the last, which gave 2,123 and 2,118 ms on seeds 4 and 5. The job under way counts as unchecked, and jobs grow with the rate. So by reading, a fixed bound would delay the seals of a fast leader that keeps up.
+A leader still seals in its own round whatever is unchecked, so lying batchers can cost it only its head start. None of this was timed on real peers.
 
 ## A silent keeper beside keepers that lack a height
 

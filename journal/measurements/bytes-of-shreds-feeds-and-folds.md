@@ -32,7 +32,7 @@ So **no gain in goodput has been shown on real peers.** In that run leaders were
 
 A copy that is left out is reported as not taken. If it were reported as taken and the earlier round were then skipped, its batcher would take an honest leader for a liar.
 
-The load of `an_overloaded_client_spares_a_quiet_broker` misses that test's 3,000 ms with these changes (3,133) and without them (3,068, and 3,049 and 3,146 with two other seeds). The cause was not found.
+The load of `an_overloaded_client_spares_a_quiet_broker` misses that test's 3,000 ms with these changes (3,133) and without them (3,068, and 3,049 and 3,146 with two other seeds). The cause was [leaders that sealed early](../decisions/admission.md#a-quiet-broker-in-an-overload).
 
 ## What is left
 

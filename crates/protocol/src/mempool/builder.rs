@@ -27,6 +27,9 @@ const JOB_FOLDS: usize = 16;
 /// A payload that is sealed ahead of its round waits for this many jobs: the one under way, and one for what has come
 /// since. Otherwise a leader with busy cores would take only its first part, and every batcher would send the rest again.
 const LAST_JOBS: u64 = 2;
+/// Nor is a payload sealed ahead of its round while more than the cap divided by this is unchecked. All of that would go to
+/// the next leader, who would be further behind still. See journal/decisions/admission.md.
+const UNCHECKED_CAP_DIVISOR: usize = 8;
 
 type Unchecked = (Round, Source, Transaction);
 type Checked = (Round, Source, Candidate);
@@ -67,6 +70,8 @@ pub struct Builder {
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
+    /// The weight of the transactions in the job under way.
+    job_weight: usize,
     jobs_ended: u64,
     folds: BTreeMap<Shard, FoldCertificate>,
     /// Members that have sent a forgery. An honest one checks first.
@@ -78,7 +83,8 @@ impl Default for Builder {
         // Each open payload lets in only so much.
         let unchecked = fair::Queue::new(usize::MAX).with_shares(|()| 1, |(_, stake)| *stake);
         let (open, sealed, unchecked_folds, folds, shunned) = Default::default();
-        Self { open, sealed, unchecked, unchecked_folds, is_checking: false, jobs_ended: 0, folds, shunned }
+        let (is_checking, job_weight, jobs_ended) = (false, 0, 0);
+        Self { open, sealed, unchecked, unchecked_folds, is_checking, job_weight, jobs_ended, folds, shunned }
     }
 }
 
@@ -192,7 +198,7 @@ impl Builder {
     }
 
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
-        (self.is_checking, self.jobs_ended) = (false, self.jobs_ended + 1);
+        (self.is_checking, self.job_weight, self.jobs_ended) = (false, 0, self.jobs_ended + 1);
         for (batcher, part) in checked.parts {
             self.shunned.extend(part.is_none().then_some(batcher));
             for (round, source, candidate) in part.into_iter().flatten() {
@@ -222,6 +228,7 @@ impl Builder {
         self.open.retain(|round, _| *round >= present);
         self.sealed.retain(|round| *round >= present);
         let (has_unchecked, jobs) = (self.is_checking || !self.unchecked.is_empty(), self.jobs_ended);
+        let is_behind = self.is_behind(limits.payload);
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
@@ -230,7 +237,9 @@ impl Builder {
                         && open.first_part_at.is_none()
                         && !has_unchecked
                         && cx.is_time(timing.due))
-                && (ahead == 0 || !has_unchecked || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs)
+                && (ahead == 0
+                    || !has_unchecked
+                    || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs && !is_behind)
             {
                 if !may_fill(round) {
                     open.draft = Draft::default();
@@ -259,7 +268,13 @@ impl Builder {
                 }
             }
         }
+        self.job_weight = job.values().flatten().map(|(.., transaction)| weight(transaction)).sum();
         job
+    }
+
+    /// Whether more is unchecked than a steady stream of parts leaves with a leader that keeps up.
+    fn is_behind(&self, cap: usize) -> bool {
+        self.unchecked.weight() + self.job_weight > (cap / UNCHECKED_CAP_DIVISOR).max(JOB_WEIGHT / 2)
     }
 
     fn start_checking(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, tip: &Arc<State>) {
@@ -428,6 +443,21 @@ mod tests {
             builder.handle_part((&schedule, &tip), BLOCK_WEIGHT_MAX, MemberId(0), part(number, all));
         }
         assert!(builder.take_unchecked()[&MemberId(0)].iter().any(|(.., it)| it.signer() == quiet.signer()));
+    }
+
+    #[test]
+    fn a_leader_is_behind_until_a_backlog_is_checked_but_not_for_a_small_part_of_its_cap() {
+        let (log, mut builder, cap) = (Log::default(), Builder::default(), BLOCK_WEIGHT_MAX / 4);
+        let (schedule, tip) = (leading(&log), State::genesis(&log.genesis));
+        builder.handle_part((&schedule, &tip), cap, MemberId(0), part(0, padded(&log, 4)));
+        assert!(!builder.is_behind(cap) && !builder.is_behind(cap / 16));
+        builder.handle_part((&schedule, &tip), cap, MemberId(0), part(1, padded(&log, 24)));
+        assert!(builder.is_behind(cap) && !builder.is_behind(BLOCK_WEIGHT_MAX));
+
+        let parts = check_job(log.genesis.id(), &tip, builder.take_unchecked());
+        assert!(builder.unchecked.is_empty() && builder.is_behind(cap));
+        builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
+        assert!(!builder.is_behind(cap));
     }
 
     #[test]
