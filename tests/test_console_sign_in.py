@@ -93,3 +93,21 @@ def test_the_page_says_why_it_asks_for_a_sign_in_again_and_what_is_unconfirmed(o
         page.unroute_all()
         page.goto(link())
         expect(result(page)).to_contain_text("Booked L1 for 08:00")
+
+
+@pytest.mark.parametrize("lost", ["document", "script"])
+def test_a_page_whose_reload_is_cut_short_says_so_and_offers_no_form(own, visit, lost):
+    def cut_short(route):
+        # A browser keeps the old page if the new one has no content.
+        route.fulfill(status=204) if route.request.resource_type == lost else route.fallback()
+
+    with started(own):
+        own.run("token", "create", "ann", "--scope", "book")
+        page = visit(own.run("console", "--as", "ann"))
+        expect(page.locator("#who")).to_contain_text("as ann")
+        expect(page.get_by_text("refresh the page")).to_be_hidden()
+        page.route("**/*", cut_short)
+        own.run("token", "revoke", "ann")
+        expect(button(page, "Sign out")).to_be_hidden()
+        assert not page.get_by_label("Token").is_visible()
+        expect(page.get_by_text("refresh the page")).to_be_visible()

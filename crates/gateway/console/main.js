@@ -14,7 +14,7 @@ import { showOperator } from "./operator.js";
 import { closePanel, escapePanel, runPanel } from "./panel.js";
 import { address, awaitLoad, place, turnDay } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
-import { explainSignIn, forgetDoubts, pulse, session, signIn, signOut } from "./session.js";
+import { explainSignIn, forgetDoubts, pulse, reload, session, signIn, signOut } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
 const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities, sheet: showSheet, stranded: showStranded, visitors: showVisitors, requests: showRequests, gate: showGate, brokers: showBrokers };
@@ -84,7 +84,7 @@ $("sign-in").addEventListener("submit", (event) => {
 $("sign-out").addEventListener("click", async () => {
   running.abort();
   await signOut();
-  location.reload();
+  reload();
 });
 addEventListener("hashchange", () => {
   // What was said of one day or facility must not be read as being about the next. What was out of sight is yet to be read.
@@ -93,7 +93,7 @@ addEventListener("hashchange", () => {
   route();
 });
 // Another tab has signed in or out.
-addEventListener("storage", (event) => event.key === "token" && location.reload());
+addEventListener("storage", (event) => event.key === "token" && reload());
 document.addEventListener("visibilitychange", route);
 document.addEventListener("keydown", (event) => {
   if (event.key === "Escape") return escapePanel();
@@ -104,4 +104,5 @@ document.addEventListener("keydown", (event) => {
   if (button.matches("input")) awaitLoad();
   else button.click();
 });
+$("loading").hidden = true;
 route();

@@ -14,6 +14,12 @@ const doubts = new Map();
 /** The tone, the state and the trouble that the last status gave. */
 let standing = [];
 
+/** Loads the page afresh. Until that is done, a note says so in place of the sign-in form. */
+export function reload() {
+  $("loading").hidden = false;
+  location.reload();
+}
+
 /** Asks how the peer and the log are doing, and shows that. Returns the status, if there is one. */
 export async function pulse(signal) {
   const bearer = token.get();
@@ -22,7 +28,7 @@ export async function pulse(signal) {
     const soon = AbortSignal.any([signal, AbortSignal.timeout(5000)]);
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
     // The heights that the page has reached mean nothing in a federation that was recovered or restored.
-    if (session.broker && (session.mayWrite !== me.may_write || session.federation !== status.federation)) location.reload();
+    if (session.broker && (session.mayWrite !== me.may_write || session.federation !== status.federation)) reload();
     Object.assign(session, { federation: status.federation, broker: me.broker, scope: me.scope, mayWrite: me.may_write, mayManage: me.may_manage, mayMark: me.may_mark, height: status.height });
     if (status.stuck) flowing.abort();
     else if (flowing.signal.aborted) flowing = new AbortController();
@@ -67,7 +73,7 @@ export async function signIn(given) {
   if (before) await token.end(before);
   // What the page holds was read, or typed, for whoever had the last session.
   if (!session.broker) return true;
-  location.reload();
+  reload();
 }
 
 /** Whoever tried to sign in must not go on as the last user. */
@@ -89,7 +95,7 @@ function leave(why) {
   localStorage.setItem("signed out", why);
   token.forget();
   // Nothing that a revoked token has read stays in the page.
-  if (session.broker) location.reload();
+  if (session.broker) reload();
 }
 
 /** Says why the page asks for a sign-in again, and which writes were left unconfirmed. */
