@@ -2,6 +2,7 @@
 """Checks a record against what the documents promise. It shares no code with the recorder. Usage: check.py RECORD"""
 
 import base64
+import bisect
 import hmac
 import itertools
 import json
@@ -15,12 +16,14 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 import known
-from model import NEVER, Model, Plan, Stamp, at, fold, instant
+from model import MARKS, NEVER, Model, Plan, Stamp, at, fold, instant
 
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
+POSTDATING = 10  # and by which seats let a lying leader put it ahead
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
-WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release")
+WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
+UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar")  # Their `effects_of` check that they are in the log.
 SAVED, NO, UNKNOWN = "saved", "no", "unknown"
 
 
@@ -101,6 +104,14 @@ class Checker:
         for call in self.calls:
             if call["kind"] in WRITES:
                 self.requests[call["request"]].append(call)
+        told = sorted((call["ended"], call["answer"].get("height") or 0) for call in self.calls if isinstance(call["answer"], dict))
+        self.told = list(itertools.accumulate(told, lambda last, each: (each[0], max(last[1], each[1]))))  # a time, and the highest height told by then
+        self.model.correct_times(self.made)
+
+    def made(self, height, date):
+        """A lying leader may date a block ahead. That shows when a caller is told of its height before its date."""
+        nth = bisect.bisect_left(self.told, height, key=lambda each: each[1])
+        return self.told[nth][0] if nth < len(self.told) and SLACK < date - self.told[nth][0] <= POSTDATING else date
 
     def all(self, what):
         return [event for event in self.events if event["what"] == what]
@@ -238,7 +249,7 @@ class Checker:
             effects = getattr(self, f"effects_of_{first['kind']}")(first, saved)
             self.expect(len(effects) <= 1, "a request took effect twice", [each.height for each in effects], first)
             for call in saved:
-                self.expect(effects or call["kind"] in ("cancel", "resize", "release"), "a confirmed write is not in the log", words(call), call)
+                self.expect(effects or call["kind"] in UNTRACED, "a confirmed write is not in the log", words(call), call)
             if effects:
                 self.refusals_of_what_was_saved(calls, effects[0])
             if any(verdict(call) != NO for call in calls):
@@ -281,7 +292,7 @@ class Checker:
                 return call["status"]
             # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
             present = ("stranded", "block_time") if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
-            passing = ("repeat", "message", "ticket", "current", "current_space") if "result" in answer else present
+            passing = ("repeat", "message", "ticket", "current", "current_space", "current_appointments") if "result" in answer else present
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -293,8 +304,8 @@ class Checker:
         originals = [call for call in results if verdict(call) == SAVED and call["answer"].get("repeat") is False and call["answer"]["height"]]
         self.expect(len(originals) <= 1, "two calls under one key were each told that they were the first", "", calls[0])
 
-    def is_as_asked(self, revision, call, before=None):
-        body = call["body"]
+    def is_as_asked(self, revision, call, before=None, body=None):
+        body = body or call["body"]
         minutes = body.get("minutes") or before.shown["minutes"]
         is_right = (revision.start, revision.door, revision.shown["minutes"]) == (instant(body["start"]), fold(body.get("door", revision.door)), minutes)
         sealed = before.shown if before else body
@@ -419,7 +430,7 @@ class Checker:
         was_asked = lambda kind, subject, time: min(unrefused[kind, subject], default=NEVER) <= time
         kind = "the log has a write that was refused or never asked for"
         for each in (each for revisions in self.model.appointments.values() for each in revisions):
-            self.expect(id(each) in self.explained or each.is_owners or not each.is_booked and was_asked("cancel", each.id, each.time), kind, each.shown)
+            self.expect(id(each) in self.explained or each.is_owners or each.shown["state"] == "cancelled" and was_asked("cancel", each.id, each.time), kind, each.shown)
         for plan in (plan for plans in self.model.plans.values() for plan in plans):
             self.expect(id(plan) in self.explained, kind, plan)
         for space in self.model.spaces.values():
@@ -477,7 +488,7 @@ class Checker:
 
     def dates(self):
         """A read gives its block's date, and a block has one date, which is no earlier than those before it."""
-        dates = {(each.height, round(1000 * each.time)) for revisions in self.model.appointments.values() for each in revisions}
+        dates = {(each.height, round(1000 * each.date)) for revisions in self.model.appointments.values() for each in revisions}
         for call in (call for call in self.calls if call["status"] == 200 and not call["is_old"] and call["kind"] in ("day", "free", "list", "history", "trailer")):
             if self.expect("block_time" in call["answer"], "a read has no date", "", call):
                 dates.add((call["answer"]["height"], call["answer"]["block_time"]))
@@ -567,7 +578,9 @@ class Checker:
         self.expect(Counter(found) == Counter(wanted), "a facility's day is wrong", set(found) ^ set(wanted), call)
         # Every client is honest, and every appointment is days ahead.
         unfounded = [] if call["is_old"] else answer["queued"] + answer["late_cancellations"] + answer["flooders"]
-        unfounded += [each for each in answer["holdings"] if each.get("disputed") or not call["is_old"] and each["state"] != "booked"]
+        seen_as = lambda each: "booked" if each.shown["state"] in MARKS and not may_read(each) else each.shown["state"]  # A rival is shown no mark.
+        states = {each.id: seen_as(each) for each in self.model.booked(self.model.by_facility[facility], answer["height"])}
+        unfounded += [each for each in answer["holdings"] if each.get("disputed") or each.get("breaks") or not call["is_old"] and each["state"] != states.get(each["id"], "booked")]
         self.expect(not unfounded, "a day lists a queue, a dispute, a late cancellation or a flood that never was", unfounded, call)
         is_right = answer["facility"]["name"] == plan.plan["name"] and list(map(instant, answer["slots"])) == plan.slots(day)
         self.expect(is_right, "a day's plan or slots are wrong", answer["slots"], call)
@@ -582,12 +595,12 @@ class Checker:
 
     def may_show(self, call, revision, shown):
         plans = self.model.plans[revision.facility]
-        stranded = {revision.is_booked and plan.strands(revision) for height in self.heights(call, plans) if (plan := at(plans, height))}
+        stranded = {revision.is_evicted or revision.is_booked and plan.strands(revision) for height in self.heights(call, plans) if (plan := at(plans, height))}
         return plain(shown) == plain(revision.shown) and bool(shown["stranded"]) in stranded
 
     def read_list(self, call, answer):
-        booked = self.model.booked(self.model.by_broker[call["broker"]], answer["height"])
-        wanted = {each.id: each for each in booked if each.shown["start"][:10] == call["about"]["day"]}
+        newest = [at(revisions, answer["height"]) for revisions in self.model.by_broker[call["broker"]]]
+        wanted = {each.id: each for each in newest if each and each.is_listed and each.shown["start"][:10] == call["about"]["day"]}
         is_right = sorted(each["id"] for each in answer["appointments"]) == sorted(wanted)
         is_right = is_right and all(self.may_show(call, wanted[each["id"]], each) for each in answer["appointments"])
         self.expect(is_right, "a broker's list is wrong", answer, call)
@@ -617,19 +630,23 @@ class Checker:
             fields = dict(line.split(":", 1) for line in entry.splitlines())
             entries[fields["UID"].split("@")[0]].append((int(fields["SEQUENCE"]), instant(fields["DTSTART"]), instant(fields["DTEND"])))
         for revisions in self.model.by_broker[call["broker"]]:
-            is_due = lambda each: each and each.is_booked and each.start < call["began"] + 60 * 86400
+            is_due = lambda each: each and each.is_listed and each.start < call["began"] + 60 * 86400
             possible = [[(each.sequence, each.start, each.end)] if is_due(each) else [] for each in self.possible(call, revisions)]
             found = entries.pop(revisions[0].id, [])
             what = ["leaves out an appointment", "shows an appointment wrongly"][len(found)] if len(found) < 2 else "has an appointment twice"
             self.expect(found in possible, f"the calendar {what}", f"{revisions[0].id} is {found}, and may be {possible}", call)
         self.expect(not entries, "the calendar has what is not the broker's", list(entries), call)
 
-    def secrecy(self):
+    def readers(self):
         readers = {}
         for call in (calls[0] for calls in self.requests.values() if calls[0]["kind"] in ("book", "space")):
             owners = self.model.plans[fold(call["about"]["facility"])] if call["kind"] == "book" else self.model.sizes[run_of(call)]
             for secret in (call["body"]["load"], call["body"]["details"]["driver"]):
                 readers[secret] = {call["broker"], owners[0].owner}
+        return readers
+
+    def secrecy(self):
+        readers = self.readers()
         for call in self.calls:
             text = json.dumps(call["answer"])
             text += "".join(base64.b64decode(each).decode("latin-1") for each in re.findall(r'"base64": "([^"]*)"', text))
@@ -644,7 +661,8 @@ class Checker:
             said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
             found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
             wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
-            self.expect(event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
+            has_none = event["exit"] and last and last.shown["state"] == "lapsed" and "no receipt can be made" in event["text"]
+            self.expect(has_none or event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
 
     # ---- What is told of changes
 
@@ -704,8 +722,8 @@ def load(path):
         return [json.loads(line) for line in file]
 
 
-def main(path):
-    checker = Checker(load(path))
+def main(path, kind=Checker):
+    checker = kind(load(path))
     violations, model = checker.run(), checker.model
     writes = Counter(verdict(call) for calls in checker.requests.values() for call in calls)
     print(f"{len(checker.calls)} calls. Of the writes, {writes[SAVED]} were confirmed, {writes[NO]} refused and {writes[UNKNOWN]} left unknown.")
