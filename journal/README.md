@@ -297,6 +297,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two false alarms of the outside check](testing/outside-check.md)
 - [The outside check of claims and of the upgrade](testing/outside-check-of-claims.md)
 - [The outside check of proxies, admission, shared freshness and budgets](testing/outside-check-of-many-gateways.md)
+- [The outside check of a large pool and of the dock's work](testing/outside-check-of-the-dock.md)
 - [A disk that stalled, and a run that was not oversold](testing/stalled-disk-and-pallet-positions.md)
 - [The old reproductions, tried again after an upgrade](testing/audit-after-an-upgrade.md)
 - [A test of lying keepers rested on one story's luck](testing/refused-reads-by-luck.md)

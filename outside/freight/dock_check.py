@@ -64,16 +64,14 @@ class DockChecker(Checker):
 
     def fill_in_lapses(self, found: Any) -> None:
         """A hold that lacks its `lapses_at` is one violation. It then gets its claim's, so that all else is checked."""
-        if isinstance(found, dict) and found.get("state") in ("held", "requested") and "sequence" in found:
-            if not self.expect("lapses_at" in found, "a hold is shown without its lapse", found):
-                changes = self.model.changes[fold(found["facility"])]
-                height = self.model.appointments[found["id"]][found["sequence"]].height
-                lapses = [
-                    each.lapse for each in changes if each.id == found["id"] and each.lapse and each.height <= height
-                ]
-                found["lapses_at"] = datetime.fromtimestamp(
-                    lapses[-1] / 1000, self.plan(found["facility"]).zone
-                ).isoformat()
+        is_hold = isinstance(found, dict) and found.get("state") in ("held", "requested") and "sequence" in found
+        if is_hold and not self.expect("lapses_at" in found, "a hold is shown without its lapse", found):
+            changes = self.model.changes[fold(found["facility"])]
+            height = self.model.appointments[found["id"]][found["sequence"]].height
+            lapses = [each.lapse for each in changes if each.id == found["id"] and each.lapse and each.height <= height]
+            found["lapses_at"] = datetime.fromtimestamp(
+                lapses[-1] / 1000, self.plan(found["facility"]).zone
+            ).isoformat()
         for inner in found.values() if isinstance(found, dict) else found if isinstance(found, list) else ():
             self.fill_in_lapses(inner)
 
