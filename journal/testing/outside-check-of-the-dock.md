@@ -7,7 +7,7 @@ The dock's checker was written from the documents, but after reading the source 
 
 ## The runs
 
-A is a release build from shortly before 61cbb0dd, and B a later one, of c8e7cd77 at the latest. Their exact commits were not noted. Up to four runs shared eight cores, on a machine whose load was 90 to 350.
+A is a release build from shortly before 61cbb0dd, B a later one, of c8e7cd77 at the latest, and C of 086836c4 at the latest. Their exact commits were not noted. Up to four runs shared eight cores, on a machine whose load was 30 to 350.
 
 | part | build | seed | calls | writes confirmed | faults | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -22,6 +22,9 @@ A is a release build from shortly before 61cbb0dd, and B a later one, of c8e7cd7
 | `dock-liars` | B | 6216 | 19,462 | 4,595 | 22 | findings 2 to 4 |
 | `--dock`, 4 peers: the self-test's record | B | 6218 | 1,710 | 523 | 5 | findings 2 to 4 |
 | `--dock --large-pool`, with liars | B | 6219 | 16,889 | 3,339 | 15 | findings 1 to 4 |
+| `freight-large-pool` | C | 6221 | 17,969 | 5,417 | 14 | passed |
+| `freight-short` | C | 6222 | 839 | 316 | 3 | passed |
+| `dock` | C | 6222 | 5,795 | 1,534 | 11 | findings 2 to 5 |
 
 No run found a door or a pallet that went twice, a lost booking, half a trip, a broker over its limit, or a hold that outlived its time. In the large pool a member's metrics showed shreds. Nothing measured whether a keeper rested or a leader had no seat.
 
@@ -32,10 +35,13 @@ No run found a door or a pallet that went twice, a lost booking, half a trip, a 
    In seed 6215, a confirmed bar was repeated at a gateway that was cut off, and committed again after the owner had lifted it. With no fault at all, a repeat gives another height than the first answer (P29), which is all that the other runs saw.
 3. **An owner's eviction of its own appointment was missing from its list and its calendar** (P143). The list skips claims that their holder released, and the owner signs as the holder. The case is `own_eviction_unlisted.py`.
 4. **After a bulk eviction, a confirmed hold's earlier revisions lost their `lapses_at`**, in histories and webhooks.
+5. **A facility's day at height 381 showed a load that was edited at 382** (P11), once. `edited_loads` takes a second snapshot.
+
+The three cases still fail on C.
 
 ## After an overload
 
-`refused_after_overload.py` still fails. It allows refusals for 5 s after the overload has ended. It asks for six cores and never had them to itself, so these are not the system's figures.
+`refused_after_overload.py` failed on A and B, and passed its one run on C with no second to spare. It allows refusals for 5 s after the overload has ended. It asks for six cores and never had them to itself, so these are not the system's figures.
 
 | build | the machine's load | refusals after the end | slowest call |
 | --- | --- | --- | --- |
@@ -43,6 +49,7 @@ No run found a door or a pallet that went twice, a lost booking, half a trip, a 
 | B | 140 | 13 s | 17 s |
 | B | 200 | 7 s | 18 s |
 | 7ef6f398 | 155 | all 25 s | 54 s |
+| C | 30 | 5 s | 19 s |
 
 Freight met floods and stampedes between its other faults, but no peer was struck during a flood.
 
@@ -54,6 +61,8 @@ They now skip such a caller. That this was the cause is a guess: the stall spann
 **The false alarms.** On 882db9df, among liars, block 155 was dated 8.5 s ahead, and the next blocks could be dated no earlier. The checker took a date for the time of writing, so cancellations seemed to be confirmed before they were made.
 It now takes the moment at which a caller was first told of that height, if that is up to 10 s earlier. That record then has no violation, and the older self-tests still catch 69 of 69 and 7 of 7.
 
-**A hole that a planted fault showed.** Any end of an appointment was explained by a request to cancel it, even an eviction. Only a cancellation is now. The dock's self-test catches 37 of 37.
+**A hole that a planted fault showed.** Any end of an appointment was explained by a request to cancel it, even an eviction. Only a cancellation is now. The dock's self-test catches 38 of 38.
+
+**A false alarm in seed 6222.** A hold of 2 s took 4 s to reach the log, and was denied, as claims.md says. The checker now accepts that where the blocks' dates allow it.
 
 The checker accepts two answers on which the documents are silent: a rival's view of a day shows a marked appointment as `booked`, and a lapsed hold gets no receipt.

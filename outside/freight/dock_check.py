@@ -367,6 +367,9 @@ class DockChecker(Checker):
         if kind == "rule":
             is_allowed = any(state(own) in STEPS[change][0] and STEPS[change][1] == body["state"] for change in RULINGS)
             return answer == 409 and bool(own) and not is_allowed and state(own) != body["state"]
+        if answer == "denied" and "has lapsed" in words(call):
+            soonest = self.block_dates[call["floor"]] + body.get("hold_seconds", NEVER)
+            return state(own) == "lapsed" or soonest <= self.block_dates[height]
         if answer == "denied":
             owners = [self.plan(stop["facility"]).owner for stop in stops]
             owners += [self.model.sizes[run_of(call)][0].owner] if kind == "release" or "space" in body else []

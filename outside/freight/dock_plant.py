@@ -208,6 +208,12 @@ def confirm_too_late(events: list) -> None:
     history(events, after["id"])["revisions"][after["sequence"]]["time"] = 1000 * instant(before["lapses_at"])
 
 
+@catches("a refusal was never true [book: 200 denied")
+def say_that_a_plain_booking_has_lapsed(events: list) -> None:
+    found = done(events, "book", lambda each: "hold_seconds" not in each["body"])
+    found["answer"] = {"result": "denied", "message": "Not saved: the hold has lapsed."}
+
+
 @catches("a door went twice")
 def give_away_a_door_before_its_hold_lapses(events: list) -> None:
     dates = every(events, "dates")[0]
