@@ -64,16 +64,14 @@ class DockChecker(Checker):
 
     def fill_in_lapses(self, found: Any) -> None:
         """A hold that lacks its `lapses_at` is one violation. It then gets its claim's, so that all else is checked."""
-        if isinstance(found, dict) and found.get("state") in ("held", "requested") and "sequence" in found:
-            if not self.expect("lapses_at" in found, "a hold is shown without its lapse", found):
-                changes = self.model.changes[fold(found["facility"])]
-                height = self.model.appointments[found["id"]][found["sequence"]].height
-                lapses = [
-                    each.lapse for each in changes if each.id == found["id"] and each.lapse and each.height <= height
-                ]
-                found["lapses_at"] = datetime.fromtimestamp(
-                    lapses[-1] / 1000, self.plan(found["facility"]).zone
-                ).isoformat()
+        is_hold = isinstance(found, dict) and found.get("state") in ("held", "requested") and "sequence" in found
+        if is_hold and not self.expect("lapses_at" in found, "a hold is shown without its lapse", found):
+            changes = self.model.changes[fold(found["facility"])]
+            height = self.model.appointments[found["id"]][found["sequence"]].height
+            lapses = [each.lapse for each in changes if each.id == found["id"] and each.lapse and each.height <= height]
+            found["lapses_at"] = datetime.fromtimestamp(
+                lapses[-1] / 1000, self.plan(found["facility"]).zone
+            ).isoformat()
         for inner in found.values() if isinstance(found, dict) else found if isinstance(found, list) else ():
             self.fill_in_lapses(inner)
 
@@ -369,6 +367,9 @@ class DockChecker(Checker):
         if kind == "rule":
             is_allowed = any(state(own) in STEPS[change][0] and STEPS[change][1] == body["state"] for change in RULINGS)
             return answer == 409 and bool(own) and not is_allowed and state(own) != body["state"]
+        if answer == "denied" and "has lapsed" in words(call):
+            soonest = self.block_dates[call["floor"]] + body.get("hold_seconds", NEVER)
+            return state(own) == "lapsed" or soonest <= self.block_dates[height]
         if answer == "denied":
             owners = [self.plan(stop["facility"]).owner for stop in stops]
             owners += [self.model.sizes[run_of(call)][0].owner] if kind == "release" or "space" in body else []
