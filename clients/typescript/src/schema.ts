@@ -1634,6 +1634,11 @@ export interface components {
             /** @description Without it, the present door if that is free, and else the first that is. */
             door?: string | null;
             /**
+             * @description At a facility that requires approval, a move frees the present time at once, and the new one is only `requested`.
+             *     That lapses unless the owner approves it, so a `booked` appointment moves there only if this is true.
+             */
+            give_up_approval?: boolean;
+            /**
              * Format: int32
              * @description Without it, as long as before.
              */
