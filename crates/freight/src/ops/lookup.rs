@@ -19,7 +19,7 @@ use crate::ops::booked::{Booked, MovedTo};
 use crate::ops::frozen::{self, Era, Recorded};
 use crate::ops::keys;
 use crate::ops::owner::Title;
-use crate::ops::story::{Placed, Story};
+use crate::ops::story::{Claimed, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Freight, State};
 
@@ -232,9 +232,9 @@ impl Freight {
                 claims.extend(found.into_iter().map(|(tag, claims)| ((holder, Id::of_tag(tag)), claims)));
             }
             for (id, Filed { pages, booked, old, .. }) in all {
-                let mut claims = claims.remove(&id).unwrap_or_default();
-                claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
-                let story = Story::new(id, survey.clone(), (booked, old), claims, generation);
+                let mut claimed = claims.remove(&id).unwrap_or_default();
+                claimed.claims.retain(|claim| pages.contains(&crate::ops::holding::page_of(claim)));
+                let story = Story::new(id, survey.clone(), (booked, old), claimed, generation);
                 stories.extend(story.map(|story| (id, story)));
             }
         }
@@ -248,8 +248,9 @@ impl Freight {
         snapshot: &Snapshot,
         survey: &Survey,
         old: &[Old],
-    ) -> Result<BTreeMap<Tag, Vec<Claim>>, Error> {
-        let (resource, mut claims) = (survey.site.resource(), BTreeMap::<_, Vec<_>>::new());
+    ) -> Result<BTreeMap<Tag, Claimed>, Error> {
+        let (resource, mut claims) = (survey.site.resource(), BTreeMap::<_, Claimed>::new());
+        let mut holds = BTreeMap::new();
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let evicted = sheet.evicted(holder).map(claims::Target::Claim);
             let is_in_page = |claim: &Claim| claim.time.is_some() && Some(claim.target) > evicted;
@@ -269,6 +270,10 @@ impl Freight {
                     );
                 }
                 rulings.extend(evictions(&entries, holder));
+                holds.extend(entries.iter().filter_map(|entry| match entry.fact {
+                    Fact::Claim { hold, .. } => Some((claims::Target::Claim(entry.position), hold?)),
+                    _ => None,
+                }));
                 let alone = Sheet::new(resource.owner, sheet.page(), entries, old.iter().cloned())
                     .at(survey.header.time);
                 found.extend(alone.claims().iter().filter(|claim| !is_in_page(claim)).cloned());
@@ -284,7 +289,9 @@ impl Freight {
                 {
                     claim.amendments.insert(index, ruling.clone());
                 }
-                claims.entry(claim.tag).or_default().push(claim);
+                let claimed = claims.entry(claim.tag).or_default();
+                claimed.holds.extend(holds.remove_entry(&claim.target));
+                claimed.claims.push(claim);
             }
         }
         Ok(claims)

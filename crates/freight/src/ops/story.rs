@@ -39,12 +39,23 @@ pub struct Story {
     old: Option<Recorded>,
     /// Every claim that it has had.
     claims: Vec<Claim>,
+    /// See [`Claimed::holds`].
+    holds: BTreeMap<Target, Hold>,
     /// For each claim, its first releases.
     releases: Vec<Vec<Entry>>,
     /// Oldest first, and never empty.
     steps: Vec<Step>,
     /// The log's present generation.
     generation: u32,
+}
+
+/// Every claim that an appointment has had.
+#[derive(Default)]
+pub struct Claimed {
+    pub claims: Vec<Claim>,
+    /// The holds that its claims were made with, if they were evicted in bulk. A confirmed claim has forgotten its hold, and
+    /// its page is then read without the row that made it.
+    pub holds: BTreeMap<Target, Hold>,
 }
 
 /// What one transaction did.
@@ -170,7 +181,7 @@ impl Story {
         (holder, id): (BrokerId, Id),
         survey: Arc<Survey>,
         (booked, old): (Option<Booked>, Option<Recorded>),
-        claims: Vec<Claim>,
+        Claimed { claims, holds }: Claimed,
         generation: u32,
     ) -> Option<Self> {
         let mut steps = BTreeMap::<Moment, Step>::new();
@@ -218,6 +229,7 @@ impl Story {
             sealed: booked.map(|booked| booked.sealed),
             old,
             claims,
+            holds,
             releases,
             steps: Vec::new(),
             generation,
@@ -339,10 +351,15 @@ impl Story {
         if !was_hold && !view.claims().iter().take_while(|other| !is_it(other)).any(overlaps) {
             return (State::Booked, None);
         }
-        let confirmed_later = claim.amendments.iter().find(|it| is_confirmation(it) && it.moment() > moment);
-        let confirmer = claim.hold.map(|hold| hold.confirmer).or(confirmed_later.map(Entry::party));
+        let is_confirmed_later =
+            claim.amendments.iter().any(|it| is_confirmation(it) && it.moment() > moment);
+        let hold = claim.hold.or(self.holds.get(&claim.target).copied().filter(|_| is_confirmed_later));
         // A page is read without the claims that have been evicted in bulk.
-        sheet.replay(moment).live().find(is_it).map_or((State::awaiting(confirmer), claim.hold), of)
+        sheet
+            .replay(moment)
+            .live()
+            .find(is_it)
+            .map_or((State::awaiting(hold.map(|it| it.confirmer)), hold), of)
     }
 
     /// Cuts the `live` claims that version 1's record stands for down to the cells that are really held. Returns why the

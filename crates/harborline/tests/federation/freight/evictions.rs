@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{DAY, always_open, columns, in_days, plan, ruling_on, wish};
+use super::{DAY, always_open, columns, in_days, plan, ruling_on, wish, with};
 use crate::harness::{Federation, eventually, has};
 
 #[test]
@@ -100,6 +100,27 @@ fn evicting_a_broker_frees_all_its_days_and_spares_its_record_and_its_later_book
     assert_eq!(visits, json!([["b2", "booked"], ["b1", "evicted"]]));
     federation.run("facility evict-all F b1").says(0, "Evicted 1 of b1's");
     federation.run("facility evict-all F b1").says(0, "nothing left");
+}
+
+#[test]
+fn evicting_a_broker_changes_no_earlier_revision_of_a_confirmed_hold_or_an_approved_request() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let held = acme.appoint(with(wish("F", "08:00", 60, "L1"), json!({"hold_seconds": 3600})));
+    acme.post(&format!("/v1/appointments/{held}/confirm"), Value::Null);
+    owner.expect(200, "PATCH /v1/facilities/F", json!({"requires_approval": true}));
+    owner.rule(&acme.appoint(wish("F", "10:00", 60, "L2")), "booked");
+    let told = || {
+        [(acme, "/v1"), (owner, "/v1/facilities/F")].map(|(peer, feed)| {
+            peer.feeds(&format!("{feed}/appointment-changes?from=0"), 4, &["state", "lapses_at", "version"])
+        })
+    };
+    let before = told();
+    assert_eq!([0, 1, 2, 3].map(|nth| before[0][nth][1].is_string()), [true, false, true, false]);
+    has(&owner.post("/v1/facilities/F/evictions", json!({"broker": "b1"})), json!({"evicted": 2}));
+    assert_eq!(acme.lists(&format!("/v1/appointments?day={DAY}"), &["state"]), json!(vec![["evicted"]; 2]));
+    assert_eq!(told(), before);
 }
 
 #[test]
