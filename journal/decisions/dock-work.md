@@ -59,6 +59,9 @@ A request key for each row would make "taken" final, and so would not book what 
 At first a keyed row took its id from the key, as other bookings do, and the same sheet under a new key was booked twice. Its marker now lies apart from its record.
 Without a proof of freshness each such booking conflicts with its neighbours in the page, so rows always prove it, and share the proofs.
 
+Under a daily limit each row guards its broker's rows in the day's pages, so one transaction commits in a block. Rows for neighbouring days therefore share a transaction of ten takes, the most that seats allow.
+That transaction writes each row's marker too. Were the markers stored afterwards, a crash and a cancellation would let a repeat book a row again. Rows that are refused or already booked go by themselves afterwards, since they add no claim.
+
 1,000 rows through the command line took 2.4 s, their dry run 0.5 s, and a second run 1.7 s. That is one run of a test build with two peers, on four cores of a machine whose load was over 100.
 
 ## Tokens
@@ -76,7 +79,8 @@ On three real peers, two of them one broker's gateways.
 | Evicting all took a visit that was marked meanwhile, and by reading counted one that had moved away | Five attempts read again inside the transaction, and guard the holder's rows | Always to guard would let the hoarder hold it up. So the race remains after five conflicts, or at a facility with over 20,000 rows to come |
 | An owner's eviction of its own appointment looked like a cancellation, and left its lists and calendar | A page with such a ruling has its released claims looked up too | |
 | A batch took a `limit` or an `offset` beyond its schema, which the OpenAPI check cannot see, since it allows that route 200 | Refused, with a test of its own | |
-| Under a `limit_per_day`, rows for one day conflict with each other: 60 took 12 s, and 55 of 200 failed | A known issue | To queue them would outlast the command line's wait, and make clear failures "unknown". Several rows must share a transaction |
+| Under a `limit_per_day`, rows for one day conflict with each other: 60 took 12 s, and 55 of 200 failed | [Ten rows share a transaction](#batches), and those go in turn | To queue single rows would outlast the command line's wait, and make clear failures "unknown". To drop the guard while there is room would let two gateways pass the limit |
+| After a bulk eviction, a confirmed hold or an approved request lost `lapses_at` in its earlier revisions | The hold is taken from the holder's copy of the row that made the claim | |
 
 What held:
 

@@ -147,12 +147,9 @@ impl Request<'_> {
         let attempt = |tx: Tx, last: Option<Refusal>| async move {
             let earlier = async {
                 let markers = match namer {
-                    Some(namer) => Vec::from_iter(namer(tx.clone()).await?.into_iter().map(|place| {
-                        Marker::new(
-                            place.key,
-                            &Vec::from_iter(place.forms.iter().map(|form| ("offer", form))),
-                        )
-                    })),
+                    Some(namer) => {
+                        Vec::from_iter(namer(tx.clone()).await?.into_iter().map(MarkerPlace::marker))
+                    }
                     None => {
                         let spellings = name.spellings(broker.client.may_have_old_rows()).into_iter().rev();
                         let places = spellings.map(|spelling| marker_key(broker_name, &spelling));
@@ -383,6 +380,34 @@ pub fn unnamed_result(result: &impl BorshSerialize) -> Result<Value, Error> {
     Ok(Value::new(codec::encode(&([0u8; DIGEST_BYTES], result)))?)
 }
 
+/// The row at `key`, which has been fetched, and is the `nth` place where a request's marker may lie.
+fn marker_row(tx: &Tx, nth: usize, key: &Key) -> Option<Row> {
+    if nth == 0 { tx.row(key) } else { tx.closed_marker(key) }
+}
+
+/// These let one transaction carry out several requests that have keys.
+impl MarkerPlace {
+    /// Where a new marker goes, of the `places` that a [`Namer`] gave, unless any of them has ever been written. The
+    /// transaction then conflicts with any other call under that request key.
+    pub async fn unused(tx: &Tx, places: Vec<Self>) -> Result<Option<Self>, Error> {
+        let keys = Vec::from_iter(places.iter().map(|place| place.key.clone()));
+        tx.fetch(keys.iter()).await?;
+        let is_unused = keys.iter().enumerate().all(|(nth, key)| marker_row(tx, nth, key).is_none());
+        Ok(places.into_iter().next().filter(|_| is_unused))
+    }
+
+    /// Ends the request with `result`, if `tx` commits. The same `tx` must have found this place [unused](Self::unused).
+    pub fn store(self, tx: &Tx, result: &impl BorshSerialize) -> Result<(), Error> {
+        let marker = self.marker();
+        tx.put(marker.key.clone(), marker.holding(result)?);
+        Ok(())
+    }
+
+    fn marker(self) -> Marker {
+        Marker::new(self.key, &Vec::from_iter(self.forms.iter().map(|form| ("offer", form))))
+    }
+}
+
 impl Marker {
     fn new(key: Key, forms: &[impl BorshSerialize]) -> Self {
         let digests = |form| {
@@ -403,7 +428,7 @@ impl Marker {
     ) -> Result<Option<Ended<T>>, Error> {
         let mut endings = Vec::new();
         for (place, marker) in markers.iter().enumerate() {
-            if let Some(row) = if place == 0 { tx.row(&marker.key) } else { tx.closed_marker(&marker.key) } {
+            if let Some(row) = marker_row(tx, place, &marker.key) {
                 endings.extend(Box::pin(marker.ending(broker, row, evidence)).await?);
             }
         }
@@ -490,13 +515,13 @@ impl Marker {
         }
     }
 
+    fn holding(&self, result: &impl BorshSerialize) -> Result<Value, Error> {
+        Ok(Value::new(codec::encode(&(self.digests[0].done, result)))?)
+    }
+
     fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
         for (choice, result) in results.iter().enumerate() {
-            tx.write_with(
-                choice,
-                self.key.clone(),
-                Some(Value::new(codec::encode(&(self.digests[0].done, result)))?),
-            );
+            tx.write_with(choice, self.key.clone(), Some(self.holding(result)?));
         }
         Ok(Ended::New(results))
     }

@@ -1,15 +1,16 @@
 //! Many appointments at once: the rows of a spreadsheet, or a weekly series. Each is a booking of its own, with its own result.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use client::Error::{Overloaded, Unsettled};
 use client::{Ending, Tx};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use jiff::ToSpan;
 use jiff::tz::TimeZone;
+use proofs::claims::Label;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
@@ -19,6 +20,7 @@ use crate::model::name::Name;
 use crate::model::time::Minute;
 use crate::ops::booking::{Booking, Order, Source};
 use crate::ops::doors::Placing;
+use crate::ops::limited::Limited;
 use crate::ops::site::no_facility;
 use crate::ops::write::{Ask, Written, key_of_part};
 use crate::typed::{SheetRow, TypedTime, read_sheet};
@@ -26,7 +28,7 @@ use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 const BOOKINGS_MAX: usize = 10_000;
 const WEEKS_MAX: u32 = 260;
-const AT_ONCE: usize = 256;
+pub(super) const AT_ONCE: usize = 256;
 /// How long after a batch's first refusal for overload its rows are still tried again. A burst's limit is lifted well within this.
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -96,7 +98,7 @@ pub enum RowResult {
 }
 
 /// What booking an order came to. In a dry run, one that is free has no height.
-type Outcome = Result<Saved<Appointment>, Error>;
+pub(super) type Outcome = Result<Saved<Appointment>, Error>;
 
 impl BatchRow {
     fn new((row, week): (usize, u32), outcome: Outcome) -> Self {
@@ -127,10 +129,10 @@ impl BatchRow {
 
 /// Runs `row` again whenever it is refused for overload, until `gives_up_at`, which the batch's first refusal sets. Refusals come
 /// at once, so a moment's overload would otherwise fail all the rows that are left.
-async fn outwait_overload<'a>(
+pub(super) async fn outwait_overload<'a, T>(
     gives_up_at: &OnceLock<Instant>,
-    row: impl Fn() -> BoxFuture<'a, Outcome>,
-) -> Outcome {
+    row: impl Fn() -> BoxFuture<'a, Result<T, Error>>,
+) -> Result<T, Error> {
     while gives_up_at.get().is_none_or(|at| Instant::now() < *at) {
         match client::with_retry_after(row()).await {
             (Err(Error::Client(Overloaded { .. } | Unsettled { .. })), Some(wait)) => {
@@ -142,6 +144,17 @@ async fn outwait_overload<'a>(
     }
     // Only this last refusal tells the batch's caller when to come back.
     row().await
+}
+
+/// A row's key follows from what it asks for, so a sheet that is sorted or added to books nothing twice.
+pub(super) fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
+    let (parsed, batch_key) =
+        (ask_of_row(order, None)?.parsed, batch_key.map(client::RequestKey::parse).transpose()?);
+    Ok(batch_key.map(|key| proofs::Hash::of("row of a batch", &(key.as_str(), parsed)).to_string()))
+}
+
+pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {
+    Ok(Ask::of(row_key, &order.canonical())?.booking_several())
 }
 
 /// `typed`, so many `weeks` later by the clocks of `zone`.
@@ -167,7 +180,7 @@ impl Freight {
                 && batch.offset <= BOOKINGS_MAX,
             "limit is at least 1, and neither it nor offset is over {BOOKINGS_MAX}"
         );
-        let mut orders = Box::pin(self.orders(batch, request_key)).await?;
+        let (mut orders, limited) = Box::pin(self.orders(batch, request_key)).await?;
         // A row that any door will do for must not take the one door that another names.
         orders.sort_by_key(|(_, order)| order.as_ref().ok().map(|it| it.wanted.freedom()));
         let (total, mut rows, mut valid) = (orders.len(), Vec::new(), Vec::new());
@@ -182,8 +195,17 @@ impl Freight {
         while let Some((_, first)) = left.first() {
             let (wave, later) =
                 left.split_at(left.partition_point(|(_, it)| it.wanted.freedom() == first.wanted.freedom()));
+            let sharing = wave.iter().map(|(_, order)| order).enumerate();
+            let sharing = sharing.filter(|(_, it)| !batch.dry_run && limited.contains(&it.facility.label()));
+            let sharing = Vec::from_iter(sharing);
+            let mut shared =
+                Limited { freight: self, request_key, gives_up_at: &gives_up_at }.book(sharing).boxed().await;
             let mut bookings = Vec::new();
-            for (_, order) in wave {
+            for (index, (_, order)) in wave.iter().enumerate() {
+                if let Some(outcome) = shared.remove(&index) {
+                    bookings.push(ready(outcome).boxed());
+                    continue;
+                }
                 let row = move || match batch.dry_run {
                     true => async move { recent.foresee(order, &mut Vec::new()).await }.boxed(),
                     false => async move { self.book_row(order, request_key).boxed().await }.boxed(),
@@ -204,12 +226,12 @@ impl Freight {
         Ok(Batch { total, rows })
     }
 
-    /// Each row in each week, with those two numbers.
+    /// Each row in each week, with those two numbers, and the facilities that have a daily limit.
     async fn orders(
         &self,
         batch: &BatchRequest,
         request_key: Option<&str>,
-    ) -> Result<Vec<((usize, u32), Result<Order, Error>)>, Error> {
+    ) -> Result<(Vec<((usize, u32), Result<Order, Error>)>, BTreeSet<Label>), Error> {
         require!(batch.csv.is_some() == batch.appointments.is_empty(), "give either appointments or csv");
         let listed =
             (1..).zip(&batch.appointments).map(|(number, it)| SheetRow { number, request: Ok(it.clone()) });
@@ -224,14 +246,16 @@ impl Freight {
         let names =
             rows.iter().filter_map(|row| Name::new("facility", &row.request.as_ref().ok()?.facility).ok());
         let names = Vec::from_iter(BTreeMap::from_iter(names.map(|name| (name.label(), name))).into_values());
+        let mut limited = BTreeSet::new();
         let read_zones = async {
             let (snapshot, mut zones) = (&self.snapshot().await?, BTreeMap::new());
             let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
             for site in self.sites(snapshot, &titles).await? {
-                zones.insert(
-                    site.id().label(),
-                    self.published(&site).await.map(|it| it.schedule.zone.clone()),
-                );
+                let published = self.published(&site).await;
+                if published.as_ref().is_ok_and(|it| it.schedule.plan.limit_per_day.is_some()) {
+                    limited.insert(site.id().label());
+                }
+                zones.insert(site.id().label(), published.map(|it| it.schedule.zone.clone()));
             }
             Ok(zones)
         };
@@ -254,18 +278,12 @@ impl Freight {
         for row in &rows {
             orders.extend((0..weeks).map(|week| ((row.number, week + 1), order(row, week))));
         }
-        Ok(orders)
+        Ok((orders, limited))
     }
 
-    /// A row's key follows from what it asks for, so a sheet that is sorted or added to books nothing twice.
     async fn book_row(&self, order: &Order, request_key: Option<&str>) -> Outcome {
-        let (parsed, batch_key) = (
-            Ask::of(None, &order.canonical())?.parsed,
-            request_key.map(client::RequestKey::parse).transpose()?,
-        );
-        let key =
-            batch_key.map(|key| proofs::Hash::of("row of a batch", &(key.as_str(), parsed)).to_string());
-        self.book_order(&Ask::of(key.as_deref(), &order.canonical())?.booking_several(), order).await
+        let key = key_of_row(order, request_key)?;
+        self.book_order(&ask_of_row(order, key.as_deref())?, order).await
     }
 
     /// Decides `order` as a booking does, after those that are `planned`, and sends nothing.

@@ -20,6 +20,7 @@ pub mod holding;
 pub mod keyring;
 pub mod keys;
 pub mod known;
+pub mod limited;
 pub mod load;
 pub mod lookup;
 pub mod maker;

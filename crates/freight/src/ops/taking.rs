@@ -1,6 +1,7 @@
 //! From what a broker wants of a resource to the claims that it sends, for doors and for pallets alike.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use client::Tx;
 use futures::future::try_join3;
@@ -34,6 +35,16 @@ pub struct FreeSpace {
 
 pub fn list<T, const MAX: usize>(all: impl IntoIterator<Item = T>) -> Result<List<T, MAX>, Error> {
     List::new(all.into_iter().collect()).map_err(|_| client::Error::from(BadTransaction::TooLarge).into())
+}
+
+/// The claims of one transaction that makes several new bookings.
+pub fn joined(parts: &[Arc<Claims>]) -> Result<Claims, Error> {
+    Ok(Claims {
+        takes: list(parts.iter().flat_map(|part| part.takes.iter().cloned()))?,
+        amendments: list(parts.iter().flat_map(|part| part.amendments.iter().cloned()))?,
+        guards: list(parts.iter().flat_map(|part| part.guards.iter().cloned()))?,
+        ..Claims::default()
+    })
 }
 
 /// An edit of `claim`, which conflicts with any other since the read.

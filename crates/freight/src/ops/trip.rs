@@ -3,7 +3,7 @@
 use client::Tx;
 use futures::future::{try_join, try_join_all};
 use proofs::Height;
-use proofs::claims::{Claims, TAKES_MAX};
+use proofs::claims::TAKES_MAX;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,7 +16,7 @@ use crate::ops::repeat::{BY_CLAIMS, Placement};
 use crate::ops::run::Which;
 use crate::ops::site::no_facility;
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::taking::list;
+use crate::ops::taking::joined;
 use crate::ops::write::{Ask, Decision, Written};
 use crate::{Appointment, AppointmentRequest, Details, Error, Freight, Saved, Space, Taken};
 
@@ -139,12 +139,7 @@ impl Freight {
             space = Some(decision.value);
             parts.push(claims);
         }
-        tx.claim(Claims {
-            takes: list(parts.iter().flat_map(|part| part.takes.iter().cloned()))?,
-            amendments: list(parts.iter().flat_map(|part| part.amendments.iter().cloned()))?,
-            guards: list(parts.iter().flat_map(|part| part.guards.iter().cloned()))?,
-            ..Claims::default()
-        });
+        tx.claim(joined(&parts)?);
         let mut placings = Vec::from_iter(planned.into_iter().enumerate());
         placings.sort_by_key(|(nth, _)| indexes[*nth]);
         let stored: Stored =

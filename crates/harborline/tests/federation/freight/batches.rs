@@ -121,5 +121,48 @@ fn a_sheet_that_fills_a_large_daily_limit_is_booked_in_one_run() {
         |result: &str| batch["rows"].as_array().unwrap().iter().filter(|row| row["result"] == result).count();
     let listed = federation.peers[0].lists(&format!("/v1/appointments?day={DAY}"), &["id"]);
     assert!((count("booked")..=200 - count("failed")).contains(&listed.as_array().unwrap().len()));
-    fixtures::may_fail(count("booked") == 200, format!("{} rows failed", count("failed")));
+    assert_eq!(count("booked"), 200, "{} rows failed", count("failed"));
+}
+
+#[test]
+fn racing_sheets_keep_to_a_daily_limit_and_each_row_keeps_its_result_under_its_key() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [acme, owner] = &federation.peers[..] else { panic!() };
+    let limited = with(always_open("America/Chicago", 30), json!({"doors": ["1-99"], "limit_per_day": 45}));
+    owner.expect(200, "PUT /v1/facilities/F", limited);
+    let send = |key: &str| {
+        let rows = (0..90).map(|row| format!("F,2100-01-0{} 08:00,60,{key}{row}\n", [1, 2, 9][row % 3]));
+        let sheet = json!({"csv": format!("facility,start,minutes,load\n{}", String::from_iter(rows))});
+        acme.once(key, "POST /v1/appointment-batches", &sheet)["rows"].as_array().unwrap().clone()
+    };
+    let [first, twin, other] = std::thread::scope(|scope| {
+        ["a", "a", "b"].map(|key| scope.spawn(move || send(key))).map(|sending| sending.join().unwrap())
+    });
+    let all = || first.iter().chain(&twin).chain(&other);
+    assert_eq!(all().filter(|row| row["result"] == "booked").count(), 3 * 45);
+    for row in all() {
+        match row["appointment"]["id"].as_str() {
+            Some(_) if row["result"] == "already" => {}
+            Some(_) => assert_eq!(row["result"], "booked"),
+            None => assert!(row["message"].as_str().unwrap().contains("reached the limit"), "{row}"),
+        }
+    }
+    let fields = ["id", "door", "start", "load"];
+    let listed = || {
+        let day = |day| acme.lists(&format!("/v1/appointments?day=2100-01-0{day}"), &fields);
+        [1, 2, 9].map(|each| day(each).as_array().unwrap().clone())
+    };
+    let days = listed();
+    assert_eq!(days.each_ref().map(Vec::len), [45; 3]);
+    let booked = all().filter(|row| row["result"] == "booked").map(|row| row["appointment"].clone());
+    for told in columns(&booked.collect(), &fields).as_array().unwrap() {
+        assert!(days.iter().any(|day| day.contains(told)), "{told}");
+    }
+
+    // A repeat books neither the row that was cancelled, nor a refused one in its place.
+    acme.expect(200, &format!("DELETE /v1/appointments/{}", days[0][0][0].as_str().unwrap()), Value::Null);
+    let again = [send("a"), send("b")].concat();
+    let count = |result: &str| again.iter().filter(|row| row["result"] == result).count();
+    assert_eq!(["already", "failed", "invalid"].map(count), [134, 1, 45]);
+    assert_eq!(listed().map(|day| day.len()), [44, 45, 45]);
 }

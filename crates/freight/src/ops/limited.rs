@@ -1,0 +1,161 @@
+//! The rows of a batch at facilities that have a daily limit.
+//!
+//! Such a booking conflicts with any other that its broker makes in the same pages, so only one transaction commits in each
+//! block. Rows for neighbouring days therefore share transactions, and those go in turn. Each row still has its own id,
+//! record and marker, exactly as if it had been booked by itself.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use client::{Ending, MarkerPlace, Tx};
+use futures::{FutureExt, StreamExt, stream};
+use proofs::claims::TAKES_MAX;
+use tokio::time::Instant;
+
+use crate::model::time::{DAY_MINUTES, Span};
+use crate::ops::batch::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
+use crate::ops::booking::{Booking, Order};
+use crate::ops::doors::Placing;
+use crate::ops::repeat::BY_CLAIMS;
+use crate::ops::taking::joined;
+use crate::ops::write::{Decision, Written};
+use crate::{Error, Freight};
+
+/// An order, after the number by which the caller knows it.
+type Row<'a> = (usize, &'a Order);
+
+/// What the rows of one batch have in common.
+#[derive(Clone, Copy)]
+pub struct Limited<'a> {
+    pub freight: &'a Freight,
+    pub request_key: Option<&'a str>,
+    pub gives_up_at: &'a OnceLock<Instant>,
+}
+
+/// Splits `rows` so that no two groups guard or write the same page. Each group is in order of number.
+fn neighbours(mut rows: Vec<Row>) -> Vec<Vec<Row>> {
+    // A day is longer when the clocks go back.
+    const REACH: u32 = DAY_MINUTES + 3 * 60;
+    rows.sort_by_cached_key(|(_, order)| (order.facility.label(), order.wanted.window().start));
+    let (mut groups, mut reached) = (Vec::<Vec<Row>>::new(), None);
+    for row @ (_, order) in rows {
+        let Span { start, end } = order.wanted.window();
+        let pages = Span { start: start.minus(REACH), end: end.plus(REACH) }.pages();
+        let [first, last] = pages.map(|page| Some((order.facility.label(), page)));
+        match groups.last_mut().filter(|_| first <= reached) {
+            Some(group) => group.push(row),
+            None => groups.push(vec![row]),
+        }
+        reached = reached.max(last);
+    }
+    groups.iter_mut().for_each(|group| group.sort_by_key(|(number, _)| *number));
+    groups
+}
+
+impl<'a> Limited<'a> {
+    /// Books those of `rows` that are new, that fit, and that would conflict with each other. The rest get no outcome, and
+    /// must be sent by themselves, which finds an earlier result or stores a refusal.
+    pub async fn book(self, rows: Vec<Row<'a>>) -> BTreeMap<usize, Outcome> {
+        let groups = neighbours(rows).into_iter().filter(|group| group.len() > 1);
+        let groups = Vec::from_iter(groups);
+        let at_once = (AT_ONCE / groups.len().max(1)).max(1);
+        let turns = Vec::from_iter(groups.into_iter().map(|group| self.book_in_turn(group, at_once).boxed()));
+        stream::iter(turns).buffer_unordered(AT_ONCE).concat().await.into_iter().collect()
+    }
+
+    async fn book_in_turn(self, rows: Vec<Row<'a>>, at_once: usize) -> Vec<(usize, Outcome)> {
+        let (mut left, mut outcomes) = (self.bookable(rows, at_once).await, Vec::new());
+        while !left.is_empty() {
+            let turn = &Vec::from_iter(left.drain(..left.len().min(TAKES_MAX)));
+            match outwait_overload(self.gives_up_at, || self.book_together(turn).boxed()).await {
+                Ok(booked) => outcomes.extend(booked),
+                Err(Error::Client(trouble)) => match trouble.ending() {
+                    Ending::Failed => break,
+                    // It may yet commit, so no later try could give these rows a definite failure.
+                    Ending::Unknown => {
+                        outcomes
+                            .extend(turn.iter().map(|(number, _)| (*number, Err(trouble.clone().into()))));
+                        break;
+                    }
+                    _ => {}
+                },
+                // A day has filled up, or another run is ahead, so many more rows may need no turn.
+                Err(_) => left = self.bookable(left, at_once).await,
+            }
+        }
+        outcomes
+    }
+
+    /// Those of `rows` that would each be booked now, if no other were.
+    async fn bookable(self, rows: Vec<Row<'a>>, at_once: usize) -> Vec<Row<'a>> {
+        let mut looks = Vec::new();
+        for &(_, order) in &rows {
+            looks.push(outwait_overload(self.gives_up_at, move || self.is_bookable(order).boxed()).boxed());
+        }
+        let answers: Vec<_> = stream::iter(looks).buffered(at_once).collect().await;
+        rows.into_iter()
+            .zip(answers)
+            .filter(|(_, answer)| matches!(answer, Ok(true)))
+            .map(|(row, _)| row)
+            .collect()
+    }
+
+    async fn is_bookable(self, order: &Order) -> Result<bool, Error> {
+        let body = |tx: Tx| {
+            async move { Ok(Decision::storing(self.decide(&tx, order, &[]).await?.is_some(), &())) }.boxed()
+        };
+        Ok(matches!(self.freight.rehearse(&ask_of_row(order, None)?, body).await?, Written::Now(true, _)))
+    }
+
+    /// One transaction, with those of `rows` that can be booked. It is refused if none can.
+    async fn book_together(self, rows: &[Row<'a>]) -> Result<Vec<(usize, Outcome)>, Error> {
+        let body = |tx: Tx| {
+            async move {
+                let (mut placed, mut planned) = (Vec::new(), Vec::new());
+                for (index, (_, order)) in rows.iter().enumerate() {
+                    if let Some(placing) = self.decide(&tx, order, &planned).await? {
+                        placed.push(index);
+                        planned.push(placing);
+                    }
+                }
+                if planned.is_empty() {
+                    return Err(Error::Conflict("none of these rows can be booked".into()));
+                }
+                tx.claim(joined(&Vec::from_iter(planned.iter().map(|it| it.claims.clone())))?);
+                Ok(Decision::storing((placed, planned), &()))
+            }
+            .boxed()
+        };
+        let Written::Now((placed, planned), receipt) =
+            self.freight.write(&ask_of_row(rows[0].1, None)?, &BY_CLAIMS, body).await?
+        else {
+            unreachable!("a request with no key has no marker")
+        };
+        let outcome = |(nth, index): (usize, usize)| {
+            let (number, order) = rows[index];
+            (number, planned[nth].saved(receipt.as_deref(), nth, Some(order.load.clone())))
+        };
+        Ok(placed.into_iter().enumerate().map(outcome).collect())
+    }
+
+    /// Writes the record and any marker of `order`, if that is new and fits after those that are `planned`.
+    async fn decide(self, tx: &Tx, order: &Order, planned: &[Placing]) -> Result<Option<Placing>, Error> {
+        tx.require_fresh()?;
+        let key = key_of_row(order, self.request_key)?;
+        let (ask, mut marker) = (&ask_of_row(order, key.as_deref())?, None);
+        if let Some(key) = &ask.key {
+            marker = MarkerPlace::unused(tx, self.freight.marker_places(tx, key, ask).boxed().await?).await?;
+            if marker.is_none() {
+                return Ok(None);
+            }
+        }
+        match self.freight.decide_booking(tx, ask, order, planned).boxed().await {
+            Ok(Decision { value: Booking::New(placing), stored }) => {
+                marker.map(|marker| marker.store(tx, &stored)).transpose()?;
+                Ok(Some(*placing))
+            }
+            Err(trouble @ Error::Client(_)) => Err(trouble),
+            Ok(_) | Err(_) => Ok(None),
+        }
+    }
+}
