@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Changes, Place, Watched};
+use client::{Changes, Place, Snapshot, Watched};
 use futures::future::try_join;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -103,14 +103,15 @@ impl Freight {
     /// which of its owner and its holders have been expelled.
     async fn survey_day(
         &self,
-        facility: &str,
+        snapshot: &Snapshot,
+        id: &Name,
         day: Date,
         [before, after]: [u32; 2],
         doors: Doors,
     ) -> Result<(Survey, Published, BTreeSet<BrokerId>), Error> {
-        let (id, utc) = (Name::new("facility", facility)?, Span::of_day(day, &TimeZone::UTC));
+        let utc = Span::of_day(day, &TimeZone::UTC);
         let span = Span { start: utc.start.minus(before + 14 * 60), end: utc.end.plus(after + 12 * 60) };
-        let survey = self.survey(&self.snapshot().await?, &id, span, doors).await?;
+        let survey = self.survey(snapshot, id, span, doors).await?;
         let holders = survey.views.iter().flat_map(View::live).map(|claim| claim.holder);
         let brokers = BTreeSet::from_iter(holders.chain([survey.site.resource().owner]));
         let (published, expelled) =
@@ -121,10 +122,11 @@ impl Freight {
 
     /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
     pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
-        let day = parse_day(day)?;
+        let (day, facility) = (parse_day(day)?, &Name::new("facility", facility)?);
+        let snapshot = &self.snapshot().await?;
         // An appointment that crosses midnight is shown whole.
         let (survey, published, expelled) =
-            self.survey_day(facility, day, [DAY_MINUTES; 2], Doors::All).await?;
+            self.survey_day(snapshot, facility, day, [DAY_MINUTES; 2], Doors::All).await?;
         let (schedule, owner, height) =
             (&published.schedule, survey.site.resource().owner, survey.header.height);
         let whole = Span::of_day(day, &schedule.zone);
@@ -142,7 +144,8 @@ impl Freight {
         let (places, [mut holdings, mut queued, mut late_cancellations]) =
             (Vec::from_iter(stretches.iter().map(place)), [const { Vec::new() }; 3]);
         let (loads, edited) =
-            try_join(self.loads(&places, height), Box::pin(self.edited_loads(&survey, &places))).await?;
+            try_join(self.loads(&places, height), Box::pin(self.edited_loads(snapshot, &survey, &places)))
+                .await?;
         let mut breaches = self.breaches(&survey, &published, whole, &stretches).into_iter();
         for ((load, place), stretch) in loads.into_iter().zip(&places).zip(&stretches) {
             let load = place.and_then(|whose| edited.get(&whose).cloned()).unwrap_or(load);
@@ -189,9 +192,10 @@ impl Freight {
     }
 
     /// The present loads of those of the surveyed `appointments` that have been edited. One that has been moved to another
-    /// page may have been edited outside the survey.
+    /// page may have been edited outside the survey, so this reads more of the survey's `snapshot`.
     async fn edited_loads(
         &self,
+        snapshot: &Snapshot,
         survey: &Survey,
         appointments: &[Option<(BrokerId, Id)>],
     ) -> Result<BTreeMap<(BrokerId, Id), Option<Load>>, Error> {
@@ -199,7 +203,6 @@ impl Freight {
         for (holder, id) in &all {
             moves.push(keys::pages(&self.name_of(*holder).await?, *id));
         }
-        let snapshot = &self.at_least(survey.header.height).snapshot().await?;
         let was_moved = BTreeMap::from_iter(
             all.into_iter().zip(snapshot.rows(&moves).await?.iter().map(Option::is_some)),
         );
@@ -255,10 +258,11 @@ impl Freight {
             Wanted::at_any_time(minutes, load_type.map(|name| Name::new("load type", name)).transpose()?);
         let (reach, moving) =
             (minutes.unwrap_or(DAY_MINUTES).min(DAY_MINUTES), id.map(|id| (self.broker_id(), id.tag())));
-        let (survey, published, expelled) = self.survey_day(facility, day, [0, reach], Doors::Named).await?;
+        let (facility, snapshot) = (&Name::new("facility", facility)?, &self.snapshot().await?);
+        let (survey, published, expelled) =
+            self.survey_day(snapshot, facility, day, [0, reach], Doors::Named).await?;
         let (schedule, plan) = (&published.schedule, &published.schedule.plan);
         if let Some(id) = id.filter(|_| !plan.door_types.is_empty() || !plan.load_types.is_empty()) {
-            let snapshot = &self.at_least(survey.header.height).snapshot().await?;
             let (old, load) =
                 Box::pin(async { self.open_one(self.find(snapshot, id).await?, snapshot).await }).await?;
             wanted = wanted.moving((&old.door, plan.slot_minutes), load.as_ref(), Some(&published));

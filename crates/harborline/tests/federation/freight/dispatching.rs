@@ -123,6 +123,36 @@ fn a_trip_is_booked_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_facilitys_day_shows_a_load_as_it_was_at_the_days_height() {
+    let federation = Federation::start("--peers 2 --shards 2");
+    let [acme, owner] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let ids = [8, 9, 10, 11, 12, 13].map(|hour| acme.appoint(wish("F", &format!("{hour:02}:00"), 60, "L0")));
+    let path = format!("/v1/facilities/F/day?day={DAY}");
+    // A read that waited for a proof of freshness would always begin just after a block.
+    let path = format!("{path}&min_height={}", owner.get(&path)["height"]);
+    let edit = |id: &str, nth| {
+        let load = json!({"load": format!("L{nth}")});
+        acme.expect(200, &format!("PATCH /v1/appointments/{id}"), load)["height"].as_u64().unwrap()
+    };
+    let (edits, days) = std::thread::scope(|scope| {
+        let editing = ids.map(|id| scope.spawn(move || Vec::from_iter((1..=30).map(|nth| edit(&id, nth)))));
+        let read = || editing.iter().any(|it| !it.is_finished()).then(|| owner.get(&path));
+        let days = std::thread::scope(|scope| {
+            let readers = [(); 4].map(|()| scope.spawn(|| Vec::from_iter(std::iter::from_fn(read))));
+            readers.map(|reader| reader.join().unwrap()).concat()
+        });
+        (editing.map(|it| it.join().unwrap()), days)
+    });
+    assert!(!days.is_empty());
+    for day in days {
+        let height = day["height"].as_u64().unwrap();
+        let loads = edits.each_ref().map(|made| [format!("L{}", made.partition_point(|at| *at <= height))]);
+        assert_eq!(columns(&day["holdings"], &["load"]), json!(loads), "at height {height}");
+    }
+}
+
+#[test]
 fn an_edited_load_is_what_every_view_and_search_shows_wherever_it_moves() {
     let federation = Federation::start("--peers 3 --shards 2");
     let [acme, owner, bolt] = &federation.peers[..] else { panic!() };
