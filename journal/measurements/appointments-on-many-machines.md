@@ -1,17 +1,78 @@
 # Appointments on many machines
 
+Every run had four sites 20 to 70 ms apart, 3,000 brokers, a tenth of the stake lying, 1,024 shards and epochs of 1,000 blocks. **None had churn, and each row is one run**, of 15 to 110 s.
+The VMs have AMD EPYC cores with AVX-512 IFMA, and their traffic goes through tunnels that use those cores. About 5% of requests find their doors taken. Waits are in seconds.
+
 ## The first question
 
 On 32 cores, 1,000 peers with crews of one [fill the machine](gateways-and-appointments.md) at 1,000 appointments a second, and their 200 seats take 13 cores with no load.
 A pool with larger crews does not fit there at all. So one machine cannot say what 3,000 peers spend by role and by kind of message once members are off duty most of the time,
 nor which size of crew is best. 882db9df was measured on 88 two-core machines, and needed half of them with no load, so we use as many.
 
+| 7ef6f398, empty store | offered | booked | p50 | p99 | KB each | cores: members, others | handshakes a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| crews of two | 200 | 190 | 0.98 | 2.8 | 624 | 35, 12 | 1,280 |
+| | 1,000 | 905 | 1.8 | 5.0 | 356 | 41, 23 | 3,559 |
+| | 2,500 | 1,128 | 10 | 29 | 373 | 40, 31 | 3,377 |
+| crews of five | 200 | 211 | 1.3 | 2.9 | 669 | 48, 10 | 1,568 |
+| | 1,000 | 783 | 3.4 | 9.3 | 587 | 50, 18 | 4,787 |
+
+Both histories passed. Crews of two win while machines are shared; three were not tried. About a quarter of a member's time at a light load went on laying out 3,000 brokers' stake, twice in each block.
+A registry now keeps those lines for its successors. That left the profile, and members fell from 35 cores to about 27 together with the other changes; it was not timed alone.
+
 ## The second question
 
 The first run showed a tail from cold and lying keepers, four times the payload in shreds, and machines that were saturated by their members. None of those shows on one machine.
 Have the changes since removed them, and what fills the same 88 machines now?
 
+| e2eba3af, 5 million keys | offered | booked | p50 | p99 | KB each | cores: members, others | median and busiest machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| every peer votes, crews of two | 200 | 179 | 0.66 | 1.2 | 534 | 26, 10 | 40%, 79% |
+| | 1,000 | 883 | 0.95 | 1.9 | 322 | 34, 17 | 55%, 87% |
+| | 1,000 | 892 | 1.0 | 2.2 | 350 | 35, 20 | 59%, 91% |
+| | 2,500 | 1,623 | 5.7 | 11% unknown | 287 | 39, 27 | 73%, 97% |
+| | 5,000 | 1,762 | | 57% unknown | 282 | 39, 27 | 72%, 99% |
+| two voters on each machine, crews of one | 200 | 183 | 0.43 | 0.82 | 323 | 16, 10 | 27%, 54% |
+| | 1,000 | 944 | 0.48 | 0.76 | 239 | 25, 19 | 42%, 74% |
+| | 2,000 | 1,870 | 0.74 | 1.5 | 243 | 36, 27 | 62%, 90% |
+| | 3,000 | 2,759 | 1.3 | 2.9 | 216 | 41, 33 | 75%, 93% |
+
+The second history passed. **The first is incomplete**, and its figures are of 83 machines: five drivers missed their start, since a burst of new facilities was told to come back after up to 51 s.
+[That was mended](../decisions/admit-once.md). One broker's lists also timed out, which left 46 operations unread. Its 72 bookings on the days that we read later were all there.
+
+A draw among all peers puts several times as many members on some machines as on others, and a quorum waits for the crowded ones. The second federation also has no crewmates, so the gap is not due to crowding alone.
+
 ## The third question
 
 The 88 machines are full at 3,000 a second, with the median one 75% busy. Does a federation of 20,000 peers and 500 million keys start at all, and does it carry the same load for each core?
 Its peers need 1.5 TB of memory, and the goal is stated for about 800 cores, so we use 100 machines of eight.
+
+Each broker had one voter, crews were of two, and a shard had 6 keepers, since 20 do not fit the disks. Each peer had one worker thread, so no block was decided on several cores.
+
+| 8c08db7e | offered | seconds | booked | p50 | p99 | KB each | cores: members, others | median machine | largest member, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first run | 1,000, from cold gateways | 25 | 944 | 0.53 | 1.3 | 380 | 56, 70 | 30% | 237 |
+| | 1,000 | 20 | 948 | 0.49 | 0.77 | 453 | 49, 61 | 24% | 241 |
+| | 4,000 | 25 | 3,765 | 0.55 | 0.78 | 315 | 86, 101 | 40% | 297 |
+| | 8,000 | 30 | 7,546 | 0.64 | 1.6 | 273 | 124, 130 | 49% | 340 |
+| | 12,000 | 20 | 11,222 | 0.89 | 1.6 | 270 | 161, 160 | 61% | 411 |
+| second run | 10,000 | 110 | 9,487 | 0.81 | 1.6 | 287 | 147, 147 | 56% | 522 |
+| | 10,000, with races | 10 | 9,462 | 0.87 | 1.6 | 323 | 149, 164 | 59% | 514 |
+| | 16,000 | 20 | 9,207 | 5.2 | 7% unknown | 305 | 143, 194 | 65% | 630 |
+| | 24,000 | 20 | 8,888 | 25 | 4% unknown | 325 | 160, 196 | 67% | 542 |
+
+The first history passed, with 597,018 commits. At 8,000 a second the p99 is one skipped round's; it was 0.84 to 1.1 s away from that. Votes were about 3,000 messages a block. Two races of 500 ended after 3.3 and 2.8 s.
+The last two rows fell in an epoch's last hundred blocks, while the next pool fetched state, so **no edge was crossed at a rate that the federation could carry**. Power losses, newcomers and plain bookings were not tried.
+
+**The second history failed `check`**: 678,237 operations were never read back, and it found nothing else. The drivers ask for about 11,000 days' lists at once, and on 99 machines some list had no answer in 60 s.
+We read again with 1,600 at once, for 200 s. That reached 1,799,006 of the 1,874,497 confirmed bookings, and each was there as confirmed. The other 75,491 were not read again.
+
+Some minutes after all load had ended, the median machine was 92% busy, and one machine's disk had grown by 1 GB. We did not trace that. An idle log takes many shards' first snapshots at once, which would explain it.
+
+## The next bottlenecks
+
+1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.
+2. **Each further appointment costs 19 ms**: 10 in members and 9 in gateways and keepers, and the tunnels and kernel add half as much again. 40,000 a second would need over 1,200 busy cores.
+3. **Shreds are half of the bytes**, and folds and read proofs a fifth each.
+4. **An overload lowers the rate.** Messages about transactions treble, and handshakes rise sevenfold, of which the coming edge explains some.
+5. **Lists are not admitted as bookings are**, and each reads a page for every facility that it names.
