@@ -10,6 +10,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [appointment-benchmark](measurements/appointment-benchmark.md) | Loading and judging real appointments over HTTP, on any release |
 | [appointments-against-the-last-release](measurements/appointments-against-the-last-release.md) | What claims and one trip gained over 882db9df, and the targets that are still missed |
 | [gateways-and-appointments](measurements/gateways-and-appointments.md) | A thousand gateways, an overload and tuned appointments on a quiet machine, against their targets |
+| [the-peak-on-one-machine](measurements/the-peak-on-one-machine.md) | A thousand peers, the fixed cost of a block and an overload, against the last release and their targets |
 | [earlier-performance](measurements/earlier-performance.md) | The runs of plain bookings up to release 882db9df, on one machine and on many |
 | [build-and-test-times](measurements/build-and-test-times.md) | One queue for every check, and what a build optimizes |
 | [agreement](decisions/agreement.md) | Simplex, with leaders that propose only inputs |
