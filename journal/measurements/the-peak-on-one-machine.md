@@ -14,7 +14,7 @@ Turns a, b and c raced 12f4495f. Turns d and e raced 6e63b51f, which has [shorte
 | 4 peers at 10,000 and 16 at 6,000, at 1 s | 0.37 to 0.42 s in a and e | met, but **missed** in b and d |
 | a race's winners in 2 blocks | doors 2 to 4, pallets 3 | **missed** |
 | a light load within 1.2 times plain; 550 bytes; a weight of 900 | 1.0; 371 stored; 823, at most | met |
-| plain and held no slower | the same rates but in b; a peer's CPU is 4 to 20% higher | **costlier** |
+| plain and held no slower | the same rates, for 4 to 20% more of a peer's CPU. Turn b was slower, and cost a third more | **costlier** |
 | overload: 90% booked; refusals in 1 s | 122% of a capacity that was measured too low; 0.93 s | met |
 | overload: level memory; normal after 5 s | 71% more; a fifth stayed unknown | **missed** |
 | stall: normal after 5 s; no more traffic | 574 ms against 550; 6 times the handshakes | met; **missed** |
