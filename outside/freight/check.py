@@ -56,7 +56,7 @@ def is_undecided(call):
 
 
 def awaits_the_switch(call):
-    """Whether a write was refused because freight is read-only until the log has switched. Its key may then be used again."""
+    """Whether a write was told that freight is read-only until the log has switched."""
     return "upgrade ready" in words(call)
 
 
@@ -104,7 +104,9 @@ class Checker:
         for call in self.calls:
             if call["kind"] in WRITES:
                 self.requests[call["request"]].append(call)
-        told = sorted((call["ended"], call["answer"].get("height") or 0) for call in self.calls if isinstance(call["answer"], dict))
+        # With no liars, every date must be true. A refusal's height is no evidence, since no rule holds it against the log.
+        witnesses = [call for call in self.calls if events[0].get("liars") and isinstance(call["answer"], dict) and verdict(call) == SAVED]
+        told = sorted((call["ended"], call["answer"].get("height") or 0) for call in witnesses)
         self.told = list(itertools.accumulate(told, lambda last, each: (each[0], max(last[1], each[1]))))  # a time, and the highest height told by then
         self.model.correct_times(self.made)
 
@@ -280,7 +282,6 @@ class Checker:
 
     def one_answer(self, calls):
         """A key's first result stands. So does a refusal that invites another try, since under a key only "unknown" may do that."""
-        calls = [call for call in calls if not awaits_the_switch(call)] or calls[:1]
         results = sorted((call for call in calls if verdict(call) != UNKNOWN and not is_passing(call)), key=lambda call: call["ended"])
         if saved := next((call for call in results if verdict(call) == SAVED), None):
             for call in (call for call in calls if verdict(call) == NO and is_passing(call) and call["ended"] < saved["began"]):
@@ -481,6 +482,8 @@ class Checker:
             elif kind in WRITES and awaits_the_switch(call):
                 is_due = any(call["began"] < event["at"] for event in self.all("switched"))
                 self.expect(is_due, "a write was told to wait for a switch that was over", words(call), call)
+                is_right = verdict(call) == UNKNOWN if call["key"] else status == 409
+                self.expect(is_right, "a write was told to wait for the switch with the wrong status", gist(call), call)
             elif kind in WRITES and verdict(call) == NO and not is_passing(call):
                 self.refusal(call)
         for event in self.all("cheated"):
@@ -661,7 +664,7 @@ class Checker:
             said = re.search(r'(\w+) held door "(.*)" at "(.*)" from (\S+) for (\d+) minutes(.*)', event["text"])
             found = said and (said[1], fold(said[2]), fold(said[3]), instant(said[4]), int(said[5]), "only until" not in said[6])
             wanted = last and (last.broker, last.door, last.facility, last.start, last.shown["minutes"], last.is_booked)
-            has_none = event["exit"] and last and last.shown["state"] == "lapsed" and "no receipt can be made" in event["text"]
+            has_none = event["exit"] == 1 and last and last.shown["state"] == "lapsed" and "do not show that the appointment held a door" in event["text"]
             self.expect(has_none or event["exit"] == 0 and found == wanted, "a receipt does not prove its appointment", f"{event['id']}: {event['text']}")
 
     # ---- What is told of changes

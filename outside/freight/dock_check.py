@@ -179,7 +179,7 @@ class DockChecker(Checker):
     def first_of(self, call: dict) -> dict:
         """The call, as if it had begun with the first of its request."""
         calls = self.requests[call["request"]]
-        return call | {name: min(each[name] for each in calls) for name in ("floor", "began")}
+        return call | {name: min(each[name] for each in calls) for name in ("floor", "newest", "began")}
 
     def is_as_asked(self, revision: Revision, call: dict, before: Any = None, body: Any = None) -> None:
         body, plan, call = body or call["body"], self.plan(revision.facility), self.first_of(call)
@@ -368,8 +368,8 @@ class DockChecker(Checker):
             is_allowed = any(state(own) in STEPS[change][0] and STEPS[change][1] == body["state"] for change in RULINGS)
             return answer == 409 and bool(own) and not is_allowed and state(own) != body["state"]
         if answer == "denied" and "has lapsed" in words(call):
-            soonest = self.block_dates[call["floor"]] + body.get("hold_seconds", NEVER)
-            return state(own) == "lapsed" or soonest <= self.block_dates[height]
+            soonest = self.block_dates[call["newest"]] + body.get("hold_seconds", NEVER)
+            return kind == "move" and state(own) == "lapsed" or soonest <= self.block_dates[height]
         if answer == "denied":
             owners = [self.plan(stop["facility"]).owner for stop in stops]
             owners += [self.model.sizes[run_of(call)][0].owner] if kind == "release" or "space" in body else []

@@ -214,6 +214,18 @@ def say_that_a_plain_booking_has_lapsed(events: list) -> None:
     found["answer"] = {"result": "denied", "message": "Not saved: the hold has lapsed."}
 
 
+@catches("a refusal was never true [book: 200 denied")
+def date_a_hold_by_a_gateways_old_block(events: list) -> None:
+    found = done(events, "book", lambda each: "hold_seconds" in each["body"] and each["ended"] - each["began"] < 1)
+    denial = {"result": "denied", "message": "Not saved: the hold has lapsed."}
+    events.append(found | {"request": -1, "peer": "behind", "answer": denial})
+
+
+@catches("a receipt does not prove its appointment")
+def fail_a_lapsed_holds_receipt_for_another_reason(events: list) -> None:
+    next(each for each in every(events, "receipt") if each["exit"])["text"] = "no receipt can be made: a proof is wrong"
+
+
 @catches("a door went twice")
 def give_away_a_door_before_its_hold_lapses(events: list) -> None:
     dates = every(events, "dates")[0]

@@ -13,7 +13,7 @@ import sys
 from collections import Counter
 
 sys.dont_write_bytecode = True
-from check import NO, SAVED, Checker, load, verdict
+from check import NO, SAVED, Checker, awaits_the_switch, load, verdict
 from claims import Reader
 
 PLANTS = []
@@ -477,6 +477,32 @@ def stay_read_only(events):
 def forget_an_old_key_until_the_switch(events):
     first, now = next(each for each in every(events, "call") if each["kind"] == "book" and each["key"] and verdict(each) == SAVED), every(events, "replaced")[0]["at"]
     events.append(first | {"began": now, "ended": now + 1, "status": 409, "answer": {"error": "Run `harborline upgrade ready`."}})
+
+
+@catches("a write was told to wait for the switch with the wrong status", needs_upgrade=True)
+def refuse_with_403_until_the_switch(events):
+    call(events, "book", lambda each: not each["key"] and awaits_the_switch(each), 409)["status"] = 403
+
+
+@catches("a key gave two results [a refusal, and then saved")
+def save_what_was_refused_before_the_switch(events):
+    first = saved(events, "book", keyed=True)
+    events.append(first | {"began": first["began"] - 2, "ended": first["began"] - 1, "status": 409, "answer": {"error": "Run `harborline upgrade ready`."}})
+
+
+def confirm_early(events, seconds):
+    history(events, saved(events, "cancel")["about"]["id"])["revisions"][-1]["time"] += 1000 * seconds
+
+
+@catches("a confirmed write is not in the log")
+def confirm_a_cancellation_before_its_block_with_no_liars(events):
+    confirm_early(events, 5)
+
+
+@catches("a confirmed write is not in the log")
+def confirm_a_cancellation_earlier_than_a_liar_can_explain(events):
+    events[0]["liars"] = 1
+    confirm_early(events, 15)
 
 
 @catches("a facility's day is wrong")

@@ -23,7 +23,7 @@ def record_run(how):
         record, stop = Record(path), threading.Event()
         office = (DockOffice if how.dock else Office)(federation, record)
         office.protocol = until(30, "a status", federation.peers[0].status).get("protocol", 1)
-        record.write("run", seed=how.seed, protocol=office.protocol, peers={peer.name: peer.broker for peer in federation.peers})
+        record.write("run", seed=how.seed, protocol=office.protocol, liars=len(federation.liars), peers={peer.name: peer.broker for peer in federation.peers})
         federation.wait_until_all_have_seats()
         receive_webhooks(record, how.base_port, stop)
         for peer in federation.peers:
