@@ -246,7 +246,10 @@ class Dispatcher:
             start, claim = site.start(self.rng), object()
             if self.asked.setdefault((id, start), claim) is claim:
                 minutes = {"minutes": site.slot * self.rng.randint(1, 4)} if self.rng.random() < 0.5 else {}
-                self.write("move", "POST", f"/v1/appointments/{id}/move", {"start": self.when(start)} | minutes | self.door(), id=id)
+                self.write("move", "POST", f"/v1/appointments/{id}/move", {"start": self.when(start)} | minutes | self.terms_of_move(), id=id)
+
+    def terms_of_move(self):
+        return self.door()
 
     def cancel(self):
         if id := self.pick(self.mine):

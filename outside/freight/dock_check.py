@@ -83,6 +83,13 @@ class DockChecker(Checker):
         day_of, booked = self.plan(facility).day_of, self.model.booked(self.model.by_facility[fold(facility)], height)
         return sum(each.broker == broker and each.id != but and day_of(each.start) == day_of(start) for each in booked)
 
+    def keeps_approval(self, revision: Any, body: dict) -> bool:
+        """Whether a move must be refused, since it would turn a booking into a request unasked."""
+        if state(revision) != "booked" or body.get("give_up_approval"):
+            return False
+        plan = self.plan(revision.facility)
+        return bool(plan.plan.get("requires_approval")) and revision.broker != plan.owner
+
     # ---- The log by itself
 
     def changes(self) -> None:
@@ -270,6 +277,8 @@ class DockChecker(Checker):
         for before, each in steps:
             if each.is_booked and each.shown["change"] == "moved" and each.start == instant(call["body"]["start"]):
                 self.is_as_asked(each, call, before)
+                is_unasked = self.keeps_approval(before, call["body"])
+                self.expect(not is_unasked, "a move gave up an approval unasked", each.shown, call)
                 effects.append(each)
         return self.is_as_answered(effects, saved)
 
@@ -378,6 +387,8 @@ class DockChecker(Checker):
             allowed = {"move": UNMARKED, "confirm": ("held", "booked", *MARKS), "amend": UNMARKED + MARKS}
             if state(own) in MARKS if kind == "cancel" else state(own) not in allowed[kind]:
                 return answer == 409
+            if kind == "move" and "give_up_approval" in words(call):
+                return answer == 409 and self.keeps_approval(own, body)
         if answer == "taken" and "space" in body:
             sold = sum(len(space.positions) for space in self.model.sold(run_of(call), height))
             if self.model.sizes[run_of(call)][0].pallets - sold < body["space"]["pallets"]:

@@ -61,6 +61,9 @@ class Clerk(Dispatcher):
     def door(self) -> dict:
         return {"door": respell(self.rng, self.rng.choice(DOORS[2:]))} if self.rng.random() < 0.3 else {}
 
+    def terms_of_move(self) -> dict:
+        return self.door() | ({"give_up_approval": True} if self.rng.random() < 0.5 else {})
+
     def stop_at(self, site: Site, start: datetime, has_window: bool) -> dict:
         body = {"facility": respell(self.rng, site.id), "start": self.when(start)}
         if has_window:

@@ -226,6 +226,18 @@ def fail_a_lapsed_holds_receipt_for_another_reason(events: list) -> None:
     next(each for each in every(events, "receipt") if each["exit"])["text"] = "no receipt can be made: a proof is wrong"
 
 
+@catches("a move gave up an approval unasked")
+def move_what_was_approved(events: list) -> None:
+    step(events, "moved", lambda before, _: before["state"] == "requested")[0]["state"] = "booked"
+
+
+@catches("a refusal was never true [move: 409")
+def refuse_a_move_that_needs_no_approval(events: list) -> None:
+    id = step(events, "moved", lambda _, after: after["state"] == "booked")[1]["id"]
+    found = call(events, "move", lambda each: each["about"]["id"] == id and verdict(each) == SAVED)
+    events.append(found | {"request": -1, "status": 409, "answer": {"error": "Send give_up_approval."}})
+
+
 @catches("a door went twice")
 def give_away_a_door_before_its_hold_lapses(events: list) -> None:
     dates = every(events, "dates")[0]
