@@ -83,6 +83,13 @@ class DockChecker(Checker):
         day_of, booked = self.plan(facility).day_of, self.model.booked(self.model.by_facility[fold(facility)], height)
         return sum(each.broker == broker and each.id != but and day_of(each.start) == day_of(start) for each in booked)
 
+    def keeps_approval(self, revision: Any, body: dict) -> bool:
+        """Whether a move must be refused, since it would turn a booking into a request unasked."""
+        if state(revision) != "booked" or body.get("give_up_approval"):
+            return False
+        plan = self.plan(revision.facility)
+        return bool(plan.plan.get("requires_approval")) and revision.broker != plan.owner
+
     # ---- The log by itself
 
     def changes(self) -> None:
@@ -179,7 +186,7 @@ class DockChecker(Checker):
     def first_of(self, call: dict) -> dict:
         """The call, as if it had begun with the first of its request."""
         calls = self.requests[call["request"]]
-        return call | {name: min(each[name] for each in calls) for name in ("floor", "began")}
+        return call | {name: min(each[name] for each in calls) for name in ("floor", "newest", "began")}
 
     def is_as_asked(self, revision: Revision, call: dict, before: Any = None, body: Any = None) -> None:
         body, plan, call = body or call["body"], self.plan(revision.facility), self.first_of(call)
@@ -270,6 +277,8 @@ class DockChecker(Checker):
         for before, each in steps:
             if each.is_booked and each.shown["change"] == "moved" and each.start == instant(call["body"]["start"]):
                 self.is_as_asked(each, call, before)
+                is_unasked = self.keeps_approval(before, call["body"])
+                self.expect(not is_unasked, "a move gave up an approval unasked", each.shown, call)
                 effects.append(each)
         return self.is_as_answered(effects, saved)
 
@@ -368,8 +377,8 @@ class DockChecker(Checker):
             is_allowed = any(state(own) in STEPS[change][0] and STEPS[change][1] == body["state"] for change in RULINGS)
             return answer == 409 and bool(own) and not is_allowed and state(own) != body["state"]
         if answer == "denied" and "has lapsed" in words(call):
-            soonest = self.block_dates[call["floor"]] + body.get("hold_seconds", NEVER)
-            return state(own) == "lapsed" or soonest <= self.block_dates[height]
+            soonest = self.block_dates[call["newest"]] + body.get("hold_seconds", NEVER)
+            return kind == "move" and state(own) == "lapsed" or soonest <= self.block_dates[height]
         if answer == "denied":
             owners = [self.plan(stop["facility"]).owner for stop in stops]
             owners += [self.model.sizes[run_of(call)][0].owner] if kind == "release" or "space" in body else []
@@ -378,6 +387,8 @@ class DockChecker(Checker):
             allowed = {"move": UNMARKED, "confirm": ("held", "booked", *MARKS), "amend": UNMARKED + MARKS}
             if state(own) in MARKS if kind == "cancel" else state(own) not in allowed[kind]:
                 return answer == 409
+            if kind == "move" and "give_up_approval" in words(call):
+                return answer == 409 and self.keeps_approval(own, body)
         if answer == "taken" and "space" in body:
             sold = sum(len(space.positions) for space in self.model.sold(run_of(call), height))
             if self.model.sizes[run_of(call)][0].pallets - sold < body["space"]["pallets"]:
