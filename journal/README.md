@@ -153,6 +153,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two false audits made every honest peer delete a vault](bugs/archive/false-audits.md)
 - [Archivists vouched for a snapshot that they had not checked](bugs/archive/unchecked-snapshots.md)
 - [One broker could end a vault's repairs](bugs/archive/repairs-ended.md)
+- [A keeper waited for the same silent fellow for every new shard](bugs/storage/silent-fellow.md)
 - [A keeper freed a shard on a registry from before its start](bugs/storage/rows-freed-on-an-old-registry.md)
 - [One keeper held up every shard's first snapshot](bugs/archive/snapshots-held-up.md)
 - [A peer with new keys was taken to hold what the old one did](bugs/archive/new-keys-empty-disk.md)

@@ -2,7 +2,7 @@
 
 mod feeds;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use proofs::codec::encoded_len;
@@ -52,6 +52,8 @@ pub struct Context {
     pub origin: Height,
     pub rebuilding: BTreeSet<Height>,
     pub feeds: Feeds,
+    /// The last few fellows that let a query time out, for any shard, and have given no good answer since.
+    pub silent: VecDeque<PeerKey>,
     /// Numbers spells and queries.
     pub serial: u64,
     pub now: Tick,

@@ -159,6 +159,7 @@ impl Keeper {
             origin: table.height(),
             rebuilding: BTreeSet::new(),
             feeds: Default::default(),
+            silent: Default::default(),
             serial: 0,
             now: Tick::default(),
             wake_at: None,

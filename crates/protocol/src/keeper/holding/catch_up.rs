@@ -33,6 +33,7 @@ const COPIES_MAX: usize = 3;
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
+const SILENT_FELLOWS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Search {
@@ -70,7 +71,9 @@ impl Holding {
     }
 
     pub fn catch_up(&mut self, context: &mut Context) {
-        if self.search.asked.take_if(|asked| asked.until <= context.now).is_some() {
+        if let Some(asked) = self.search.asked.take_if(|asked| asked.until <= context.now) {
+            context.silent.truncate(SILENT_FELLOWS_MAX - 1);
+            context.silent.push_front(asked.of);
             self.missed(context);
         }
         if self.search.copies > COPIES_MAX {
@@ -176,6 +179,17 @@ impl Holding {
                 (Query::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
             }
         };
+        if self.search.misses == 0 {
+            // Otherwise each new shard would wait for the same silent fellow again. After a miss, all are asked in turn.
+            let mut fellows = self
+                .fellows
+                .iter()
+                .cycle()
+                .skip(self.search.fellow % self.fellows.len().max(1))
+                .take(self.fellows.len());
+            self.search.fellow +=
+                fellows.position(|fellow| !context.silent.contains(&fellow.key)).unwrap_or(0);
+        }
         if let Some(index) = self.search.fellow.checked_rem(self.fellows.len()) {
             let (fellow, until) = (&self.fellows[index], context.now + patience * (1 << (rounds / 2).min(3)));
             self.search.asked = Some(Asked { id: context.ask(fellow, query), of: fellow.key, sought, until });
@@ -204,6 +218,7 @@ impl Holding {
 
     /// Takes the answer that it awaits, or `None` for a refusal.
     pub fn answered(&mut self, answer: Option<Answer>, context: &mut Context) {
+        let from = self.search.asked.as_ref().map(|asked| asked.of);
         let is_good = match (self.search.asked.take().map(|asked| asked.sought), answer) {
             (Some(Sought::Runs { last }), Some(Answer::Runs { before, runs })) => {
                 let through = self.chain.through();
@@ -225,7 +240,11 @@ impl Holding {
             }
             _ => false,
         };
-        if is_good { self.search.misses = 0 } else { self.missed(context) }
+        if !is_good {
+            return self.missed(context);
+        }
+        self.search.misses = 0;
+        context.silent.retain(|fellow| Some(*fellow) != from);
     }
 
     /// Takes a chunk of the tree as of `folded`, unless the shard has moved on since it was asked for.
