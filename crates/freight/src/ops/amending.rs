@@ -31,6 +31,14 @@ pub struct LoadChanges {
     pub replaces: Option<u64>,
 }
 
+/// Seats deny a change to a hold that reaches them after its time.
+fn or_lapsed(trouble: Error, id: Id) -> Error {
+    match trouble.is_past_deadline() {
+        true => Error::Conflict(format!("appointment {id} has lapsed. Book a new one")),
+        false => trouble,
+    }
+}
+
 impl Freight {
     /// Makes a held appointment permanent, unless it has lapsed. Confirming a booked one writes nothing, and is no error.
     pub async fn confirm(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
@@ -55,10 +63,7 @@ impl Freight {
             }
             Ok(Decision::storing((), &()))
         };
-        let lapsed = || Error::Conflict(format!("appointment {id} has lapsed. Book a new one"));
-        let written = self.write(ask, &BY_CLAIMS, body).await;
-        let written =
-            written.map_err(|trouble| if trouble.is_past_deadline() { lapsed() } else { trouble })?;
+        let written = self.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
         let story = |snapshot| async move { self.story(&snapshot, id).await };
         self.done((ask, written), story, |placed| placed.state == State::Booked).await
     }
@@ -76,8 +81,9 @@ impl Freight {
         let ask = &Ask::of(request_key, &("edit load", id.to_string(), changes))?.sealing();
         let body = |tx: Tx| Box::pin(async move { self.decide_load(&tx, ask, id, changes).await });
         let story = |snapshot| async move { self.story(&snapshot, id).await };
+        let written = self.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
         // An edit that changed nothing has left no revision.
-        self.done((ask, self.write(ask, &BY_CLAIMS, body).await?), story, |_| true).await
+        self.done((ask, written), story, |_| true).await
     }
 
     async fn decide_load(
@@ -110,6 +116,7 @@ impl Freight {
         let sealed = self.seal_to_owner(tx, ask, (&new, &place), (&placed.site.title, None)).await?;
         tx.claim(Claims {
             amendments: list(Remark::load(&sealed).map(|piece| placed.note(piece)))?,
+            deadline: placed.hold.map(|hold| hold.lapse),
             ..Claims::default()
         });
         Ok(Decision::storing((), &()))
