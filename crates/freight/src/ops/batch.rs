@@ -2,22 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::OnceLock;
-use std::time::Duration;
 
-use client::Error::{Overloaded, Unsettled};
 use client::{Ending, Tx};
-use futures::future::{BoxFuture, ready};
+use futures::future::ready;
 use futures::{FutureExt, StreamExt, stream};
 use jiff::ToSpan;
 use jiff::tz::TimeZone;
 use proofs::claims::Label;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use crate::error::require;
 use crate::model::name::Name;
 use crate::model::time::Minute;
+use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
 use crate::ops::booking::{Booking, Order, Source};
 use crate::ops::doors::Placing;
 use crate::ops::limited::Limited;
@@ -28,9 +26,6 @@ use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 const BOOKINGS_MAX: usize = 10_000;
 const WEEKS_MAX: u32 = 260;
-pub(super) const AT_ONCE: usize = 256;
-/// How long after a batch's first refusal for overload its rows are still tried again. A burst's limit is lifted well within this.
-const OVERLOAD_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What is to be booked. It has `appointments` or `csv`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -97,9 +92,6 @@ pub enum RowResult {
     Unknown,
 }
 
-/// What booking an order came to. In a dry run, one that is free has no height.
-pub(super) type Outcome = Result<Saved<Appointment>, Error>;
-
 impl BatchRow {
     fn new((row, week): (usize, u32), outcome: Outcome) -> Self {
         let message = outcome.as_ref().err().map(Error::to_string).unwrap_or_default();
@@ -125,36 +117,6 @@ impl BatchRow {
         };
         Self { row, week, result, message, appointment: outcome.ok().map(|it| it.value) }
     }
-}
-
-/// Runs `row` again whenever it is refused for overload, until `gives_up_at`, which the batch's first refusal sets. Refusals come
-/// at once, so a moment's overload would otherwise fail all the rows that are left.
-pub(super) async fn outwait_overload<'a, T>(
-    gives_up_at: &OnceLock<Instant>,
-    row: impl Fn() -> BoxFuture<'a, Result<T, Error>>,
-) -> Result<T, Error> {
-    while gives_up_at.get().is_none_or(|at| Instant::now() < *at) {
-        match client::with_retry_after(row()).await {
-            (Err(Error::Client(Overloaded { .. } | Unsettled { .. })), Some(wait)) => {
-                let now = Instant::now();
-                sleep(wait.min(*gives_up_at.get_or_init(|| now + OVERLOAD_PATIENCE) - now)).await;
-            }
-            (outcome, _) => return outcome,
-        }
-    }
-    // Only this last refusal tells the batch's caller when to come back.
-    row().await
-}
-
-/// A row's key follows from what it asks for, so a sheet that is sorted or added to books nothing twice.
-pub(super) fn key_of_row(order: &Order, batch_key: Option<&str>) -> Result<Option<String>, Error> {
-    let (parsed, batch_key) =
-        (ask_of_row(order, None)?.parsed, batch_key.map(client::RequestKey::parse).transpose()?);
-    Ok(batch_key.map(|key| proofs::Hash::of("row of a batch", &(key.as_str(), parsed)).to_string()))
-}
-
-pub(super) fn ask_of_row<'a>(order: &Order, row_key: Option<&'a str>) -> Result<Ask<'a>, Error> {
-    Ok(Ask::of(row_key, &order.canonical())?.booking_several())
 }
 
 /// `typed`, so many `weeks` later by the clocks of `zone`.

@@ -13,7 +13,7 @@ use proofs::claims::TAKES_MAX;
 use tokio::time::Instant;
 
 use crate::model::time::{DAY_MINUTES, Span};
-use crate::ops::batch::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
+use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
 use crate::ops::booking::{Booking, Order};
 use crate::ops::doors::Placing;
 use crate::ops::repeat::BY_CLAIMS;

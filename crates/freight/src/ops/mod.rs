@@ -5,6 +5,7 @@ pub mod amending;
 pub mod appointment;
 pub mod bars;
 pub mod batch;
+mod batch_row;
 pub mod board;
 pub mod booked;
 pub mod booking;
