@@ -96,3 +96,8 @@ Among liars, the checker cannot tell a block that is dated ahead from a confirma
 
 **The false alarms in seeds 7301 and 7303** were the 409 that dispatch.md now gives a move that would give up an approval unasked. The checker requires that refusal exactly there, and half of the recorder's moves ask.
 Checked again, both records keep only their findings. No third reader has seen that rule. The self-tests catch 72 of 72, 8 of 8 and 42 of 42.
+
+## After the fix for finding 6
+
+On 10369189, `freight-upgrade` passed seed 3349. `dock-liars` on seed 7303 showed none of the six findings in 18,998 calls, and one new one. An owner's eviction reached the seats just after the hold had lapsed,
+and was answered `denied`, where a moment later it would have had 409. The words were true. Rulings now give 409 there, as confirmations and edits do. Only the outside check tests this fix and that of finding 6.

@@ -32,7 +32,7 @@ pub struct LoadChanges {
 }
 
 /// Seats deny a change to a hold that reaches them after its time.
-fn or_lapsed(trouble: Error, id: Id) -> Error {
+pub fn or_lapsed(trouble: Error, id: Id) -> Error {
     match trouble.is_past_deadline() {
         true => Error::Conflict(format!("appointment {id} has lapsed. Book a new one")),
         false => trouble,

@@ -10,6 +10,7 @@ use super::visits::Dock;
 use crate::error::require;
 use crate::model::remark::{RULED, Remark};
 use crate::model::time::parse_day;
+use crate::ops::amending::or_lapsed;
 use crate::ops::holding::page_of;
 use crate::ops::keys;
 use crate::ops::load::Load;
@@ -68,7 +69,8 @@ impl Dock {
                     .map(|()| Decision::storing((), &()))
             })
         };
-        let written = self.freight.write(ask, &BY_CLAIMS, body).await?;
+        let written =
+            self.freight.write(ask, &BY_CLAIMS, body).await.map_err(|trouble| or_lapsed(trouble, id))?;
         self.freight.done((ask, written), story, |placed| placed.state == *state).await
     }
 
