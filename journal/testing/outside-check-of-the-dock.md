@@ -37,6 +37,8 @@ Each program is a release build. Up to four runs shared eight cores, or from d48
 | `recovery` | d48cbe78 | 7309 | 3,492 | 1,253 | 4 | passed |
 | `power-cuts-4` | d48cbe78 | 7310 | 42,259 | 39,510 | | passed |
 | `old-cheats` | d48cbe78 | | | | | passed |
+| `dock` | e71b7d86 | 7320 | 11,141 | 3,209 | 12 | finding 7 |
+| `dock-liars` | e71b7d86 | 7321 | 18,903 | 4,701 | 20 | passed |
 
 No run found a door or a pallet that went twice, a lost booking, half a trip, a broker over its limit, or a hold that outlived its time. In the large pool a member's metrics showed shreds. Nothing measured whether a keeper rested or a leader had no seat.
 
@@ -49,6 +51,7 @@ No run found a door or a pallet that went twice, a lost booking, half a trip, a 
 4. **After a bulk eviction, a confirmed hold's earlier revisions lost their `lapses_at`**, in histories and webhooks.
 5. **A facility's day at height 381 showed a load that was edited at 382** (P11), once. `edited_loads` takes a second snapshot.
 6. **An edit of a hold's load was saved after the hold had lapsed**, twice in seed 7303. The caller was told "Edited", and the history gained a revision in the state `lapsed`. Unlike a confirmation or a move, `decide_load` sets no deadline.
+7. **An owner's ruling on a hold was answered "denied", since "the hold has lapsed"**, once in seed 7320. The checker allows a ruling only 403 or 409, and a late confirmation gets 409. Neither the product nor the checker has been changed for it.
 
 The three cases fail on 8c08db7e, and pass on d48cbe78. That build lacks b0d30d36 and 4bb6e54d, the fixes for findings 4 and 5. Build e71b7d86 has both, and none for finding 6.
 
