@@ -7,38 +7,37 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use proofs::read::ProvenRow;
-use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header, Key, SecretKey};
-use rand::{RngExt, SeedableRng};
+use proofs::settings::Settings;
+use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Header, Height, Key, SecretKey};
+use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::flow::budget::RetryBudget;
 use crate::flow::estimator::Estimator;
-use crate::fresh::Freshness;
-use crate::fresh::renewal::Recency;
-use crate::light::archive::Archive;
-use crate::light::expelled::Memberships;
-use crate::light::host::Host;
-use crate::light::registry::Known;
-use crate::light::stored::Stored;
-use crate::light::tip::Canvass;
-use crate::light::trust::Trust;
-use crate::read::coalesce::Coalesced;
-use crate::read::forward::Forwarding;
-use crate::read::keepers::Keepers;
-use crate::read::key_material::KeyMaterial;
-use crate::read::rebuild::Rebuilt;
-use crate::read::scan::ScanCache;
 use crate::rpc::allowances::Allowances;
+use crate::rpc::ranking::Remotes;
 use crate::rpc::reader::Reader;
 use crate::rpc::remote::Rooms;
-use crate::rpc::score::Remotes;
-use crate::rpc::transport::Network;
-use crate::txn::proxies::Proxies;
-use crate::txn::submit::Outbox;
-use crate::{Error, Inbox, Transport};
+use crate::state::archive::Archive;
+use crate::state::canvass::Canvass;
+use crate::state::coalesce::Coalesced;
+use crate::state::demand::Freshness;
+use crate::state::forward::Forwarding;
+use crate::state::host::Host;
+use crate::state::keepers::Keepers;
+use crate::state::key_material::KeyMaterial;
+use crate::state::lease::Recency;
+use crate::state::outbox::Outbox;
+use crate::state::proxies::Proxies;
+use crate::state::rebuilt::Rebuilt;
+use crate::state::registry::{Known, Memberships};
+use crate::state::scans::ScanCache;
+use crate::state::stored::Stored;
+use crate::state::trust::Trust;
+use crate::{Error, Transport};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -66,7 +65,7 @@ pub struct Config {
 pub struct Client {
     pub(crate) core: Arc<Core>,
     /// These end with the last clone.
-    _tasks: Arc<JoinSet<()>>,
+    pub(crate) _tasks: Arc<JoinSet<()>>,
 }
 
 pub struct Core {
@@ -107,9 +106,9 @@ pub struct Core {
     pub retries: Mutex<RetryBudget>,
     /// It depends on the log, and hardly on the proxy.
     pub receipt_time: Mutex<Estimator>,
-    random: Mutex<ChaCha12Rng>,
+    pub random: Mutex<ChaCha12Rng>,
     /// Whether nonces come from `random` too, so that a simulation can be replayed.
-    is_seeded: bool,
+    pub is_seeded: bool,
 }
 
 impl Config {
@@ -128,93 +127,6 @@ impl Config {
 }
 
 impl Client {
-    /// Starts on the current Tokio runtime. Peers are dialled when they are first needed.
-    pub fn connect(config: Config) -> Result<Self, Error> {
-        let federation = config.genesis.id();
-        Self::start(config, None, |inbox, reader| Network::start(federation, inbox, reader))
-    }
-
-    /// Like [`Self::connect`], with what `wrap` makes of the real network, so that sending can be watched or slowed.
-    pub fn connect_through<T: Transport>(
-        config: Config,
-        wrap: impl FnOnce(Arc<dyn Transport>) -> T,
-    ) -> Result<Self, Error> {
-        let federation = config.genesis.id();
-        Self::start(config, None, |inbox, reader| Arc::new(wrap(Network::start(federation, inbox, reader))))
-    }
-
-    /// A second client like this one, with links of its own and no header file, that reads as `reader`.
-    pub fn twin_reading_as(&self, reader: SecretKey) -> Result<Self, Error> {
-        Self::connect(Config { reader: Some(reader), header_file: None, ..self.core.config.clone() })
-    }
-
-    /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
-    pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
-        let client = Self::start(config, Some(seed), |_, _| Arc::new(transport))?;
-        let inbox = Inbox(Arc::downgrade(&client.core));
-        Ok((client, inbox))
-    }
-
-    fn start(
-        config: Config,
-        seed: Option<[u8; 32]>,
-        transport: impl FnOnce(Inbox, Arc<Reader>) -> Arc<dyn Transport>,
-    ) -> Result<Self, Error> {
-        let open = |path| Stored::open(path, &config.genesis);
-        let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
-        let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
-        let mut random = ChaCha12Rng::from_seed(seed.unwrap_or_else(links::entropy));
-        let reader = Arc::<Reader>::default();
-        let core = Arc::new_cyclic(|core| Core {
-            transport: transport(Inbox(core.clone()), reader.clone()),
-            reader,
-            trust: RwLock::new(Trust::new(&config.genesis, tip)),
-            tip_moved: Notify::new(),
-            tip_doubted: Notify::new(),
-            checking: Default::default(),
-            canvassed: Default::default(),
-            lead_ms: AtomicU64::new(0),
-            halt: OnceLock::new(),
-            freshness: Freshness::default(),
-            recency: Recency::new(seed.is_some()),
-            stored,
-            remotes: Remotes::new(Hash(random.random())),
-            rooms: Rooms::default(),
-            keepers: Keepers::new(config.genesis.federation().settings.shards),
-            forwarding: Forwarding::default(),
-            scans: ScanCache::default(),
-            shared_rows: Coalesced::default(),
-            key_material: KeyMaterial::default(),
-            memberships: Memberships::new(&config.genesis),
-            archive: Archive::default(),
-            leaves: Mutex::default(),
-            known: Known::new(&config.genesis),
-            outbox: Outbox::default(),
-            proxies: Proxies::new(config.genesis.pool().clone(), random.random()),
-            searches: Semaphore::new(32),
-            rebuilt: Rebuilt::default(),
-            allowances: Allowances::new(config.genesis.federation().settings.shards),
-            retries: Mutex::new(RetryBudget::new(Instant::now())),
-            receipt_time: Mutex::new(Estimator::new(Duration::from_millis(500))),
-            random: Mutex::new(random),
-            is_seeded: seed.is_some(),
-            config,
-        });
-        if let Some(reader) = &core.config.reader {
-            core.reader.read_as(reader);
-        }
-        let mut tasks = JoinSet::new();
-        tasks.spawn(core.clone().keep_sending());
-        tasks.spawn(core.clone().keep_up());
-        tasks.spawn(core.clone().keep_pools());
-        tasks.spawn(core.clone().keep_storing());
-        tasks.spawn(core.clone().keep_keepers());
-        tasks.spawn(core.clone().keep_proving());
-        tasks.spawn(core.clone().keep_renewing());
-        tasks.spawn(core.clone().keep_enrolment());
-        Ok(Self { core, _tasks: Arc::new(tasks) })
-    }
-
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.core.config.genesis
     }
@@ -260,33 +172,21 @@ impl Core {
     pub fn unhalted(&self) -> Result<(), Error> {
         self.halt.get().cloned().map_or(Ok(()), Err)
     }
-}
 
-/// Starts `work` afresh for as long as it fails in a way that may pass.
-pub async fn persist<T, F>(deadline: Instant, work: impl Fn() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    loop {
-        match work().await {
-            Err(error) if error.may_pass() && Instant::now() + 2 * RESPITE < deadline => sleep(RESPITE).await,
-            result => return result,
-        }
+    pub fn tip(&self) -> CertifiedHeader {
+        self.trust.read().tip().clone()
     }
-}
 
-/// How long to wait for a trouble to pass.
-pub const RESPITE: Duration = Duration::from_millis(200);
+    pub fn height(&self) -> Height {
+        self.trust.read().tip().height
+    }
 
-/// Waits until `ready` has something, looking again each time that `changed` wakes its waiters.
-///
-/// Tokio's own watch channel wakes its waiters in a random order, which a simulation could not replay.
-pub async fn until<T>(changed: &Notify, ready: impl Fn() -> Option<T>) -> T {
-    loop {
-        let change = changed.notified();
-        match ready() {
-            Some(found) => return found,
-            None => change.await,
-        }
+    /// The epoch of the block after the tip.
+    pub fn open_epoch(&self) -> Epoch {
+        self.settings().epoch_of(self.height().next())
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.config.genesis.federation().settings
     }
 }

@@ -25,7 +25,9 @@
 //! Only a [`Transport`] touches the network. The rest runs on Tokio's clock and one seeded generator, and never
 //! depends on a hash map's order, so a paused runtime with one thread replays it exactly.
 
+mod ask;
 mod client;
+mod connect;
 mod errand;
 mod error;
 pub mod export;
@@ -34,35 +36,40 @@ mod fresh;
 mod handover;
 mod legible;
 mod light;
+mod network;
 mod read;
 mod rpc;
+mod state;
+mod ticket;
 mod txn;
+mod wait;
 
 pub use client::{Client, Config};
 pub use errand::Errand;
 pub use error::{Ending, Error, FirstUse, Trouble};
-pub use fresh::lease::Lease;
 pub use legible::check_bookable;
-pub use light::host::{Host, HostView};
 pub use light::place::{BadPlace, Place};
 pub use links::entropy;
+pub use network::Inbox;
 pub use proofs::read::{KeyRange, Watched};
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
-pub use read::snapshot::Snapshot;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
 pub use rpc::meter::{count_fetched, with_retry_after};
-pub use rpc::transport::{Inbox, Transport};
+pub use rpc::transport::Transport;
+pub use state::host::{Host, HostView};
+pub use state::lease::Lease;
+pub use ticket::{BadTicket, Fate, Ticket};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};
-pub use txn::fate::{BadTicket, Fate, Ticket};
 pub use txn::idempotency::{
-    Evidence, MarkerPlace, Namer, changed_anything, is_marker, leaves, marker_key, stored_result,
-    unnamed_result,
+    Evidence, changed_anything, is_marker, leaves, marker_key, stored_result, unnamed_result,
 };
+pub use txn::marker::{MarkerPlace, Namer};
 pub use txn::offer::Choice;
 pub use txn::request::{Broker, Done, Request};
 pub use txn::request_key::RequestKey;
+pub use txn::snapshot::Snapshot;
 pub use txn::tx::Tx;

@@ -3,18 +3,19 @@
 use proofs::row::Row;
 use serde_json::from_slice;
 
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::model::plan::Schedule;
-use crate::model::sealing;
-use crate::model::time::{Minute, Span, parse_day};
+use crate::model::site::Published;
+use crate::model::time::{Minute, Span};
+use crate::model::{old_keys, sealing};
 use crate::ops::booked::{Booked, MovedTo};
 use crate::ops::frozen::{self, Recorded};
-use crate::ops::keyring;
-use crate::ops::keys;
 use crate::ops::load::Load;
+use crate::ops::owner;
 use crate::ops::run::Run;
-use crate::ops::site::Published;
+use crate::state::keyring;
 use crate::{AppointmentRequest, Capacity, MoveRequest, Replaces, SealingKey, SpaceRequest};
 
 fn facility() -> Name {
@@ -38,7 +39,7 @@ fn try_to_book(schedule: &Schedule, start: &str, minutes: u32) -> bool {
 pub fn row(row: &Row, start: &str) -> bool {
     let Some(value) = &row.value else { return false };
     let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
-    _ = keys::confers_ownership(&row.key);
+    _ = owner::confers_ownership(&row.key);
     _ = crate::appointments_in(std::slice::from_ref(row), proofs::Time(0), None);
     _ = crate::model::notice::Notice::parse(value.as_bytes());
     _ = crate::model::remark::Remark::parse(value.as_bytes());
@@ -66,7 +67,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     let plan = from_slice(plan).ok().and_then(|plan: crate::Plan| plan.tidied(&[]).ok());
     let schedule = plan.and_then(|plan| Schedule::new(facility(), plan).ok());
     let book = |start: &str, minutes| schedule.as_ref().is_some_and(|it| try_to_book(it, start, minutes));
-    let (place, own) = (frozen::plan_key(&facility()), SealingKey::from_seed([1; 32]));
+    let (place, own) = (old_keys::plan_key(&facility()), SealingKey::from_seed([1; 32]));
     let seal = |load: &str, details| {
         Load::new(load, details)
             .map(|load| load.seal(&place, &PairKeys::default(), &own, own.public()))
@@ -77,7 +78,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     _ = (
         from_slice::<crate::TripRequest>(bytes),
         from_slice::<crate::BatchRequest>(bytes),
-        crate::typed::read_sheet(&text),
+        crate::ops::sheet::read_sheet(&text),
     );
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));

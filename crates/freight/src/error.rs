@@ -6,7 +6,7 @@ use proofs::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
-use crate::freight::json;
+use crate::json::json;
 
 /// Unless it is the client's and its ending is unknown, the request has changed no booking and never will.
 ///

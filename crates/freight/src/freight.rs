@@ -5,15 +5,14 @@ use std::sync::Arc;
 use client::{Broker, Client};
 use parking_lot::Mutex;
 use proofs::claims::{Kind, Resource};
-use proofs::row::Row;
 use proofs::{BrokerId, Height, Value};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use crate::json::json;
 use crate::model::name::Name;
 use crate::model::time::Minute;
-use crate::ops::known::Known;
-use crate::ops::naming::EarlierMarkers;
+use crate::state::known::Known;
+use crate::state::markers::EarlierMarkers;
 use crate::{Error, Keyring, Secret};
 
 /// Books for one broker. Cheap to clone.
@@ -99,7 +98,7 @@ impl Freight {
         &self.shared.secret
     }
 
-    pub(crate) fn known(&self) -> &crate::ops::known::Known {
+    pub(crate) fn known(&self) -> &crate::state::known::Known {
         &self.shared.known
     }
 
@@ -113,15 +112,7 @@ impl Freight {
     }
 }
 
-pub(crate) fn json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("these shapes are JSON")
-}
-
 /// Rows that rivals may read are JSON, so that `harborline get` and receipts show them as they are.
 pub(crate) fn to_value(value: &impl Serialize) -> Result<Value, Error> {
     Ok(Value::new(json(value)).map_err(client::Error::from)?)
-}
-
-pub(crate) fn from_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
-    serde_json::from_slice(row.value.as_ref()?.as_bytes()).ok()
 }

@@ -20,24 +20,31 @@
 //! # }
 //! ```
 
+mod cache;
 #[doc(hidden)]
 pub mod decoders;
 mod error;
 mod freight;
+mod holding;
+mod json;
 mod model;
 mod ops;
 mod receipt;
 pub mod schema;
+mod state;
 pub mod typed;
 
 pub use error::{Error, Taken};
 pub use freight::Freight;
+pub use holding::{Details, Holding, State};
+pub use model::keys::{NAMESPACES, lists_pages};
 pub use model::number::whole_or_none;
-pub use model::plan::{Closure, Hours, LoadType, Plan, Rules};
+pub use model::plan::{Closure, LoadType, Plan, Rules};
 pub use model::sealing::SealingKey;
+pub use model::week::Hours;
 pub use model::zone::zone_rules_release;
 pub use ops::amending::LoadChanges;
-pub use ops::appointment::{Appointment, AppointmentHistory, Appointments, ChangeKind, Revision, State};
+pub use ops::appointment::{Appointment, AppointmentHistory, Appointments, Revision};
 pub use ops::bars::Barred;
 pub use ops::batch::{Batch, BatchRequest, BatchRow, RowResult};
 pub use ops::board::{DoorSlot, FacilityDay, FacilityWatch, FreeDoors};
@@ -47,21 +54,19 @@ pub use ops::dock::{
     BrokerReport, Dock, Evicted, EvictionRequest, Feed, Report, Ruling, VisitFeed, Whereabouts,
 };
 pub use ops::facility::{PlanChanges, Stranding};
-pub use ops::holding::Holding;
-pub use ops::keyring::{Keyring, Secret, parse_recipient};
-pub use ops::keys::{NAMESPACES, confers_ownership, is_deed, lists_pages, plan_key};
-pub use ops::load::Details;
 pub use ops::maker::doubted;
 pub use ops::moving::MoveRequest;
 pub use ops::old_receipt::{appointments_in, receipt};
 pub use ops::old_runs::{makers_key, trailer_in};
-pub use ops::owner::deed_for;
+pub use ops::owner::{confers_ownership, deed_for, is_deed, plan_key};
 pub use ops::run::{Space, TrailerEntry, TrailerRun, TrailerRuns};
 pub use ops::search::Search;
 pub use ops::site::{Facilities, Facility, FacilityEntry};
+pub use ops::story::ChangeKind;
 pub use ops::trailer::{Capacity, SpaceRequest};
 pub use ops::trip::{Trip, TripRequest, TripSpace};
 pub use ops::version::Replaces;
 pub use ops::whole_plan::WholePlan;
 pub use ops::write::Saved;
 pub use receipt::{ClaimReceipt, DoorHeld, Receipt, Subject};
+pub use state::keyring::{Keyring, Secret, parse_recipient};

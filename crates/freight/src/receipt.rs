@@ -18,10 +18,11 @@ use proofs::row::Row;
 use proofs::{BadProof, BrokerId, CertifiedHeader, Genesis, Height, Key};
 
 use crate::model::name::{Id, Name};
+use crate::model::old_keys;
+use crate::model::site::Site;
 use crate::model::time::Span;
+use crate::model::title::Title;
 use crate::ops::frozen::{self, Era, Unmeasured};
-use crate::ops::owner::Title;
-use crate::ops::site::Site;
 use crate::ops::survey::{Survey, counted, header_of};
 use crate::{Error, Freight, State};
 
@@ -114,11 +115,11 @@ impl Evidence {
 
     /// Where `holder` keeps version 1's record of `id`. Only the holder writes there, so a row also shows its name.
     fn record_key(&self, genesis: &Genesis, holder: BrokerId, id: Id) -> Result<Key, Unproved> {
-        let is_its = |row: &&Row| row.writer.broker == holder && frozen::is_record(&row.key);
+        let is_its = |row: &&Row| row.writer.broker == holder && old_keys::is_record(&row.key);
         let shown = || Some(&self.0.values().flat_map(|rows| rows.iter()).find(is_its)?.key.namespace()[1..]);
         let name = genesis.registry().broker(holder).map(|broker| &*broker.name).or_else(shown);
         let name = name.and_then(|name| name.parse::<proofs::registry::Name>().ok());
-        name.map(|name| frozen::record_key(&name, id)).ok_or(Unproved::LacksRecord(holder, id))
+        name.map(|name| old_keys::record_key(&name, id)).ok_or(Unproved::LacksRecord(holder, id))
     }
 
     fn survey(
@@ -131,7 +132,7 @@ impl Evidence {
         let title = Title::new(&id, None, &self.rows(&Title::keys(&id, None))?).ok_or(NEVER_STOOD)?;
         let (mut cells, mut rows) = (Vec::new(), Vec::new());
         for page in subject.pages.iter().copied().collect::<std::collections::BTreeSet<_>>() {
-            let [after, before] = frozen::around_cells(&id, [page; 2]);
+            let [after, before] = old_keys::around_cells(&id, [page; 2]);
             let old = self.ranges(
                 genesis.may_have_old_rows(header).then(|| KeyRange::strictly_between(&after, &before)),
             )?;
@@ -305,7 +306,7 @@ impl Freight {
                 Err(Unproved::Untrue(why)) => return Err(refusal(why)),
                 Err(Unproved::Lacks(ranges)) => ranges,
                 Err(Unproved::LacksRecord(holder, id)) => {
-                    let record = KeyRange::only(&frozen::record_key(&self.name_of(holder).await?, id));
+                    let record = KeyRange::only(&old_keys::record_key(&self.name_of(holder).await?, id));
                     let is_new = !evidence.0.contains_key(&record);
                     vec![
                         is_new

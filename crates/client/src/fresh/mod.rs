@@ -4,8 +4,6 @@
 //! random nonce was made after that nonce was drawn, and so comes after every block that was certified by then. So
 //! the proof is a [path](proofs::fresh) from a nonce to a certified header. It rests on no clock and on no one peer.
 
-mod demand;
-pub mod lease;
 mod nonces;
 pub mod renewal;
 
@@ -16,12 +14,12 @@ use proofs::transaction::Offer;
 use proofs::{Hash, Height, PeerKey, Protocol, SecretKey, Time};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::demand::Freshness;
-use self::demand::Urgency;
 use self::nonces::Sender;
-use crate::client::{Core, RESPITE, until};
+use crate::client::Core;
 use crate::light::follow::AWAY;
-use crate::txn::fate::PendingTransaction;
+use crate::state::demand::{Freshness, Urgency};
+use crate::ticket::PendingTransaction;
+use crate::wait::{RESPITE, until};
 use crate::{Client, Error, Fate, Ticket};
 
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.

@@ -16,13 +16,13 @@ use proofs::{Hash, Height, PeerKey};
 use protocol::wire::{Answer, Query};
 use tokio::time::{Instant, timeout};
 
-use crate::client::{Core, RESPITE};
-use crate::fresh::demand::Urgency;
+use crate::client::Core;
 use crate::light::tip::FRESH;
-use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
-use crate::txn::proxies::PROXIES;
+use crate::state::demand::Urgency;
+use crate::state::proxies::PROXIES;
+use crate::wait::{RESPITE, next_by};
 use crate::{Error, Trouble};
 
 /// A busy client spaces its nonces so that about this many are on their way. More would cost members more than they save.

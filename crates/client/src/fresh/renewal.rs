@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use proofs::CertifiedHeader;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Core, until};
-use crate::fresh::demand::Urgency;
-use crate::fresh::lease::{Clocks, Leases};
+use crate::client::Core;
+use crate::state::demand::Urgency;
+use crate::state::lease::{Clocks, Leases, Recency};
+use crate::wait::until;
 use crate::{Client, Fate, Lease};
 
 /// Timers stop while a machine sleeps, so the clocks are polled.
@@ -21,23 +20,6 @@ const RENEWAL_POLL: Duration = Duration::from_secs(5);
 const RUNS_IN_SLEEP: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const RUNS_IN_SLEEP: ClockId = ClockId::Monotonic;
-
-pub struct Recency {
-    leases: Mutex<Leases>,
-    used: Notify,
-    /// A simulated client's machine boots when the client starts, by Tokio's clock.
-    simulated_boot: Option<Instant>,
-}
-
-impl Recency {
-    pub fn new(is_simulated: bool) -> Self {
-        Self {
-            leases: Mutex::default(),
-            used: Notify::new(),
-            simulated_boot: is_simulated.then(Instant::now),
-        }
-    }
-}
 
 impl Client {
     /// Whether the client has a lease. It renews one in the background for an hour from this call.

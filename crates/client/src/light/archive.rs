@@ -1,65 +1,29 @@
 //! Old blocks, from the archive. The registry at this client's own tip names each closed epoch's root, so
 //! nothing that was signed back then need be believed.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use proofs::bundle::Catalog;
 use proofs::pieces::Gathered;
 use proofs::registry::{Bundle, Topic};
 use proofs::{BadProof, CertifiedHeader, Epoch, Hash, Height};
 use protocol::archive::{Gathering, View};
 use protocol::wire::{Answer, Query, archive};
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::ask::Pace;
 use crate::client::Core;
-use crate::rpc::ask::{Pace, next_by};
 use crate::rpc::remote::Remote;
+use crate::state::archive::Opened;
+use crate::wait::next_by;
 use crate::{Error, Trouble};
 
 /// A block this far behind the tip, or two epochs, is looked for in the archive first. That takes fewer steps.
 const OLD_BLOCKS: u64 = 320;
 /// How long the likelier of the two places gets.
 const FIRST_TRY: Duration = Duration::from_secs(5);
-const REMEMBERED_MAX: usize = 8;
-
-type Opened = Arc<(View, Catalog)>;
-
-#[derive(Default)]
-pub struct Archive {
-    epochs: Remembered<Epoch, Opened>,
-    stripes: Remembered<Height, Arc<Vec<Gathered>>>,
-}
-
-/// The last few things that were fetched. Those who want the same one at once share the work.
-struct Remembered<K, T>(Mutex<VecDeque<(K, Arc<OnceCell<T>>)>>);
-
-impl<K, T> Default for Remembered<K, T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: PartialEq, T: Clone> Remembered<K, T> {
-    async fn get(&self, key: K, fetch: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        let cell = {
-            let mut all = self.0.lock();
-            let known = all.iter().position(|(other, _)| *other == key).and_then(|place| all.remove(place));
-            all.truncate(REMEMBERED_MAX - 1);
-            all.push_front(known.unwrap_or((key, Arc::default())));
-            all[0].1.clone()
-        };
-        cell.get_or_try_init(|| fetch).await.cloned()
-    }
-
-    fn forget(&self, key: &K) {
-        self.0.lock().retain(|(other, _)| other != key);
-    }
-}
 
 impl Core {
     /// Gets something about block `height` from the pool or from the archive, whichever has it.

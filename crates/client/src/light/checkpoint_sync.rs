@@ -19,9 +19,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
 use crate::client::Core;
-use crate::light::trust::joins;
-use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
+use crate::state::trust::joins;
+use crate::wait::next_by;
 
 /// How long members that a peer has named get, to show a checkpoint.
 const REFERRAL_TIME_MAX: Duration = Duration::from_secs(1);

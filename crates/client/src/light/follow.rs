@@ -13,17 +13,17 @@ use futures::future::FusedFuture;
 use proofs::committee::Committee;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::settings::Settings;
 use proofs::{BadProof, BlockId, CertifiedHeader, Epoch, Height};
 use protocol::archive::Part;
 use protocol::wire::{Advance, Answer, Cannot, Query};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ask::Pace;
 use crate::client::Core;
 use crate::light::checkpoint_sync::NOT_HELD;
-use crate::light::trust::{Tie, joins};
-use crate::rpc::ask::Pace;
 use crate::rpc::remote::{Remote, Reply};
+use crate::state::trust::{Tie, joins};
+use crate::wait::STEP_TIME_MAX;
 use crate::{Client, Error, Trouble};
 
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
@@ -32,8 +32,6 @@ const RECENT: Duration = Duration::from_millis(500);
 pub const AWAY: Duration = Duration::from_secs(20);
 /// The pause before the next contact is asked the way.
 const CONTACT_GAP: Duration = Duration::from_secs(1);
-/// Other answers from the same peer wait behind a query about the log.
-pub const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Client {
     /// The newest header that peers can show, however old it is.
@@ -90,23 +88,6 @@ impl Client {
 }
 
 impl Core {
-    pub fn tip(&self) -> CertifiedHeader {
-        self.trust.read().tip().clone()
-    }
-
-    pub fn height(&self) -> Height {
-        self.trust.read().tip().height
-    }
-
-    /// The epoch of the block after the tip.
-    pub fn open_epoch(&self) -> Epoch {
-        self.settings().epoch_of(self.height().next())
-    }
-
-    pub fn settings(&self) -> Settings {
-        self.config.genesis.federation().settings
-    }
-
     /// Like [`Self::ask_any`], among the pool. A client that has been away first asks its contacts who that is.
     pub async fn ask_members<T, F>(
         &self,

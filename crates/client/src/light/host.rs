@@ -3,32 +3,15 @@
 //! It looks only when it has work to do, and never waits for the peer. So an idle client costs nothing, and a peer that
 //! is behind or has stopped holds nothing up. The peer's headers must still be shown to lie on the client's own log.
 
-use std::fmt::Debug;
 use std::sync::Arc;
 
+use proofs::CertifiedHeader;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::registry::Registry;
-use proofs::{CertifiedHeader, Height, Leaf};
 
 use crate::client::Core;
-
-/// The peer whose process a client shares. Neither method may wait for the network.
-pub trait Host: Debug + Send + Sync + 'static {
-    fn view(&self) -> HostView;
-
-    /// The leaf of a block below the peer's tip, if the peer has it.
-    fn leaf(&self, height: Height) -> Option<Leaf>;
-}
-
-/// What a peer has verified so far.
-pub struct HostView {
-    pub tip: CertifiedHeader,
-    /// The pools of the tip's epoch and of the next, as far as the peer has them.
-    pub pools: Vec<Arc<Pool>>,
-    /// The whole registry, if the peer holds a recent one.
-    pub registry: Option<Arc<Registry>>,
-}
+use crate::state::host::{Host, HostView};
 
 /// The proof that `newer` extends `older`, which takes at most one of `host`'s leaves for each doubling of the gap.
 fn tie(host: &dyn Host, older: &CertifiedHeader, newer: &CertifiedHeader) -> Option<ConsistencyProof> {

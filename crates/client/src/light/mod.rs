@@ -9,7 +9,6 @@ pub mod host;
 pub mod place;
 pub mod pre_recovery;
 pub mod registry;
-pub mod stored;
+pub mod report;
 pub mod tip;
-pub mod trust;
 pub mod walk;

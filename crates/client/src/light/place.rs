@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use proofs::{BlockId, CertifiedHeader, FederationId, Height};
 
-use crate::client::{Core, persist};
+use crate::client::Core;
+use crate::wait::persist;
 use crate::{Client, Error};
 
 /// A height, and which log it is of. Store its text to go on from there, in another process or after a recovery.

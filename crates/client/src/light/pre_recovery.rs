@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::client::Core;
-use crate::rpc::ask::next_by;
+use crate::wait::next_by;
 
 /// How long those who are asked get, before others are asked as well.
 const PATIENCE: Duration = Duration::from_millis(500);

@@ -1,44 +1,18 @@
-//! The registry, as a client sees it: a few proved rows at a time, and the actions that change it.
+//! The registry, as a client sees it: a few proved rows at a time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::RwLock;
-use proofs::outcome::Receipt;
-use proofs::registry::{
-    Action, BrokerOp, Card, Invitation, Name, Namespace, Refusal, Registry, Sharing, Topic,
-};
+use proofs::registry::{Name, Registry, Sharing, Topic};
 use proofs::transaction::Offer;
-use proofs::{BrokerId, CertifiedHeader, Genesis, Height, Key, PeerId, PeerKey, Writer};
+use proofs::{BrokerId, CertifiedHeader, Key, PeerKey, Writer};
 use protocol::wire::{Answer, Cannot, Query};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::client::{Core, persist};
-use crate::rpc::ask::Pace;
+use crate::ask::Pace;
+use crate::client::Core;
 use crate::rpc::remote::Remote;
-use crate::txn::fate::PendingTransaction;
-use crate::txn::request::committed;
-use crate::{Broker, Client, Error, Ticket, Trouble};
-
-/// How long the registry is asked about a revocation whose outcome could not be had.
-const LAST_LOOK_MAX: Duration = Duration::from_secs(2);
-
-/// What can never change once it is in the registry, and so need be asked for only once.
-pub struct Known {
-    namespaces: RwLock<Vec<Namespace>>,
-    /// Each broker's name and first sealing key.
-    brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
-    /// Only this client's own signers are looked up.
-    signers: RwLock<BTreeMap<PeerKey, Writer>>,
-}
-
-impl Known {
-    pub fn new(genesis: &Genesis) -> Self {
-        let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
-        Self { namespaces, brokers: RwLock::default(), signers: RwLock::default() }
-    }
-}
+use crate::wait::persist;
+use crate::{Client, Error, Trouble};
 
 impl Client {
     /// The registry, with only the rows of `topic` in sight. It is proved fresh.
@@ -108,99 +82,6 @@ impl Client {
         let peer =
             self.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).map(|peer| peer.name.clone());
         Ok((self.broker_name(writer.broker).await?, peer))
-    }
-}
-
-impl Broker {
-    /// Signs `action` with this key, and sees it into the log.
-    pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
-        let (core, deadline) = (&self.client.core, self.client.core.deadline());
-        let read_height = core.latest(deadline).await?.height;
-        let drawn = core.clocks();
-        let offer = Offer::to_act(core.nonce(), read_height, action);
-        let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;
-        let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
-        let doubt = PendingTransaction { ticket, absent_through: core.height() };
-        let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
-        core.renew_lease(drawn, &fate);
-        committed(fate, &offer, doubt.ticket)
-    }
-
-    /// Enrols the peer that `card` names. This must be the invitation's key. It may safely be tried again.
-    pub async fn join(&self, invitation: Invitation, card: Card) -> Result<(), Error> {
-        let (key, broker, voter) = (card.key, invitation.terms.broker, card.voter.clone());
-        let is_enrolled = |registry: Registry| {
-            registry.find(&key).is_some_and(|(_, peer)| peer.broker == broker && peer.voter == voter)
-        };
-        self.client.core.reader.show_invitation(invitation, &self.pen.secret);
-        match self.act(Action::Join(invitation, card)).await {
-            // If an earlier try was saved, this one is refused, or amid a flood of strangers is not even let in.
-            Err(_) if self.client.known_registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
-            done => done.map(drop),
-        }
-    }
-
-    /// Gives `broker`'s next order. This must be its root key.
-    pub async fn order(&self, broker: BrokerId, order: BrokerOp) -> Result<Receipt, Error> {
-        let deadline = self.client.core.deadline();
-        loop {
-            let registry = self.client.known_registry(Topic::Broker(broker)).await?;
-            let sequence = registry.account(broker).ok_or(Error::Refused(Refusal::NoSuch))?.sequence;
-            match self.act(Action::BrokerOp { broker, sequence, order: order.clone() }).await {
-                Err(Error::Refused(Refusal::OutOfTurn)) if Instant::now() < deadline => {}
-                done => return done,
-            }
-        }
-    }
-
-    /// Gives the `order` that revokes `peer`, and returns a height from which that peer is no longer enrolled.
-    ///
-    /// A root key may read no blocks, so it cannot search them for an outcome that the pool has forgotten. The registry
-    /// still shows that the peer is gone.
-    pub async fn revoke(
-        &self,
-        broker: BrokerId,
-        peer: PeerId,
-        order: fn(PeerId) -> BrokerOp,
-    ) -> Result<Height, Error> {
-        let undecided = match self.order(broker, order(peer)).await {
-            Err(undecided @ Error::Undecided { .. }) => undecided,
-            ordered => return Ok(ordered?.position().height),
-        };
-        let topic = Topic::Writer(Writer { broker, peer });
-        let look = self.client.core.registry_and_header(topic, Instant::now() + LAST_LOOK_MAX);
-        match timeout(LAST_LOOK_MAX, look).await {
-            Ok(Ok((registry, header))) if registry.has_revoked(peer) => Ok(header.height),
-            _ => Err(undecided),
-        }
-    }
-
-    /// The broker that this key signs for.
-    pub async fn id(&self) -> Result<BrokerId, Error> {
-        Ok(self.writer().await?.broker)
-    }
-
-    /// Whether this key may write, as far as this client knows. A kiosk's may not.
-    pub async fn may_write(&self) -> Result<bool, Error> {
-        Ok(self.client.known_registry(Topic::Peer(self.key)).await?.writer(&self.key).is_some())
-    }
-
-    async fn writer(&self) -> Result<Writer, Error> {
-        let find = |registry: &Registry| {
-            registry.find(&self.key).map(|(peer, it)| Writer { broker: it.broker, peer })
-        };
-        let founder = find(self.client.genesis().registry());
-        let signers = &self.client.core.known.signers;
-        if let Some(known) = founder.or_else(|| signers.read().get(&self.key).copied()) {
-            return Ok(known);
-        }
-        let registry = match Box::pin(self.client.registry_showing(Topic::Peer(self.key), |_| true)).await {
-            Err(Error::NotHeld) => Err(Error::NotEnrolled),
-            found => found,
-        }?;
-        let writer = find(&registry).ok_or(Error::NotEnrolled)?;
-        signers.write().insert(self.key, writer);
-        Ok(writer)
     }
 }
 

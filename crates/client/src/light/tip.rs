@@ -12,10 +12,11 @@ use proofs::{CertifiedHeader, Height};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
-use crate::client::{Core, RESPITE, persist, until};
-use crate::light::follow::STEP_TIME_MAX;
-use crate::rpc::ask::Pace;
+use crate::ask::Pace;
+use crate::client::Core;
 use crate::rpc::remote::Remote;
+use crate::state::canvass::Canvass;
+use crate::wait::{RESPITE, STEP_TIME_MAX, persist, until};
 
 /// Even an idle log has a newer block than this, unless it has stalled.
 pub const FRESH: Duration = Duration::from_secs(2);
@@ -27,14 +28,6 @@ const POLL_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)
 const HOSTED_POLL_GAPS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(32)];
 /// Every client that is in use has the next pool this many blocks before the epoch ends.
 const POOL_MARGIN_BLOCKS: u64 = 64;
-
-/// The last time that members were asked for their newest headers.
-pub struct Canvass {
-    ended: Instant,
-    height: Height,
-    gap: Duration,
-    count: usize,
-}
 
 impl Core {
     /// The members that this client keeps links to, best first.

@@ -16,12 +16,13 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
+use crate::ask::Pace;
 use crate::client::Core;
 use crate::light::archive::sealed;
 use crate::light::checkpoint_sync::NOT_HELD;
-use crate::light::follow::{STEP_TIME_MAX, check_height};
-use crate::rpc::ask::Pace;
+use crate::light::follow::check_height;
 use crate::rpc::remote::Remote;
+use crate::wait::STEP_TIME_MAX;
 
 /// How long archivists that a member has named get, to send an epoch's headers.
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);

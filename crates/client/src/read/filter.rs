@@ -10,7 +10,7 @@ use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Folder, Height, Key};
 use protocol::wire::keeper::{Answer, Query, WATCH_PATIENCE};
 
-use crate::rpc::ask::Pace;
+use crate::ask::Pace;
 use crate::{At, Client, Error, Listing, Place, Trouble};
 
 /// A listing goes on at a newer height once its own is this far behind.

@@ -17,10 +17,10 @@ use protocol::wire::keeper::At;
 use protocol::wire::{Answer, Cannot, Query, keeper};
 use tokio::time::Instant;
 
-use crate::client::persist;
+use crate::ask::Pace;
 use crate::read::ShardRead;
-use crate::rpc::ask::Pace;
 use crate::rpc::remote::Remote;
+use crate::wait::persist;
 use crate::{Client, Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 4;

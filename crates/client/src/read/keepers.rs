@@ -4,29 +4,24 @@
 //! It then takes the list from its host, or fetches it again, proved. Those who are still waiting turn to the new one.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use parking_lot::{Mutex, RwLock};
-use proofs::read::KnownRuns;
 use proofs::registry::Topic;
-use proofs::{Contact, Shard, Shards};
+use proofs::{Contact, Shard};
 use protocol::wire::Cannot;
 use protocol::wire::keeper::FRONT_KEEPERS as FRONT;
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::client::{Core, until};
-use crate::rpc::ask::Pace;
+use crate::ask::Pace;
+use crate::client::Core;
+use crate::rpc::ranking::PeerRanking;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::PeerRanking;
+use crate::state::keepers::REFRESH_GAP;
+use crate::wait::until;
 use crate::{Error, Trouble};
 
-/// A list is fetched at most this often. The gap doubles each time that the list turns out the same: so many times when no
-/// keeper answers, and more when only some fail, which one liar can bring about.
-const REFRESH_GAP: Duration = Duration::from_millis(500);
 const ALL_FAILED_DOUBLINGS_MAX: u32 = 3;
 const ONE_FAILED_DOUBLINGS_MAX: u32 = 8;
 /// Keepers that have all given no answer for this long count as failed.
@@ -34,56 +29,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESHES_MAX: usize = 32;
 
-pub struct Keepers {
-    shards: Vec<Listed>,
-    doubted: Mutex<BTreeSet<Shard>>,
-    has_doubts: Notify,
-}
-
-#[derive(Default)]
-struct Listed {
-    order: RwLock<Option<Arc<PeerRanking>>>,
-    replaced: Notify,
-    /// Held while the first list is fetched, so that those who wait for it do not each ask.
-    fetching: tokio::sync::Mutex<()>,
-    runs: Mutex<KnownRuns>,
-    /// When it was last fetched, and how many fetches running have changed nothing.
-    rest: Mutex<(Option<Instant>, u32)>,
-}
-
-impl Keepers {
-    pub fn new(shards: Shards) -> Self {
-        Self {
-            shards: shards.all().map(|_| Listed::default()).collect(),
-            doubted: Mutex::default(),
-            has_doubts: Notify::new(),
-        }
-    }
-
-    fn listed(&self, shard: Shard) -> &Listed {
-        &self.shards[usize::from(shard.0)]
-    }
-
-    /// The shard's unfolded runs, as of the highest read that showed them all.
-    pub fn runs(&self, shard: Shard) -> KnownRuns {
-        self.listed(shard).runs.lock().clone()
-    }
-
-    pub fn keep_runs(&self, shard: Shard, runs: KnownRuns) {
-        let kept = &mut *self.listed(shard).runs.lock();
-        if runs.stretch().through > kept.stretch().through {
-            *kept = runs;
-        }
-    }
-
-    fn doubt(&self, shard: Shard, doublings_max: u32) {
-        let (fetched, sames) = *self.listed(shard).rest.lock();
-        if fetched.is_none_or(|at| at.elapsed() >= REFRESH_GAP * (1 << sames.min(doublings_max))) {
-            self.doubted.lock().insert(shard);
-            self.has_doubts.notify_one();
-        }
-    }
-}
+/// A client with no host and no list of keepers takes a pool of this size to mean that the federation is small.
+const SMALL_POOL_MAX: usize = 64;
 
 impl Core {
     /// A host's registry gives the first list.
@@ -188,5 +135,21 @@ impl Core {
             futures::stream::iter(doubted).for_each_concurrent(REFRESHES_MAX, refresh).await;
             self.remotes.forget_unused();
         }
+    }
+
+    /// The members that a read of `shard` should go through. There are none if it should go straight to a keeper.
+    pub fn forwarders(&self, shard: Shard) -> Vec<Arc<Remote>> {
+        let keepers = self.keepers_of(shard);
+        let needs_no_link = match keepers.pick(&[]) {
+            Some(best) => self.transport.is_up(&best.key),
+            None => self.config.host.is_none() && self.newest_pool().members().len() <= SMALL_POOL_MAX,
+        };
+        if needs_no_link || self.forwarding.is_busy(shard) {
+            return Vec::new();
+        }
+        let members = self.warm_members();
+        // That is so only where nearly every peer keeps every shard, and the same few links serve for all.
+        let keeps = |member: &Arc<Remote>| keepers.all().iter().any(|keeper| keeper.key == member.key);
+        if members.iter().all(keeps) { Vec::new() } else { members }
     }
 }

@@ -2,17 +2,13 @@
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
 pub mod census;
-pub mod coalesce;
 pub mod filter;
-pub mod forward;
 pub mod history;
 pub mod keepers;
-pub mod key_material;
 pub mod rebuild;
 pub mod rewind;
 pub mod scan;
 pub mod shard;
-pub mod snapshot;
 pub mod watch;
 
 use std::collections::BTreeMap;
@@ -31,11 +27,12 @@ pub use protocol::wire::keeper::At;
 use protocol::wire::keeper::{Answer, Query};
 use tokio::time::Instant;
 
-use crate::client::{Core, persist};
+use crate::ask::{EXCUSES_MAX, GRACE, Pace};
+use crate::client::Core;
 use crate::rpc::allowances::ReadKind;
-use crate::rpc::ask::{EXCUSES_MAX, GRACE, Pace};
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
+use crate::wait::persist;
 use crate::{Client, Error, Trouble};
 
 #[derive(Clone, Debug)]

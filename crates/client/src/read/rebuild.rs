@@ -1,54 +1,31 @@
 //! The slow path to anything that peers have forgotten: a block's body, rebuilt from 50 of its pieces.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::outcome::{Outcomes, Searched};
+use proofs::outcome::Searched;
 use proofs::pieces::Gathered;
 use proofs::pool::{MemberId, Pool};
 use proofs::registry::Handed;
-use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, Epoch, FederationId, Height, codec};
 use protocol::archive::Part;
 use protocol::recovery::open_inherited;
 use protocol::wire::{Answer, Query};
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::client::{Core, persist};
-use crate::rpc::ask::{Pace, next_by};
+use crate::ask::Pace;
+use crate::client::Core;
 use crate::rpc::remote::Remote;
-use crate::txn::fate::PendingTransaction;
+use crate::ticket::PendingTransaction;
+use crate::wait::{next_by, persist};
 use crate::{Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// How long holders get to send their pieces before others are asked as well.
 const PIECES_TIME: Duration = Duration::from_millis(500);
-/// Two windows' worth.
-const REBUILT_BLOCKS_MAX: usize = 2 * (WINDOW_BLOCKS as usize + 1);
-
-type Once = Arc<OnceCell<(CertifiedHeader, Outcomes)>>;
-
-/// The outcomes of the blocks that were last searched. A stall leaves thousands of transactions undecided
-/// together, and all of them are looked for in the same few blocks.
-#[derive(Default)]
-pub struct Rebuilt(Mutex<VecDeque<(Height, Once)>>);
-
-impl Rebuilt {
-    fn at(&self, height: Height) -> Once {
-        let mut blocks = self.0.lock();
-        let known = blocks.iter().position(|block| block.0 == height).and_then(|place| blocks.remove(place));
-        let once = known.map(|block| block.1).unwrap_or_default();
-        blocks.truncate(REBUILT_BLOCKS_MAX - 1);
-        blocks.push_front((height, once.clone()));
-        once
-    }
-}
 
 fn body_from(pieces: &Gathered) -> Option<Body> {
     codec::decode(&pieces.rebuild()?).ok()

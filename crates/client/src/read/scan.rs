@@ -1,72 +1,16 @@
 //! Scans of several ranges of one shard. The ranges that were read lately are kept, so that a keeper need prove only what
 //! has been written to them since.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use futures::FutureExt;
-use parking_lot::Mutex;
 use proofs::read::{KeyRange, ProvenRange, ProvenScan, Scan, ScanProof};
-use proofs::row::Row;
 use proofs::{CertifiedHeader, Height};
 use protocol::wire::keeper::{Answer, At, Query};
 use tokio::time::Instant;
 
+use crate::ask::Pace;
 use crate::client::Core;
-use crate::read::coalesce::Coalesced;
-use crate::rpc::ask::Pace;
+use crate::state::scans::Scanned;
 use crate::{Error, Trouble};
-
-/// A range's rows in order, with tombstones.
-pub type Scanned = Arc<[Row]>;
-
-/// The ranges that were read lately, each as of some height. When the newer half is full, the older is dropped.
-#[derive(Default)]
-pub struct ScanCache {
-    halves: Mutex<Halves>,
-    pub under_way: Coalesced<Vec<KeyRange>, Vec<Scanned>>,
-}
-
-#[derive(Default)]
-struct Halves {
-    newer: BTreeMap<KeyRange, (Height, Scanned)>,
-    newer_bytes: usize,
-    older: BTreeMap<KeyRange, (Height, Scanned)>,
-}
-
-impl ScanCache {
-    const HALF_BYTES_MAX: usize = 16 << 20;
-
-    fn bytes(rows: &[Row]) -> usize {
-        const RANGE_BYTES: usize = 512;
-        RANGE_BYTES + size_of_val(rows) + rows.iter().map(Row::bytes).sum::<usize>()
-    }
-
-    pub fn get(&self, range: &KeyRange) -> Option<(Height, Scanned)> {
-        let halves = self.halves.lock();
-        halves.newer.get(range).or_else(|| halves.older.get(range)).cloned()
-    }
-
-    fn put(&self, range: &KeyRange, height: Height, rows: &Scanned) {
-        if let Some((kept, _)) =
-            self.halves.lock().newer.get_mut(range).filter(|(_, same)| Arc::ptr_eq(same, rows))
-        {
-            *kept = height.max(*kept);
-            return;
-        }
-        let (bytes, halves) = (Self::bytes(rows), &mut *self.halves.lock());
-        if bytes > Self::HALF_BYTES_MAX / 4
-            || halves.newer.get(range).is_some_and(|(kept, _)| *kept >= height)
-        {
-            return;
-        }
-        let replaced = halves.newer.insert(range.clone(), (height, rows.clone()));
-        halves.newer_bytes = halves.newer_bytes + bytes - replaced.map_or(0, |(_, rows)| Self::bytes(&rows));
-        if halves.newer_bytes > Self::HALF_BYTES_MAX {
-            *halves = Halves { older: std::mem::take(&mut halves.newer), ..Halves::default() };
-        }
-    }
-}
 
 impl Core {
     /// The rows of `ranges`, which must make one [`Scan`].

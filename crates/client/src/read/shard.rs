@@ -14,9 +14,10 @@ use protocol::wire::keeper::At;
 use protocol::wire::{Answer, Query};
 use tokio::time::Instant;
 
-use crate::client::{Core, persist};
-use crate::rpc::ask::{EXCUSES_MAX, Pace};
+use crate::ask::{EXCUSES_MAX, Pace};
+use crate::client::Core;
 use crate::rpc::remote::Remote;
+use crate::wait::persist;
 use crate::{Client, Error, Trouble};
 
 impl Client {

@@ -16,9 +16,10 @@ use protocol::wire::Cannot;
 use protocol::wire::keeper::{Answer, Query, WATCH_PATIENCE};
 use tokio::time::Instant;
 
-use crate::client::{Core, persist};
-use crate::rpc::ask::Pace;
-use crate::{At, Broker, Client, Errand, Error, Place, Trouble};
+use crate::ask::Pace;
+use crate::client::Core;
+use crate::wait::persist;
+use crate::{At, Client, Errand, Error, Place, Trouble};
 
 /// How many old blocks are rebuilt in one step.
 const REBUILT_MAX: u64 = 32;
@@ -128,7 +129,7 @@ impl Watch {
         Ok(Changes { rows, to: self.place() })
     }
 
-    async fn next_writes(
+    pub async fn next_writes(
         &mut self,
         is_over: impl Fn(Height) -> bool + Send + 'static,
     ) -> Result<Vec<Displaced>, Error> {
@@ -147,21 +148,6 @@ impl Watch {
         let (writes, progress) = self.errand.finish(look).await?;
         *self.progress.lock() = progress;
         Ok(writes)
-    }
-}
-
-impl Broker {
-    /// Waits for the end of the booking that this broker made at `key` at `booked_at`. Returns nothing
-    /// if the broker released it itself.
-    pub async fn displaced(&self, key: Key, booked_at: impl Into<Place>) -> Result<Option<Displaced>, Error> {
-        let own = self.id().await?;
-        let mut watch = self.client.watch(Watched::Key(key), booked_at);
-        loop {
-            let ends_it = |write: &Displaced| write.row.writer.broker != own || write.row.value.is_none();
-            if let Some(write) = watch.next_writes(|_| false).await?.into_iter().find(ends_it) {
-                return Ok((write.row.writer.broker != own).then_some(write));
-            }
-        }
     }
 }
 

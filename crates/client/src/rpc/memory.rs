@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use proofs::PeerKey;
 use tokio::time::Instant;
 
-use crate::light::follow::STEP_TIME_MAX;
+use crate::wait::STEP_TIME_MAX;
 
 /// Besides the newest message and the one that is spared.
 const BYTES_MAX: usize = 32 << 20;

@@ -8,17 +8,15 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
-use proofs::{Address, Contact, Height, PeerKey};
-use protocol::wire::{Advance, Answer, AskId, Cannot, Message, Query, Rejection, Service};
+use proofs::{Address, Contact, PeerKey};
+use protocol::wire::{Advance, Answer, AskId, Rejection, Service};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::Trouble;
-use crate::client::Core;
 use crate::flow::estimator::Estimator;
 use crate::flow::grant::Grant;
 use crate::rpc::memory::{Kept, Room};
-use crate::rpc::meter::note_fetched;
 use crate::rpc::score::PeerScore;
 
 /// One peer's receipts may wait for their header in so many units of memory. A block's take under half of that.
@@ -55,7 +53,7 @@ pub struct Remote {
     /// Held while this peer backs up a claim about the log, so that it is asked only once.
     pub catching_up: tokio::sync::Mutex<()>,
     unchecked_receipts: Arc<Semaphore>,
-    asked: AtomicU64,
+    pub asked: AtomicU64,
 }
 
 pub struct Reply {
@@ -184,46 +182,5 @@ impl Remote {
     pub fn lost(&self, trouble: Trouble) {
         self.queries.fail_all(&trouble);
         self.transactions.fail_all(&trouble);
-    }
-}
-
-impl Core {
-    /// `from` has given a good answer to a query that needs no wait, and was `asked` at that time.
-    pub fn note_answer(&self, from: &Remote, asked: Instant) {
-        let now = Instant::now();
-        from.answer_time.lock().note(now, now - asked);
-        from.grant(Service::Reads).note_success(now);
-        self.retries.lock().note_success();
-    }
-
-    /// Waits for as long as the link lasts.
-    pub async fn ask(&self, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
-        self.ask_as_of(self.height(), remote, query).await
-    }
-
-    /// Likewise, for an answer whose header is to be tied to the block at `known`.
-    pub async fn ask_as_of(&self, known: Height, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
-        if !query.needs_enrolment() {
-            return self.ask_once(known, remote, query).await;
-        }
-        let tip = self.tip();
-        let is_member =
-            self.trust.read().pool(tip.epoch).is_some_and(|pool| pool.find(&remote.key).is_some());
-        self.reader.ask(tip.height, is_member, || self.ask_once(known, remote, query.clone())).await
-    }
-
-    async fn ask_once(&self, known: Height, remote: &Remote, query: Query) -> Result<Reply, Trouble> {
-        let id = AskId(remote.asked.fetch_add(1, Relaxed));
-        let ask = Message::Ask { id, known, query };
-        let untaken = remote.queries.wait(id, || self.transport.send(&remote.contact(), ask)).await?;
-        untaken.take().inspect(|reply| note_fetched(reply.size)).ok_or(Trouble::Cannot(Cannot::Busy))
-    }
-
-    pub fn name(&self, remote: &Remote) -> String {
-        let Contact { key, address } = &remote.contact();
-        match self.config.genesis.registry().find(key) {
-            Some((_, peer)) => format!("{} at {address}", peer.name),
-            None => format!("{key:?} at {address}"),
-        }
     }
 }

@@ -1,19 +1,7 @@
 //! The seam between a client and the world: messages out, messages in, and the time of day.
 
-use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
-
-use links::{Event, Fault, Lane, Links};
-use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
+use proofs::{Contact, PeerKey, Time};
 use protocol::wire::Message;
-
-use crate::Trouble;
-use crate::client::Core;
-use crate::rpc::reader::Reader;
-use crate::rpc::remote::Reply;
-
-/// Questions that arrive together are answered together, which spares both ends most of their wake-ups.
-const LINK_REST: Duration = Duration::from_millis(3);
 
 pub trait Transport: Send + Sync + 'static {
     /// Must not wait, or call the [`Inbox`]. The message may be lost.
@@ -34,108 +22,4 @@ pub trait Transport: Send + Sync + 'static {
 
     /// The time of day, which tells a header's age.
     fn time(&self) -> Time;
-}
-
-/// Where a transport hands in what arrives. Call it from within the client's runtime.
-#[derive(Clone)]
-pub struct Inbox(pub(crate) Weak<Core>);
-
-impl Inbox {
-    /// For a message as a link brings it. What the client keeps of these is bounded by the memory that they take.
-    pub fn received_encoded(&self, from: PeerKey, bytes: &[u8]) {
-        match Message::decode(bytes) {
-            Ok((message, size)) => self.receive(from, message, size),
-            Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
-        }
-    }
-
-    /// For a message whose size its transport has bounded.
-    pub fn heard(&self, from: PeerKey, message: Message) {
-        self.receive(from, message, 0)
-    }
-
-    fn receive(&self, from: PeerKey, message: Message, size: usize) {
-        let Some(core) = self.0.upgrade() else { return };
-        if let Message::Enrolment(proof) = message {
-            if core.reader.provider(&core.config.own_peer).is_some_and(|own| own.key == from) {
-                core.reader.take_proof(*proof);
-            }
-            return;
-        }
-        let Some(remote) = core.remotes.get(&from) else { return };
-        match message {
-            Message::Answer { id, advance, answer } => {
-                remote.answered(id, Reply { advance, answer, size }, &core.rooms)
-            }
-            Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes, size),
-            Message::Allowance(service, allowance) => core.handle_allowance(&remote, service, allowance),
-            Message::Rejection(all) => all.into_iter().for_each(|(id, why)| remote.rejected(id, why)),
-            _ => {}
-        }
-    }
-
-    pub fn link_down(&self, key: PeerKey, fault: Fault) {
-        let Some(core) = self.0.upgrade() else { return };
-        if let Some(remote) = core.remotes.get(&key) {
-            remote.lost(Trouble::Link(fault));
-        }
-    }
-
-    fn take(&self, event: Event) {
-        match event {
-            Event::Received { from, messages, .. } => {
-                messages.into_iter().for_each(|message| self.received_encoded(from, &message))
-            }
-            Event::Down(key, fault) => self.link_down(key, fault),
-            Event::Up(_) => {}
-        }
-    }
-}
-
-/// Real sockets, and the real clock.
-pub struct Network {
-    links: Links,
-}
-
-impl Network {
-    pub fn start(federation: FederationId, inbox: Inbox, reader: Arc<Reader>) -> Arc<Self> {
-        // One key is one process, and a signing key may be in use in several.
-        let config = links::Config {
-            rest: LINK_REST,
-            ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
-        };
-        let links = Links::start(config, move |event| {
-            inbox.take(event);
-            std::future::ready(())
-        });
-        reader.attach(links.clone(), federation);
-        Arc::new(Self { links })
-    }
-}
-
-impl Transport for Network {
-    fn send(&self, to: &Contact, message: Message) {
-        if !self.links.is_up(&to.key) {
-            self.links.learn(to.clone());
-        }
-        // Whatever the message, a link that has shown no pass waits its turn among the strangers'.
-        let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
-        self.links.send_with_credentials(&to.key, lane, codec::encode(&message).into());
-    }
-
-    fn forget(&self, peer: &PeerKey) {
-        self.links.forget(peer);
-    }
-
-    fn is_up(&self, peer: &PeerKey) -> bool {
-        self.links.is_up(peer)
-    }
-
-    fn counters(&self) -> links::Counters {
-        self.links.counters()
-    }
-
-    fn time(&self) -> Time {
-        Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
-    }
 }

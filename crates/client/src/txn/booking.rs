@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{OptionFuture, try_join};
-use proofs::read::ProvenRow;
+use proofs::read::{ProvenRow, Watched};
 use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
 use tokio::time::timeout;
 
+use crate::read::watch::Displaced;
 use crate::{Broker, Done, Error, Evidence, FirstUse, Place, Request, Tx, leaves};
 
 #[derive(Clone, Debug, BorshSerialize)]
@@ -180,6 +181,19 @@ impl Broker {
         let (own, read) = timeout(Duration::from_secs(5), Box::pin(read)).await.ok()?.ok()?;
         let is_held = |row: &Row| row.value.as_ref() == Some(&won.value) && row.writer.broker == own;
         Some((read.rows.iter().all(|proven| proven.row().is_some_and(is_held)), read.rows))
+    }
+
+    /// Waits for the end of the booking that this broker made at `key` at `booked_at`. Returns nothing
+    /// if the broker released it itself.
+    pub async fn displaced(&self, key: Key, booked_at: impl Into<Place>) -> Result<Option<Displaced>, Error> {
+        let own = self.id().await?;
+        let mut watch = self.client.watch(Watched::Key(key), booked_at);
+        loop {
+            let ends_it = |write: &Displaced| write.row.writer.broker != own || write.row.value.is_none();
+            if let Some(write) = watch.next_writes(|_| false).await?.into_iter().find(ends_it) {
+                return Ok((write.row.writer.broker != own).then_some(write));
+            }
+        }
     }
 }
 

@@ -22,13 +22,13 @@ use proofs::{Height, PeerKey};
 use protocol::wire::Rejection;
 use tokio::time::Instant;
 
-use crate::client::{Core, RESPITE};
-use crate::rpc::ask::next_by;
+use crate::client::Core;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
-use crate::txn::fate::PendingTransaction;
-use crate::txn::proxies::Failure;
+use crate::state::proxies::Failure;
+use crate::ticket::PendingTransaction;
 use crate::txn::submit::{RESEND_MAX, RESEND_MIN};
+use crate::wait::{RESPITE, next_by};
 use crate::{Fate, Trouble};
 
 const BUSY_PAUSE_MAX: Duration = Duration::from_millis(500);

@@ -12,15 +12,15 @@
 use std::pin::pin;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{BoxFuture, Either, maybe_done, pending, select, try_join};
+use futures::future::{Either, maybe_done, pending, select, try_join};
 use parking_lot::Mutex;
 use proofs::body::Body;
 use proofs::read::{ListProof, ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
-use proofs::transaction::BadTransaction;
 use proofs::{Folder, Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
+use crate::txn::marker::{MarkerPlace, Refusal};
 use crate::{At, Broker, Client, Done, Error, FirstUse, Request, RequestKey, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
@@ -40,17 +40,6 @@ pub struct Evidence<'a, T> {
     /// Whether a transaction's writes bear it out, if they can tell.
     pub is_borne_out: &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync),
 }
-
-/// A place where a request key's marker may lie, for a layer that hides request keys from other brokers.
-pub struct MarkerPlace {
-    pub key: Key,
-    /// Each digest by which a marker there may know the request. There is at least one, and a new marker has the first.
-    pub forms: Vec<Hash>,
-}
-
-/// Gives at least one place. A new marker goes in the first, and the transaction must read whatever keeps one from being
-/// begun in any of the others.
-pub type Namer<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<Vec<MarkerPlace>, Error>> + Sync);
 
 /// Its value begins with one of two digests of the request, which says whether a result or a refusal follows.
 struct Marker {
@@ -72,21 +61,6 @@ enum Ended<T> {
     Refused(Error),
     /// The key was used there for a different request.
     Another(Position),
-}
-
-/// An error that is an answer to the request, and no trouble of one call's. A marker stores this, so the order is fixed.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Refusal {
-    Conflict(String, Height),
-    TooOld(Height),
-    TooNew(Height),
-    KeyDenied(String),
-    Held(String),
-    NotACounter(Key),
-    BadTransaction(BadTransaction),
-    Declined(String),
-    LostPlace(Height),
-    ClaimDenied(proofs::claims::Refusal),
 }
 
 impl Request<'_> {
@@ -535,45 +509,10 @@ impl Marker {
 }
 
 impl Refusal {
-    /// Gives back any error that is no refusal.
-    pub(crate) fn of(error: Error, is_abort_final: bool) -> Result<Self, Error> {
-        Ok(match error {
-            Error::Conflict { name, changed_at } if is_abort_final => Self::Conflict(name, changed_at),
-            Error::TooOld { read_height } if is_abort_final => Self::TooOld(read_height),
-            Error::TooNew { read_height } => Self::TooNew(read_height),
-            Error::KeyDenied { key } => Self::KeyDenied(key),
-            Error::Held { key } => Self::Held(key),
-            Error::NotACounter { key } => Self::NotACounter(key),
-            Error::BadTransaction(why) => Self::BadTransaction(why),
-            Error::Declined(words) => Self::Declined(words),
-            Error::LostPlace { height } => Self::LostPlace(height),
-            Error::ClaimDenied(why) => Self::ClaimDenied(why),
-            Error::BadKey(_) | Error::BadRequest(_) => Self::Declined(error.to_string()),
-            trouble => return Err(trouble),
-        })
-    }
-
     /// Whether it is still true. The seats judge who holds a key as of the height that was read.
     async fn stands(&self, tx: &Tx, broker: &Broker) -> Result<bool, Error> {
         let Self::Held(key) = self else { return Ok(true) };
         let (id, rows) = (broker.id().await?, tx.rows(&[Key::new(key)?]).await?);
         Ok(rows.iter().flatten().any(|row| row.writer.broker != id))
-    }
-}
-
-impl From<Refusal> for Error {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Conflict(name, changed_at) => Self::Conflict { name, changed_at },
-            Refusal::TooOld(read_height) => Self::TooOld { read_height },
-            Refusal::TooNew(read_height) => Self::TooNew { read_height },
-            Refusal::KeyDenied(key) => Self::KeyDenied { key },
-            Refusal::Held(key) => Self::Held { key },
-            Refusal::NotACounter(key) => Self::NotACounter { key },
-            Refusal::BadTransaction(why) => Self::BadTransaction(why),
-            Refusal::Declined(words) => Self::Declined(words),
-            Refusal::ClaimDenied(why) => Self::ClaimDenied(why),
-            Refusal::LostPlace(height) => Self::LostPlace { height },
-        }
     }
 }

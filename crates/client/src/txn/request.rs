@@ -10,11 +10,11 @@ use proofs::transaction::{Offer, SignedTransaction};
 use proofs::{Height, Key, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
-use crate::client::RESPITE;
 use crate::flow::admission::OVERLOADED;
-use crate::txn::fate::PendingTransaction;
-use crate::txn::idempotency::{Namer, Refusal};
+use crate::ticket::PendingTransaction;
+use crate::txn::marker::{Namer, Refusal};
 use crate::txn::signer::Pen;
+use crate::wait::RESPITE;
 use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);

@@ -1,23 +1,20 @@
 //! Submissions and receipts as messages, each of which carries many transactions.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::transaction::SignedTransaction;
-use proofs::{Height, PeerKey};
 use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Query, Service, Submission};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::client::Core;
 use crate::flow::budget::Retry;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
-use crate::txn::proxies::Tasks;
+use crate::state::outbox::Parcel;
+use crate::state::proxies::Tasks;
 
 /// A busy client waits this long between messages, so that each carries many transactions.
 const SEND_GAP: Duration = Duration::from_millis(4);
@@ -25,23 +22,6 @@ const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 /// A block's gap and a quick round.
 pub const RESEND_MIN: Duration = Duration::from_millis(350);
 pub const RESEND_MAX: Duration = Duration::from_secs(3);
-
-/// Transactions that wait to share a message. Each has a caller that was admitted, which bounds them.
-#[derive(Default)]
-pub struct Outbox {
-    parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
-    filled: Notify,
-    /// What was sent before this has been overtaken: another transaction was sent two of its own trips later, and got through.
-    overtaken_until: Mutex<Option<Instant>>,
-    /// The height that was last doubted, and when that was first and last done.
-    doubted: Mutex<Option<(Height, Instant, Instant)>>,
-}
-
-struct Parcel {
-    to: Arc<Remote>,
-    submissions: Vec<Submission>,
-    bytes: usize,
-}
 
 impl Core {
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So a resend is paid

@@ -21,8 +21,8 @@ use proofs::{CertifiedHeader, Folder, Height, Key, Position, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
-use crate::fresh::lease::Clocks;
 use crate::rpc::allowances::{ReadKind, ReadPermit};
+use crate::state::lease::Clocks;
 use crate::{At, Attempt, Error, Lease};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.

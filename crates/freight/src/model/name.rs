@@ -9,7 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::Error;
 use crate::error::quoted;
-use crate::typed::DASHES;
+use crate::model::words::DASHES;
 
 /// Two names that differ only in case, spacing or accents are equal.
 ///

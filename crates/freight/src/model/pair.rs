@@ -13,7 +13,7 @@ use proofs::{Key, PeerKey, Value};
 use sha2::Sha256;
 
 use crate::SealingKey;
-use crate::ops::known::Cache;
+use crate::cache::Cache;
 
 const VERSION: u8 = 2;
 const INFO: &[u8] = b"harborline freight pair";

@@ -8,10 +8,11 @@ use utoipa::ToSchema;
 
 use crate::Error;
 use crate::error::{quoted, require};
+use crate::model::day::parse_day;
 use crate::model::name::Name;
 use crate::model::number::whole_or_none;
-use crate::model::time::{DAY_MINUTES, Minute, Span, parse_day};
-use crate::model::week::Week;
+use crate::model::time::{DAY_MINUTES, Minute, Span};
+use crate::model::week::{Hours, Week};
 use crate::model::zone::{self, ZoneRules};
 
 pub const DOORS_MAX: usize = 256;
@@ -101,28 +102,6 @@ impl Plan {
     }
 }
 
-/// Each day's opening and closing times in turn, by the facility's clocks: `["06:00", "12:00", "13:00", "24:00"]`.
-/// A day that is left out is closed. A request may also say `["6:00", "2:30 PM"]`, `["Closed"]`, or `["22:00", "06:00"]`
-/// for a night shift, which is stored as two stretches.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Hours {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub mon: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub tue: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub wed: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub thu: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub fri: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub sat: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub sun: Vec<String>,
-}
-
 /// A time when the facility, or one of its doors, takes no appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -159,13 +138,6 @@ fn cell_minutes(slot_minutes: u32) -> u32 {
 /// Whether `text` is fit to show as a facility's name.
 pub fn is_title(text: &str) -> bool {
     !text.trim().is_empty() && text.len() <= TITLE_BYTES_MAX && !text.chars().any(char::is_control)
-}
-
-impl Hours {
-    /// From Monday on.
-    pub fn days(&self) -> [&[String]; 7] {
-        [&self.mon, &self.tue, &self.wed, &self.thu, &self.fri, &self.sat, &self.sun]
-    }
 }
 
 impl Closure {
@@ -496,7 +468,7 @@ mod tests {
     #[test]
     fn firms_with_different_time_zone_rules_agree_on_a_plan_of_the_first_release() {
         let plan = open_all_week("America/Phoenix", 60, &["06:00", "16:00"]).unwrap().plan;
-        let stored: crate::ops::site::StoredPlan =
+        let stored: crate::model::site::StoredPlan =
             serde_json::from_value(serde_json::json!({"id": "F", "plan": plan})).unwrap();
         let mut schedule = stored.schedule(&Name::new("facility", "F").unwrap()).unwrap();
         let ours = book(&schedule, "2025-07-01T08:00:00-07:00", 60).unwrap();

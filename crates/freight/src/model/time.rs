@@ -4,8 +4,6 @@ use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 
-pub use crate::typed::parse_day;
-
 pub const DAY_MINUTES: u32 = 24 * 60;
 /// Keys sort by time only while years have four digits, and arithmetic near these ends stays within jiff's range.
 pub const YEARS: std::ops::RangeInclusive<i16> = 1970..=9000;

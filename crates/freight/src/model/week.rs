@@ -1,14 +1,39 @@
 //! A stored plan's opening hours, on the wall clock. A *local minute* counts from 00:00 on 1 January 1970 on that clock.
 
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Error;
 use crate::error::{quoted, require};
 use crate::model::time::DAY_MINUTES;
-use crate::{Error, Hours};
 
 const DAY: i64 = DAY_MINUTES as i64;
 
 /// From Monday on: when each stretch opens and closes, in minutes after midnight.
 #[derive(PartialEq)]
 pub struct Week(Vec<Vec<(u32, u32)>>);
+
+/// Each day's opening and closing times in turn, by the facility's clocks: `["06:00", "12:00", "13:00", "24:00"]`.
+/// A day that is left out is closed. A request may also say `["6:00", "2:30 PM"]`, `["Closed"]`, or `["22:00", "06:00"]`
+/// for a night shift, which is stored as two stretches.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hours {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mon: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tue: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub wed: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub thu: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fri: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sat: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sun: Vec<String>,
+}
 
 /// The one spelling of a time of day in a stored plan.
 pub fn clock(minutes: u32) -> String {
@@ -78,5 +103,12 @@ impl Week {
             [] => "closed".into(),
             stretches => format!("open {}", stretches.iter().map(stretch).collect::<Vec<_>>().join(" and ")),
         }
+    }
+}
+
+impl Hours {
+    /// From Monday on.
+    pub fn days(&self) -> [&[String]; 7] {
+        [&self.mon, &self.tue, &self.wed, &self.thu, &self.fri, &self.sat, &self.sun]
     }
 }

@@ -11,12 +11,14 @@ use proofs::claims::{Copies, Entry, Kind, Page, Sheet, State};
 
 use crate::error::require;
 use crate::model::convert::page_of;
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
+use crate::model::old_keys;
 use crate::model::remark::Remark;
-use crate::model::time::{Minute, parse_day};
-use crate::ops::frozen::{self, Era, Recorded};
+use crate::model::time::Minute;
+use crate::model::title::Title;
+use crate::ops::frozen::{Era, Recorded};
 use crate::ops::lookup::unsieved;
-use crate::ops::owner::Title;
 use crate::ops::site::no_facility;
 use crate::ops::story::Placed;
 use crate::ops::survey::header_of;
@@ -134,7 +136,8 @@ impl Freight {
         let of_claims = ranges.len();
         if self.era(snapshot) != Era::OnlyClaims && at.is_none_or(|title| title.is_old) {
             // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
-            ranges.extend(around(days, 2).into_iter().map(|day| frozen::records_on(self.broker_name(), day)));
+            ranges
+                .extend(around(days, 2).into_iter().map(|day| old_keys::records_on(self.broker_name(), day)));
         }
         let rows = snapshot.scan(&ranges).await?;
         let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();

@@ -6,14 +6,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::require;
+use crate::model::keys;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
 use crate::ops::holding::page_of;
-use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::taking::list;
-use crate::ops::write::{Ask, Decision};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Details, Error, Freight, Saved, State};
 
 /// Changes to what an appointment carries. What is left out stays as it is.

@@ -10,14 +10,16 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::quoted;
-use crate::model::name::{Id, Name};
-use crate::model::time::{Minute, Span};
-use crate::ops::frozen::{self, Record, Recorded};
-use crate::ops::keys;
+use crate::holding::State;
+use crate::model::name::Id;
+use crate::model::time::Minute;
+use crate::model::{keys, old_keys};
+use crate::ops::frozen::{Record, Recorded};
 use crate::ops::load::Load;
-use crate::ops::story::Placed;
+use crate::ops::story::{ChangeKind, Placed};
 use crate::ops::survey::header_of;
 use crate::ops::version;
+use crate::ops::version::{DIGEST_MIN, Replaces};
 use crate::{Details, Error, Freight};
 
 /// One of this broker's appointments, or a visitor's at one of its facilities.
@@ -64,60 +66,6 @@ pub struct Appointment {
     pub completed_at: Option<String>,
 }
 
-/// Whether an appointment holds its door.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    #[default]
-    Booked,
-    /// It has its door, and lapses unless its holder confirms it.
-    Held,
-    /// It has its door, and lapses unless the facility's owner approves it.
-    Requested,
-    /// An earlier claim has some of its time, so it has no door. Only a modified client makes such a claim.
-    Queued,
-    Lapsed,
-    Cancelled,
-    /// The facility's owner has taken its door back.
-    Evicted,
-    /// The facility's owner has marked the truck as arrived. With this mark and the next two, it keeps its door.
-    Arrived,
-    Completed,
-    NoShow,
-}
-
-/// What was done to an appointment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ChangeKind {
-    #[default]
-    Booked,
-    Moved,
-    Cancelled,
-    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
-    Stranded,
-    /// The facility's owner saved a plan that allows it again.
-    Restored,
-    /// The facility's owner took its door back.
-    Evicted,
-    /// Its holder confirmed a hold.
-    Confirmed,
-    /// Its holder changed its load or its details.
-    Edited,
-    Approved,
-    Arrived,
-    Completed,
-    NoShow,
-    /// The facility's owner took a mark back.
-    Unmarked,
-}
-
-impl std::fmt::Display for ChangeKind {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(f)
-    }
-}
-
 /// The appointments that start on one day, by each facility's own clocks.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Appointments {
@@ -153,18 +101,6 @@ pub struct Revision {
     pub appointment: Appointment,
 }
 
-impl std::fmt::Display for State {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(f)
-    }
-}
-
-impl State {
-    pub fn holds_door(self) -> bool {
-        !matches!(self, Self::Queued | Self::Lapsed | Self::Cancelled | Self::Evicted)
-    }
-}
-
 /// RFC 3339, to the second. A modified client can give a hold a time that has no date.
 pub fn in_zone(time: proofs::Time, zone: &TimeZone) -> Option<String> {
     let instant = jiff::Timestamp::from_second((time.0 / 1000) as i64).ok()?;
@@ -178,18 +114,6 @@ impl Appointment {
         let (load, details) = Load::split(load);
         Self { load, details, load_type, ..Self::default() }
     }
-}
-
-/// What a move or a cancellation of such a revision `replaces`.
-pub fn version(id: Id, door: &Name, span: Span, state: State, sequence: u32) -> u64 {
-    version::digest(&(
-        id.to_string(),
-        door.folded(),
-        span.start.in_claim().0,
-        span.minutes(),
-        state,
-        sequence,
-    ))
 }
 
 impl Record {
@@ -363,7 +287,7 @@ impl Freight {
 
     /// The key of version 1's record of `id`, and the blocks that wrote the record, as of `since` or later.
     pub(crate) async fn old_heights(&self, id: Id, since: Height) -> Result<(Key, Vec<Height>), Error> {
-        let key = frozen::record_key(self.broker_name(), id);
+        let key = old_keys::record_key(self.broker_name(), id);
         let proven = self.client().history(&key, since).await?;
         Ok((key, proven.heights().iter().copied().filter(|each| *each > Height(0)).collect()))
     }
@@ -406,6 +330,20 @@ impl Freight {
         snapshot: &client::Snapshot,
     ) -> Result<(Placed, Option<Load>), Error> {
         Ok(self.open_all(vec![placed], header_of(snapshot).height).await?.remove(0))
+    }
+
+    /// Refuses a move or a cancellation unless the version or the sequence that it has `read` is surely that of `placed`.
+    pub(crate) fn check_revision(&self, placed: &Placed, read: Option<u64>) -> Result<(), Error> {
+        let (Some(read), what) = (read, format!("appointment {}", placed.id)) else { return Ok(()) };
+        let is_sequence = read < DIGEST_MIN;
+        if is_sequence && self.client().genesis().follows_another() {
+            return Err(Error::Conflict(format!(
+                "after a recovery or a restore, a sequence does not say which revision of {what} you read. Look at it \
+                 again, and give its `version` as what your change replaces"
+            )));
+        }
+        let found = if is_sequence { placed.sequence.into() } else { placed.version };
+        Replaces::Version(read).check(Some(found), &what)
     }
 }
 

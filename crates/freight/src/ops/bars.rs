@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::{quoted, require};
-use crate::freight::{from_row, to_value};
-use crate::ops::keys;
-use crate::ops::repeat::BY_CLAIMS;
-use crate::ops::write::{Ask, Decision, Written, key_of_part};
+use crate::freight::to_value;
+use crate::json::from_row;
+use crate::model::keys;
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
 use crate::{Error, Freight, Saved};
 
 /// The brokers that this one has barred.

@@ -19,9 +19,10 @@ use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_ov
 use crate::ops::booking::{Booking, Order, Source};
 use crate::ops::doors::Placing;
 use crate::ops::limited::Limited;
+use crate::ops::sheet::{SheetRow, read_sheet};
 use crate::ops::site::no_facility;
 use crate::ops::write::{Ask, Written, key_of_part};
-use crate::typed::{SheetRow, TypedTime, read_sheet};
+use crate::typed::TypedTime;
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 const BOOKINGS_MAX: usize = 10_000;

@@ -11,17 +11,17 @@ use proofs::claims::{Kind, View};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
-use crate::model::time::{DAY_MINUTES, Span, parse_day};
+use crate::model::site::Published;
+use crate::model::time::{DAY_MINUTES, Span};
+use crate::model::{keys, old_keys};
 use crate::ops::doors::Wanted;
 use crate::ops::follow::Follower;
-use crate::ops::frozen;
 use crate::ops::holding::{Stretch, page_of};
-use crate::ops::keys;
 use crate::ops::load::Load;
 use crate::ops::lookup::Sighted;
-use crate::ops::site::Published;
 use crate::ops::story::Story;
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Facility, Freight, Holding, State};
@@ -224,7 +224,7 @@ impl Freight {
     /// Follows every change to the plan or the doors of `facility` after `from`.
     pub fn watch_facility(&self, facility: &str, from: impl Into<Place>) -> Result<FacilityWatch, Error> {
         let id = Name::new("facility", facility)?;
-        let watch = Follower::new(self.client(), frozen::facility(&id), from.into());
+        let watch = Follower::new(self.client(), old_keys::facility(&id), from.into());
         Ok(FacilityWatch { freight: self.clone(), id, watch })
     }
 

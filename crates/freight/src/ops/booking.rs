@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::require;
+use crate::model::keys;
 use crate::model::name::{Id, Name};
 use crate::ops::booked::Booked;
 use crate::ops::doors::{Placing, Wanted};
-use crate::ops::keys;
 use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::repeat::{self, PLACED};

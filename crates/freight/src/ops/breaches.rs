@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use proofs::claims::{Claim, Moment, Party, Target, View};
 
+use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::ops::holding::{Stretch, is_confirmation};
-use crate::ops::site::Published;
 use crate::ops::survey::Survey;
 use crate::{Error, Freight};
 

@@ -16,8 +16,9 @@ use tokio::time::sleep;
 use utoipa::ToSchema;
 
 use crate::model::name::Id;
+use crate::model::old_keys;
 use crate::ops::follow::Follower;
-use crate::ops::frozen::{self, Recorded};
+use crate::ops::frozen::Recorded;
 use crate::ops::lookup::unsieved;
 use crate::ops::portfolio::{Polls, Portfolio, Suspects};
 use crate::ops::story::{Placed, Story};
@@ -83,7 +84,7 @@ impl Freight {
     /// Follows the changes after `from`, however old that is. Unless it is surely of this log, the feed gives only
     /// [`client::Error::LostPlace`].
     pub fn changes(&self, from: impl Into<Place>) -> ChangeFeed {
-        let watch = Follower::new(self.client(), frozen::records(self.broker_name()), from.into());
+        let watch = Follower::new(self.client(), old_keys::records(self.broker_name()), from.into());
         let (pending, telling, portfolio, loading, polls, suspects, unsaved) = Default::default();
         ChangeFeed {
             freight: self.clone(),

@@ -12,13 +12,13 @@ use serde::Serialize;
 use crate::error::require;
 use crate::model::name::{Id, Name};
 use crate::model::plan::Schedule;
+use crate::model::site::Published;
 use crate::model::time::{DAY_MINUTES, Minute, Span};
-use crate::ops::appointment;
 use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
-use crate::ops::site::Published;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::{FreeSpace, list};
+use crate::ops::{appointment, story};
 use crate::{Appointment, ChangeKind, Error, Freight, Saved, State};
 
 const WINDOW_DAYS_MAX: u32 = 7;
@@ -301,7 +301,7 @@ impl Placing {
             state,
             change: if *sequence == 0 { ChangeKind::Booked } else { ChangeKind::Moved },
             sequence: *sequence,
-            version: appointment::version(*id, door, span, state, *sequence),
+            version: story::version(*id, door, span, state, *sequence),
             lapses_at: hold.and_then(|hold| appointment::in_zone(hold.lapse, &schedule.zone)),
             ..Appointment::carrying(load)
         }

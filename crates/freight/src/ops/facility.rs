@@ -12,16 +12,17 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::require;
-use crate::freight::{from_row, to_value};
-use crate::model::clocks;
+use crate::freight::to_value;
+use crate::json::from_row;
 use crate::model::name::Name;
 use crate::model::number::set_or_removed;
 use crate::model::plan::{LoadType, Schedule};
+use crate::model::site::{Published, Site, StoredPlan, Terms};
 use crate::model::zone::ZoneRules;
-use crate::ops::frozen;
+use crate::model::{clocks, old_keys};
 use crate::ops::repeat::Dated;
-use crate::ops::site::{Published, Site, StoredEntry, StoredPlan};
-use crate::ops::stranding::{NOTES_AT_ONCE, Suspects, Terms};
+use crate::ops::site::StoredEntry;
+use crate::ops::stranding::{NOTES_AT_ONCE, Suspects};
 use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision};
 use crate::{Closure, Error, Facility, Freight, Hours, Plan, Replaces, Saved, WholePlan};
@@ -217,7 +218,7 @@ impl Freight {
         let terms = |site: &Site, time| Ok(self.next_plan(edit, site.published.as_ref(), time)?.1);
         let suspects =
             &self.suspects(edit.id, &terms).await.map_err(|trouble| trouble.under_key(ask.key()))?;
-        let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), frozen::plan_key(edit.id)];
+        let places = [self.own_resource(edit.id, Kind::Facility).plan_key(None), old_keys::plan_key(edit.id)];
         let saved_by = |edited| match edited {
             Edited::Saved { plan, dated, .. } => Some((self.terms(edit.id, *plan)?, Some(dated))),
             Edited::Old(id) => Some((self.terms(edit.id, StoredPlan::new(id, as_typed?.clone()))?, None)),

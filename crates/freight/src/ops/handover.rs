@@ -4,8 +4,7 @@ use client::Client;
 use proofs::{BrokerId, Height, Key, PeerKey, Value};
 
 use crate::error::require;
-use crate::model::sealing;
-use crate::ops::keys;
+use crate::model::{keys, sealing};
 use crate::{Error, SealingKey, parse_recipient};
 
 impl SealingKey {

@@ -4,42 +4,15 @@ use std::collections::BTreeMap;
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Lane, Old, Page, Party, Sheet, Target};
 use proofs::{BrokerId, Time};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
+use crate::holding::Holding;
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
+use crate::model::site::Terms;
 use crate::model::time::{Minute, Span};
-use crate::ops::stranding::Terms;
 use crate::ops::survey::Survey;
-use crate::{Details, Error, Freight, State};
-
-/// A stretch of one door's time that one broker has claimed.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Holding {
-    pub door: String,
-    pub start: String,
-    pub minutes: u32,
-    /// The broker that holds the door.
-    pub holder: String,
-    /// The holder's id for the appointment. Null if a modified client holds the door without one.
-    pub id: Option<String>,
-    /// Null, as are the details, unless this broker is the holder or owns the facility.
-    pub load: Option<String>,
-    #[schema(value_type = Option<Object>)]
-    pub details: Option<Details>,
-    #[serde(default)]
-    pub state: State,
-    /// Why the facility's present plan no longer allows the appointment.
-    pub stranded: Option<String>,
-    /// Present, as true, if protocol version 1 let another appointment be booked over some of this time.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub disputed: bool,
-    /// Which of the plan's limits it was booked in spite of. Only a modified client makes such a booking.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub breaks: Option<String>,
-}
+use crate::{Error, Freight, State};
 
 /// Consecutive time at one door, with one holder, one id and one state.
 pub struct Stretch {
@@ -124,27 +97,6 @@ fn released(claim: &Claim) -> impl Iterator<Item = (Time, Area)> {
         areas.into_iter().map(move |area| (time, area))
     };
     claim.amendments.iter().enumerate().flat_map(of)
-}
-
-impl State {
-    pub(crate) fn of(claim: &Claim) -> Self {
-        match (claim.state, claim.hold.map(|hold| hold.confirmer)) {
-            (claims::State::Queued, _) => Self::Queued,
-            (claims::State::Released, _) => Self::Cancelled,
-            (claims::State::Evicted, _) => Self::Evicted,
-            (claims::State::Lapsed, _) => Self::Lapsed,
-            (_, confirmer) => Self::awaiting(confirmer),
-        }
-    }
-
-    /// Of a standing claim that `confirmer`, if anyone, has yet to confirm.
-    pub(crate) fn awaiting(confirmer: Option<Party>) -> Self {
-        match confirmer {
-            Some(Party::Holder) => Self::Held,
-            Some(Party::Owner) => Self::Requested,
-            None => Self::Booked,
-        }
-    }
 }
 
 impl Stretch {
@@ -243,5 +195,57 @@ impl Freight {
             stranded: terms.strands_stretch(stretch, now),
             disputed: claims.iter().any(|claim| claim.state == claims::State::Disputed),
         })
+    }
+}
+
+impl Terms {
+    /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
+    pub fn strands(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
+    }
+
+    /// An owner that changes its clocks knows what that does to its own appointments.
+    fn shift(&self, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
+        let is_affected = holder != self.owner && span.start > now;
+        is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
+    }
+
+    pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
+        let Stretch { door, span, holder, state, claims, .. } = stretch;
+        state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
+    }
+
+    /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
+    pub fn strands_by_own_rules(
+        &self,
+        door: &Name,
+        span: Span,
+        holder: BrokerId,
+        changed: Time,
+        now: Minute,
+    ) -> Option<String> {
+        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
+        self.schedule.strands(door, rest).or_else(|| self.shift(span, holder, changed, now))
+    }
+
+    pub fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
+        self.strands_by_own_rules(door, *span, *holder, last_changed(claims), now).is_some()
+    }
+
+    /// What the holder of `stretch` has yet to be told.
+    pub fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
+        match (self.strands_stretch(stretch, now), stretch.notice()) {
+            (Some(_), Some(Notice::Stranded(_))) => None,
+            (Some(why), _) => Some(Notice::Stranded(why)),
+            (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
+            (None, _) => None,
+        }
     }
 }

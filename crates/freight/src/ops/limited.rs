@@ -16,9 +16,8 @@ use crate::model::time::{DAY_MINUTES, Span};
 use crate::ops::batch_row::{AT_ONCE, Outcome, ask_of_row, key_of_row, outwait_overload};
 use crate::ops::booking::{Booking, Order};
 use crate::ops::doors::Placing;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::taking::joined;
-use crate::ops::write::{Decision, Written};
+use crate::ops::write::{BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight};
 
 /// An order, after the number by which the caller knows it.

@@ -9,14 +9,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::require;
+use crate::holding::Details;
+use crate::model::keys;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
 use crate::ops::booked::Booked;
-use crate::ops::keys;
 use crate::{Error, Freight, Keyring, SealingKey};
-
-/// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
-pub type Details = serde_json::Map<String, serde_json::Value>;
 
 const LOAD_BYTES_MAX: usize = 200;
 const DETAILS_BYTES_MAX: usize = 8 << 10;
@@ -72,7 +70,7 @@ impl Load {
             "a load is named in 1 to {LOAD_BYTES_MAX} bytes: put the rest in its details"
         );
         require!(
-            crate::freight::json(&load.details).len() <= DETAILS_BYTES_MAX,
+            crate::json::json(&load.details).len() <= DETAILS_BYTES_MAX,
             "details take at most {DETAILS_BYTES_MAX} bytes of JSON: leave some out"
         );
         require!(
@@ -110,7 +108,7 @@ impl Load {
     }
 
     pub fn seal(&self, place: &Key, pairs: &PairKeys, own: &SealingKey, owner: PeerKey) -> Value {
-        let mut text = crate::freight::json(self).into_bytes();
+        let mut text = crate::json::json(self).into_bytes();
         let step = if text.len() <= PADDING_BYTES / 2 { PADDING_BYTES / 2 } else { PADDING_BYTES };
         text.resize(text.len().next_multiple_of(step), b' ');
         pairs.seal(place, &text, own, owner)

@@ -15,10 +15,10 @@ use proofs::{BrokerId, Height, Key};
 
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
+use crate::model::title::Title;
+use crate::model::{keys, old_keys};
 use crate::ops::booked::{Booked, MovedTo};
-use crate::ops::frozen::{self, Era, Recorded};
-use crate::ops::keys;
-use crate::ops::owner::Title;
+use crate::ops::frozen::{Era, Recorded};
 use crate::ops::story::{Claimed, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Freight, State};
@@ -146,7 +146,7 @@ impl Freight {
         appointments: Vec<(BrokerId, Id)>,
     ) -> Result<Vec<Vec<ProvenRow>>, Error> {
         let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
-        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
+        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, old_keys::record_key];
         let mut keys = Vec::new();
         for (holder, id) in &appointments {
             let holder = self.client().broker_name(*holder).await?;

@@ -9,25 +9,18 @@ use proofs::claims::Page;
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Value};
+use proofs::{Height, Key, Value};
 
 use crate::model::name::Name;
+use crate::model::title::Title;
 use crate::ops::frozen::Era;
-use crate::ops::owner::Title;
+use crate::state::known::Maker;
 use crate::{Error, Freight};
 
 /// Any broker could delete a free key. Version 1 made nothing under a name that had been deleted in this many blocks.
 const BLOCKS_SEARCHED_MAX: usize = 32;
 /// The value of an imported deed whose export could not show who first wrote it.
 const DOUBTED: &[u8] = br#"{"doubted":true}"#;
-
-#[derive(Clone, Copy)]
-pub enum Maker {
-    /// Version 1 never had the name, or a test federation's steward could hand it on.
-    NoOne,
-    Broker(BrokerId),
-    Unknown,
-}
 
 /// `deed` as an import keeps it, if a rival may have written both it and its plan anew.
 pub fn doubted(deed: Row) -> Row {

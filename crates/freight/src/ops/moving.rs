@@ -8,17 +8,16 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::model::name::Id;
+use crate::model::{keys, old_keys};
 use crate::ops::booked::MovedTo;
 use crate::ops::doors::{Placing, Wanted};
-use crate::ops::frozen;
 use crate::ops::holding::page_of;
-use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::repeat::{self, BY_CLAIMS, PLACED};
+use crate::ops::repeat::{self, PLACED};
 use crate::ops::story::Placed;
 use crate::ops::survey::Doors;
 use crate::ops::taking::{FreeSpace, amend, list};
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Appointment, Error, Freight, Replaces, Saved, State};
 
 /// Where an appointment is to go, at the same facility.
@@ -133,7 +132,7 @@ impl Freight {
         let ask = &Ask::new(
             request_key,
             &parsed,
-            &("move", frozen::record_key(self.broker_name(), id).as_str(), to),
+            &("move", old_keys::record_key(self.broker_name(), id).as_str(), to),
         )?
         .after(parsing);
         let body = |tx: Tx| Box::pin(async move { self.decide_move(&tx, id, wanted, to).await });
@@ -242,7 +241,7 @@ impl Freight {
     ) -> Result<Saved<()>, Error> {
         let (id, verb) =
             (self.parse_id(id)?, replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"));
-        let old_record = frozen::record_key(self.broker_name(), id);
+        let old_record = old_keys::record_key(self.broker_name(), id);
         let ask = &Ask::new(request_key, &(&verb, id.to_string()), &(&verb, old_record.as_str()))?;
         let body = |tx: Tx| async move {
             let old = Box::pin(self.find(&tx.snapshot(), id)).await?;

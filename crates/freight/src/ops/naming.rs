@@ -4,36 +4,23 @@
 //! was announced when the marker was stored. The thief of an earlier key must learn nothing of later requests, even with
 //! a keeper's help. So no keeper is asked for a name under an earlier key unless that marker is known to exist.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use client::{MarkerPlace, RequestKey, Tx};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::claims::{Claim, View};
-use proofs::{Hash, Height, Key, Position};
-use tokio::sync::OnceCell;
+use proofs::{Hash, Height, Position};
 
+use crate::model::keys;
 use crate::model::name::Id;
-use crate::ops::keys;
 use crate::ops::load::Load;
 use crate::ops::write::Ask;
+use crate::state::keyring::LACKS_KEY;
+use crate::state::markers::{EarlierMarkers, fingerprint};
 use crate::{Error, Freight, Keyring, SealingKey};
 
 const FOLDERS_AT_ONCE: usize = 16;
-pub const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
-
-/// The markers that the broker had when one sealing key was announced. Every request with a key reads the announcement,
-/// so no marker under another key has been stored since.
-pub struct EarlierMarkers {
-    announced: Option<Position>,
-    /// Each is kept once it is listed, so a request that gives up leaves the next one less to do.
-    folders: Vec<OnceCell<HashSet<u128>>>,
-}
-
-fn fingerprint(marker: &Key) -> u128 {
-    u128::from_le_bytes(*Hash::of("marker", marker.as_str()).0.first_chunk().expect("a hash is longer"))
-}
 
 /// `key` with the white space that a file's line or a field of fixed width leaves around it.
 fn paddings(key: &str) -> impl Iterator<Item = String> {
@@ -44,18 +31,6 @@ fn paddings(key: &str) -> impl Iterator<Item = String> {
     let filled = (1..=SPACES_MAX)
         .flat_map(move |width| [format!("{key}{:width$}", ""), format!("{:width$}{key}", "")]);
     around.chain(filled.flat_map(|field| ["", "\n", "\r\n"].map(|end| format!("{field}{end}"))))
-}
-
-impl EarlierMarkers {
-    fn new(announced: Option<Position>) -> Self {
-        Self { announced, folders: (0..=u8::MAX).map(|_| OnceCell::new()).collect() }
-    }
-
-    fn contains(&self, marker: &Key) -> bool {
-        let folder =
-            keys::marker_folder_of(marker).and_then(|folder| self.folders[usize::from(folder)].get());
-        folder.is_some_and(|folder| folder.contains(&fingerprint(marker)))
-    }
 }
 
 impl SealingKey {

@@ -4,31 +4,20 @@
 //! are frozen, so a broker searches once, and saves the result for its other programs.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::OnceLock;
 
-use client::Errand;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use proofs::claims::Page;
 use proofs::codec::{decode, encode};
 use proofs::{Hash, Key, Shard, Value};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::OnceCell;
 
-use crate::ops::{frozen, keys};
+use crate::model::{keys, old_keys};
+use crate::state::known::Search;
 use crate::{Error, Freight, SealingKey};
 
 const SHARDS_AT_ONCE: usize = 8;
 /// About what it takes to prove that one day's folder is empty, among many.
 const EMPTY_FOLDER_BYTES: usize = 400;
-
-/// Each shard's result is kept, so a search that fails leaves the next one less to do.
-#[derive(Default)]
-pub struct Search {
-    /// One large shard can take longer than any request waits, so the search outlives the request that began it.
-    running: Mutex<Errand<Result<Vec<Page>, Error>>>,
-    found: OnceLock<Vec<OnceCell<BTreeSet<Page>>>>,
-    /// Every day that version 1 allowed. Only a shard that is too large to copy needs them.
-    candidates: OnceCell<HashMap<Shard, Vec<Page>>>,
-}
 
 impl Freight {
     /// A saved result counts only if it is authenticated with the broker's `present` sealing key. No token can make one, and
@@ -67,20 +56,20 @@ impl Freight {
             (&self.known().old_days, self.client().genesis().federation().settings.shards);
         let deal = move || {
             let mut all = HashMap::<_, Vec<_>>::new();
-            for page in Page::FIRST.through(frozen::last_run_day()) {
-                all.entry(shards.of(&frozen::runs(page).hash())).or_default().push(page);
+            for page in Page::FIRST.through(old_keys::last_run_day()) {
+                all.entry(shards.of(&old_keys::runs(page).hash())).or_default().push(page);
             }
             all
         };
         let search = || async {
             let (mut days, client) = (BTreeSet::new(), self.client());
-            let bytes_max = frozen::last_run_day().day() as usize * EMPTY_FOLDER_BYTES / shards.count();
-            let mut add = |key: &Key| days.extend(frozen::run_day(key));
+            let bytes_max = old_keys::last_run_day().day() as usize * EMPTY_FOLDER_BYTES / shards.count();
+            let mut add = |key: &Key| days.extend(old_keys::run_day(key));
             if !client.keys_of_shard(shard, bytes_max, &mut add).await? {
                 let dealt =
                     || async { tokio::task::spawn_blocking(deal).await.expect("hashing cannot fail") };
                 let pages = candidates.get_or_init(dealt).await.get(&shard).into_iter().flatten();
-                let folders = Vec::from_iter(pages.copied().map(frozen::runs));
+                let folders = Vec::from_iter(pages.copied().map(old_keys::runs));
                 client.keys_of_folders(folders, &mut add).await?;
             }
             Ok::<_, Error>(days)

@@ -6,9 +6,10 @@ use proofs::provenance::{Held, ReceiptFile};
 use proofs::row::Row;
 use proofs::{BadProof, Height, Key, Time};
 
+use crate::model::old_keys;
+use crate::model::site::Published;
 use crate::model::time::Minute;
-use crate::ops::frozen::{self, Recorded};
-use crate::ops::site::Published;
+use crate::ops::frozen::Recorded;
 use crate::{Appointment, State};
 
 /// A receipt for the last write to `key` in the block at `height`, if there is one. If that transaction booked or moved an
@@ -18,12 +19,12 @@ pub async fn receipt(
     key: &Key,
     height: Height,
 ) -> Result<Option<ReceiptFile>, client::Error> {
-    let plan = |writes: &[Row]| Some(frozen::plan_key(&booked_in(writes).ok()?.first()?.facility));
+    let plan = |writes: &[Row]| Some(old_keys::plan_key(&booked_in(writes).ok()?.first()?.facility));
     client.receipt_with(key, height, plan).await
 }
 
 fn booked_in(writes: &[Row]) -> Result<Vec<Recorded>, BadProof> {
-    let records = writes.iter().filter(|row| row.value.is_some() && frozen::is_record(&row.key));
+    let records = writes.iter().filter(|row| row.value.is_some() && old_keys::is_record(&row.key));
     let is_sound =
         |recorded: &Recorded| recorded.record.state == State::Cancelled || recorded.is_held_by(writes);
     let recorded: Option<Vec<_>> = records.map(|row| Recorded::parse(row).filter(is_sound)).collect();
@@ -53,7 +54,7 @@ pub fn appointments_in(
 ) -> Result<Vec<Appointment>, BadProof> {
     let mut proved = Vec::new();
     for recorded in booked_in(writes)? {
-        let plan = premise.filter(|(key, _)| *key == frozen::plan_key(&recorded.facility));
+        let plan = premise.filter(|(key, _)| *key == old_keys::plan_key(&recorded.facility));
         let (_, plan) = plan.ok_or(BadProof("it tells of an appointment, and lacks its facility's plan"))?;
         match plan {
             Held::Row(Some(plan)) if is_cut_by(&recorded, plan.clone(), Minute::of_block(time)) => {}

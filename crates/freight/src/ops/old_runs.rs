@@ -12,23 +12,21 @@ use proofs::claims::{self, Kind, Page};
 use proofs::read::ProvenRow;
 use proofs::{BrokerId, Height, Key};
 
-use crate::freight::from_row;
-use crate::ops::maker::{Maker, too_often};
+use crate::json::from_row;
+use crate::model::{keys, old_keys};
+use crate::ops::maker::too_often;
 use crate::ops::run::Which;
 use crate::ops::write::Ask;
-use crate::ops::{frozen, keys};
+use crate::state::known::{Maker, Makers};
 use crate::{Error, Freight};
 
 /// Among makers whose order is lost, those with runs within this many days of today, or of the new run, come first.
 const NEAR_DAYS: u32 = 31;
 const HISTORIES_AT_ONCE: usize = 16;
 
-/// The brokers that made a trailer's first runs. There are several if their order is lost, and none if the first is not known.
-pub type Makers = BTreeSet<BrokerId>;
-
 /// The trailer, if version 1 kept one of its runs, or that run's deed, under `key`.
 pub fn trailer_in(key: &Key) -> Option<claims::Name> {
-    let is_of_run = key.namespace() == "space" && (frozen::has_deed(key) || crate::is_deed(key));
+    let is_of_run = key.namespace() == "space" && (old_keys::has_deed(key) || crate::is_deed(key));
     claims::Name::new(Kind::Trailer, key.as_str().split('/').nth(2).filter(|_| is_of_run)?)
 }
 
@@ -44,7 +42,7 @@ impl Freight {
         if makers.len() > 1 {
             let near = |page: Page| page.day().saturating_sub(NEAR_DAYS)..=page.day() + NEAR_DAYS;
             let days = BTreeSet::from_iter(near(which.page).chain(near(self.now().page())));
-            let deed = |page| frozen::deed_key(&frozen::run_key(&which.trailer, page));
+            let deed = |page| old_keys::deed_key(&old_keys::run_key(&which.trailer, page));
             let deeds = Vec::from_iter(days.into_iter().filter_map(Page::new).map(deed));
             let deeds = self.at_tip().snapshot().await?.rows(&deeds).await?;
             let near = &makers & &deeds.iter().flatten().map(|row| row.writer.broker).collect();
@@ -108,8 +106,8 @@ impl Freight {
         which: &Which,
         days: Vec<Page>,
     ) -> Result<Option<Makers>, Error> {
-        let runs = days.into_iter().map(|page| frozen::run_key(&which.trailer, page));
-        let places = Vec::from_iter(runs.map(|run| [run.clone(), frozen::deed_key(&run)]));
+        let runs = days.into_iter().map(|page| old_keys::run_key(&which.trailer, page));
+        let places = Vec::from_iter(runs.map(|run| [run.clone(), old_keys::deed_key(&run)]));
         let (rows, mut asked) = (snapshot.get(places.as_flattened()).await?, Vec::new());
         for (nth, row) in rows.iter().map(ProvenRow::row).enumerate() {
             asked.extend(row.map(|row| async move {

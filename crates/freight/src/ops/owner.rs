@@ -4,69 +4,25 @@
 //! A facility that has them needs no new deed, and a run that has them keeps its owner whoever comes to own its trailer.
 
 use client::Snapshot;
-use proofs::claims::{Deed, Kind, Page, Resource};
+use proofs::claims::Page;
 use proofs::row::Row;
-use proofs::{BrokerId, Key, Value};
+use proofs::{Key, Value};
 
 use crate::model::name::Name;
-use crate::ops::frozen::{self, Era};
+use crate::model::old_keys;
+use crate::model::title::{Title, name_of};
+use crate::ops::frozen::Era;
 use crate::{Error, Freight};
-
-/// Whose resource a name stands for.
-#[derive(Clone)]
-pub struct Title {
-    pub id: Name,
-    pub resource: Resource,
-    /// Whether version 1 gave the facility or the run to this owner.
-    pub is_old: bool,
-    /// The plan or the run that this owner had under version 1.
-    pub old_plan: Option<Row>,
-    /// The writer of version 1's deed, if that is later than this owner's plan or run. Either may be a rival that would read
-    /// the loads, so nothing is booked there until the owner has shown that it is the maker, by saving again.
-    pub contested_by: Option<BrokerId>,
-}
-
-impl Title {
-    /// The deed, and then version 1's plan and deed, of a facility or of a trailer's run on one page.
-    pub fn keys(id: &Name, run: Option<Page>) -> [Key; 3] {
-        let old = run.map_or_else(|| frozen::plan_key(id), |page| frozen::run_key(id, page));
-        [name_of(id, run).deed_key(), old.clone(), frozen::deed_key(&old)]
-    }
-
-    /// Stands in where no one owns the name yet.
-    pub fn unrecorded(id: Name, resource: Resource) -> Self {
-        Self { id, resource, is_old: false, old_plan: None, contested_by: None }
-    }
-
-    /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.
-    pub fn new(id: &Name, run: Option<Page>, rows: &[Option<Row>]) -> Option<Self> {
-        let row = |place: usize| rows.get(place)?.as_ref();
-        let earlier = row(2).into_iter().chain(row(1)).min_by_key(|row| row.position);
-        let old_owner = earlier.map(|row| row.writer.broker);
-        let new_owner = row(0).and_then(Deed::parse).map(|Deed(resource)| resource.owner);
-        let owner = if run.is_some() { old_owner.or(new_owner) } else { new_owner.or(old_owner) }?;
-        let is_old = old_owner == Some(owner);
-        let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
-        let contested_by = row(2).map(|deed| deed.writer.broker).filter(|writer| is_old && *writer != owner);
-        Some(Self {
-            id: id.clone(),
-            resource: Resource { name: name_of(id, run), owner },
-            is_old,
-            old_plan,
-            contested_by,
-        })
-    }
-}
-
-fn name_of(id: &Name, run: Option<Page>) -> proofs::claims::Name {
-    id.of_kind(if run.is_some() { Kind::Trailer } else { Kind::Facility })
-}
 
 /// The deed that is due to the holder of the imported `row`, if that is a plan or a run of version 1. It has no value if
 /// `row` has none.
 pub fn deed_for(row: &Row) -> Option<Row> {
     let value = || row.value.as_ref().and(Value::new("{}").ok());
-    frozen::has_deed(&row.key).then(|| Row { key: frozen::deed_key(&row.key), value: value(), ..row.clone() })
+    old_keys::has_deed(&row.key).then(|| Row {
+        key: old_keys::deed_key(&row.key),
+        value: value(),
+        ..row.clone()
+    })
 }
 
 impl Freight {
@@ -134,4 +90,24 @@ impl Freight {
         }
         Some(title)
     }
+}
+
+/// Where version 1 kept the plan of the facility `id`.
+pub fn plan_key(id: &str) -> Result<Key, Error> {
+    Ok(old_keys::plan_key(&Name::new("facility", id)?))
+}
+
+/// Whether version 1 kept the deed of a facility or a run under `key`.
+pub fn is_deed(key: &Key) -> bool {
+    key.as_str()
+        .strip_suffix("/deed")
+        .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| old_keys::has_deed(&owned)))
+}
+
+/// Whether `key` may say who owns a facility or a run under version 1. Whoever takes it next reads the loads booked there.
+pub fn confers_ownership(key: &Key) -> bool {
+    matches!(
+        Vec::from_iter(key.as_str().split('/'))[..],
+        ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
+    ) || is_deed(key)
 }

@@ -16,8 +16,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::model::name::{Id, Name};
+use crate::model::old_keys;
 use crate::model::time::{DAY_MINUTES, Minute};
-use crate::ops::frozen::{self, Recorded};
+use crate::ops::frozen::Recorded;
 use crate::ops::story::{Placed, Story};
 use crate::{Error, Freight, State};
 
@@ -141,7 +142,7 @@ impl Portfolio {
 
     /// Adds the appointments of version 1 that reach the page `first`. Those have no copies.
     async fn add_old(&self, first: Page) -> Result<(), Error> {
-        let (freight, folder) = (self.freight.at_tip(), frozen::records(self.freight.broker_name()));
+        let (freight, folder) = (self.freight.at_tip(), old_keys::records(self.freight.broker_name()));
         let keep = |row| {
             let old = Recorded::parse(&row).filter(|old| old.record.state == State::Booked)?;
             (old.span.pages()[1] >= first).then(|| (old.facility, old.span.pages()))

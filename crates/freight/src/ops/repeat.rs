@@ -16,10 +16,6 @@ use crate::ops::survey::header_of;
 use crate::ops::write::{Ask, Written};
 use crate::{Appointment, Error, Freight, Saved, Taken};
 
-/// For a result that the caller holds to the claims itself.
-pub const BY_CLAIMS: Evidence<Vec<u8>> =
-    Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
-
 /// The same for a booking or a move, unless version 1 stored it. Its transaction must then have taken its cells.
 pub const PLACED: Evidence<Vec<u8>> = Evidence {
     places: &|stored| recorded(stored).map_or(Vec::new(), |old| old.cells()),

@@ -13,13 +13,13 @@ use proofs::{BrokerId, CertifiedHeader, Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::freight::from_row;
+use crate::json::from_row;
 use crate::model::convert::page_of;
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
-use crate::model::time::parse_day;
-use crate::ops::frozen;
+use crate::model::old_keys;
+use crate::model::title::Title;
 use crate::ops::load::Load;
-use crate::ops::owner::Title;
 use crate::ops::survey::{counted, header_of, sheets};
 use crate::{Details, Error, Freight};
 
@@ -229,7 +229,7 @@ impl Freight {
     pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
         let day = parse_day(day)?;
         let parse = |row: &Row| Run::parse(row).map(|run| (run.trailer, run.pallets));
-        let (runs, height) = self.listed(&frozen::runs(page_of(day)), Some(page_of(day)), parse).await?;
+        let (runs, height) = self.listed(&old_keys::runs(page_of(day)), Some(page_of(day)), parse).await?;
         let entry = |(trailer, owner, pallets)| TrailerEntry { trailer, owner, pallets };
         Ok(TrailerRuns {
             height: height.0,

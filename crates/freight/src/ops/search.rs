@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use crate::error::{quoted, require};
+use crate::model::day::parse_day;
 use crate::model::name::Id;
 use crate::model::remark::Remark;
-use crate::model::time::{Minute, Span, parse_day};
-use crate::ops::frozen::{self, Recorded};
-use crate::ops::keys;
+use crate::model::time::{Minute, Span};
+use crate::model::{keys, old_keys};
+use crate::ops::frozen::Recorded;
 use crate::ops::load::Load;
 use crate::ops::story::{Placed, Story};
 use crate::ops::survey::header_of;
@@ -168,7 +169,7 @@ impl Freight {
                     .filter(is_within)
                     .map(|old| (Target::Old(old.id.tag()), Some(old.id.tag())))
             };
-            rows.extend(self.client().sift(&frozen::records(self.broker_name()), None, at, keep).await?.0);
+            rows.extend(self.client().sift(&old_keys::records(self.broker_name()), None, at, keep).await?.0);
         }
         let edited =
             BTreeSet::from_iter(rows.iter().filter(|(_, tag)| tag.is_none()).map(|(target, _)| *target));

@@ -8,19 +8,20 @@ use std::sync::Arc;
 
 use proofs::claims::{self, Area, Claim, Edit, Entry, Fact, Hold, Moment, Party, Position, Target};
 use proofs::{BrokerId, Height, Time, Value};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
+use crate::State;
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
+use crate::model::site::Site;
 use crate::model::time::Span;
-use crate::ops::appointment;
 use crate::ops::booked::Booked;
 use crate::ops::frozen::Recorded;
 use crate::ops::holding::{is_confirmation, is_holders, left_after, page_of};
-use crate::ops::site::Site;
 use crate::ops::survey::Survey;
 use crate::ops::version;
-use crate::{ChangeKind, State};
 
 /// A sequence leaps by this much for each recovery or restore, since a calendar ignores a change whose sequence is no
 /// higher than a lost one's.
@@ -92,6 +93,32 @@ pub struct Remarks {
     pub reason: Option<Value>,
     /// The sealed load, if that has been edited.
     pub load: Option<Value>,
+}
+
+/// What was done to an appointment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    #[default]
+    Booked,
+    Moved,
+    Cancelled,
+    /// The facility's owner saved a plan that does not allow it, or took back some of its time.
+    Stranded,
+    /// The facility's owner saved a plan that allows it again.
+    Restored,
+    /// The facility's owner took its door back.
+    Evicted,
+    /// Its holder confirmed a hold.
+    Confirmed,
+    /// Its holder changed its load or its details.
+    Edited,
+    Approved,
+    Arrived,
+    Completed,
+    NoShow,
+    /// The facility's owner took a mark back.
+    Unmarked,
 }
 
 impl Step {
@@ -317,7 +344,7 @@ impl Story {
         let state = State::awaiting(Some(hold.confirmer));
         Placed {
             state,
-            version: appointment::version(self.id, &placed.door, placed.span, state, placed.sequence),
+            version: version(self.id, &placed.door, placed.span, state, placed.sequence),
             ..placed
         }
     }
@@ -437,7 +464,7 @@ impl Story {
         };
         let version = match self.old.as_ref().filter(|_| index == 0) {
             Some(old) => version::digest(&old.record),
-            None => appointment::version(self.id, &door, span, state, step.sequence),
+            None => version(self.id, &door, span, state, step.sequence),
         };
         Placed {
             holder: self.holder,
@@ -465,4 +492,22 @@ impl Story {
             old: self.old.clone(),
         }
     }
+}
+
+impl std::fmt::Display for ChangeKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// What a move or a cancellation of such a revision `replaces`.
+pub fn version(id: Id, door: &Name, span: Span, state: State, sequence: u32) -> u64 {
+    version::digest(&(
+        id.to_string(),
+        door.folded(),
+        span.start.in_claim().0,
+        span.minutes(),
+        state,
+        sequence,
+    ))
 }

@@ -4,24 +4,22 @@
 //! holder's folder, so it reaches the holder's feed and raises the appointment's sequence.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use client::{Snapshot, Tx};
 use proofs::claims::{Amendment, Change, Claims, Edit, Entry, Page, Party};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{BrokerId, Height, Time};
+use proofs::{Height, Time};
 
-use crate::model::clocks::EarlierClocks;
 use crate::model::name::Name;
 use crate::model::notice::Notice;
-use crate::model::plan::Schedule;
+use crate::model::site::{Site, Terms};
 use crate::model::time::{DAY_MINUTES, Minute, Span};
-use crate::ops::holding::{Stretch, last_changed, page_of};
-use crate::ops::repeat::{BY_CLAIMS, Dated};
-use crate::ops::site::{Site, no_facility};
+use crate::ops::holding::{Stretch, page_of};
+use crate::ops::repeat::Dated;
+use crate::ops::site::no_facility;
 use crate::ops::survey::{Doors, Survey, header_of};
 use crate::ops::taking::{amend, list};
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Error, Freight, Holding, Plan};
 
 /// How many notes go in one transaction. The first so many commit with the plan itself.
@@ -32,13 +30,6 @@ const NOTES_PER_PAGE_MAX: usize = 1024;
 const NOTES_MAX: usize = 128 * NOTES_AT_ONCE;
 /// A transaction reads all of a facility's pages to come only if that has just taken no more blocks than this.
 const QUICK_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 8;
-
-/// All that an appointment is held to.
-pub struct Terms {
-    pub schedule: Arc<Schedule>,
-    pub earlier_clocks: Arc<EarlierClocks>,
-    pub owner: BrokerId,
-}
 
 /// Which pages an edit must read. That is all of those to come, unless a rival has filled so many that no transaction
 /// could read them within the window.
@@ -53,58 +44,6 @@ struct Followed {
 /// Every appointment that has not ended by `now` lies within this.
 fn ahead(now: Minute) -> Span {
     Span { start: now.minus(DAY_MINUTES), end: Minute::NEVER }
-}
-
-impl Terms {
-    /// Why they do not allow what is left `now` of an appointment that its holder last `changed` then.
-    pub fn strands(
-        &self,
-        door: &Name,
-        span: Span,
-        holder: BrokerId,
-        changed: Time,
-        now: Minute,
-    ) -> Option<String> {
-        self.schedule.strands_rest(door, span, now).or_else(|| self.shift(span, holder, changed, now))
-    }
-
-    /// An owner that changes its clocks knows what that does to its own appointments.
-    fn shift(&self, span: Span, holder: BrokerId, changed: Time, now: Minute) -> Option<String> {
-        let is_affected = holder != self.owner && span.start > now;
-        is_affected.then(|| self.earlier_clocks.shift(&self.schedule, span.start, changed)).flatten()
-    }
-
-    pub fn strands_stretch(&self, stretch: &Stretch, now: Minute) -> Option<String> {
-        let Stretch { door, span, holder, state, claims, .. } = stretch;
-        state.holds_door().then(|| self.strands(door, *span, *holder, last_changed(claims), now)).flatten()
-    }
-
-    /// The same as [`Self::strands`], by the time zone rules that they were saved with, whatever this program's are.
-    pub fn strands_by_own_rules(
-        &self,
-        door: &Name,
-        span: Span,
-        holder: BrokerId,
-        changed: Time,
-        now: Minute,
-    ) -> Option<String> {
-        let rest = Span { start: span.start.max(now.floor(self.schedule.cell_minutes())), ..span };
-        self.schedule.strands(door, rest).or_else(|| self.shift(span, holder, changed, now))
-    }
-
-    fn had_stranded(&self, Stretch { door, span, holder, claims, .. }: &Stretch, now: Minute) -> bool {
-        self.strands_by_own_rules(door, *span, *holder, last_changed(claims), now).is_some()
-    }
-
-    /// What the holder of `stretch` has yet to be told.
-    fn notice_due(&self, stretch: &Stretch, now: Minute) -> Option<Notice> {
-        match (self.strands_stretch(stretch, now), stretch.notice()) {
-            (Some(_), Some(Notice::Stranded(_))) => None,
-            (Some(why), _) => Some(Notice::Stranded(why)),
-            (None, Some(Notice::Stranded(_))) if stretch.span.end > now => Some(Notice::Restored),
-            (None, _) => None,
-        }
-    }
 }
 
 impl Freight {

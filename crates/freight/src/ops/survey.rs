@@ -14,11 +14,14 @@ use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader};
 
+use crate::model::cells::Cells;
 use crate::model::name::Name;
+use crate::model::old_keys;
+use crate::model::site::Site;
 use crate::model::time::Span;
-use crate::ops::frozen::{self, Cells, Era};
-use crate::ops::owner::Title;
-use crate::ops::site::{Site, no_facility};
+use crate::model::title::Title;
+use crate::ops::frozen::{self, Era};
+use crate::ops::site::no_facility;
 use crate::{Error, Freight};
 
 /// Up to this many pages are read each as a range of its own, which a later read of the same page can build on.
@@ -172,7 +175,7 @@ impl Freight {
             Era::Unfrozen => return self.title(snapshot, id, None).await,
             Era::OnlyClaims => vec![snapshot.deed(&name, ranges).await?],
             Era::Frozen => {
-                let cells = self.has_frozen_rows(snapshot, frozen::facility(id));
+                let cells = self.has_frozen_rows(snapshot, old_keys::facility(id));
                 let (deed, old, _) = try_join3(
                     snapshot.deed(&name, ranges).err_into(),
                     snapshot.rows(&old_keys).err_into(),

@@ -14,12 +14,11 @@ use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, CertifiedHeader, Key, Value};
 
 use crate::model::name::Id;
-use crate::model::time;
+use crate::model::title::Title;
+use crate::model::{keys, time};
 use crate::ops::booked::Booked;
 use crate::ops::holding::page_of;
-use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::owner::Title;
 use crate::ops::write::Ask;
 use crate::{Error, Freight, SealingKey, Taken};
 

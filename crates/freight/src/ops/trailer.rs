@@ -16,14 +16,14 @@ use crate::error::{quoted, require};
 use crate::freight::to_value;
 use crate::model::name::Id;
 use crate::model::time::{Minute, Span};
+use crate::model::title::Title;
+use crate::model::{keys, old_keys};
 use crate::ops::booked::Booked;
 use crate::ops::load::Load;
-use crate::ops::owner::Title;
-use crate::ops::repeat::{BY_CLAIMS, Dated};
+use crate::ops::repeat::Dated;
 use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};
 use crate::ops::taking::{amend, list};
-use crate::ops::write::{Ask, Decision, Written};
-use crate::ops::{frozen, keys};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Details, Error, Freight, Replaces, Saved, Space, Taken, TrailerRun};
 
 /// What an owner offers.
@@ -69,7 +69,7 @@ fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Resul
 impl Which {
     /// What a request key knows the run by.
     pub(crate) fn canonical(&self) -> String {
-        frozen::run_key(&self.trailer, self.page).to_string()
+        old_keys::run_key(&self.trailer, self.page).to_string()
     }
 
     /// A run has no time zone, so its day is past only once that day has ended everywhere.
@@ -99,7 +99,7 @@ impl Freight {
         let ask = &Ask::new(request_key, &request, &request)?;
         let places = [
             self.own_resource(&which.trailer, Kind::Trailer).plan_key(Some(which.page)),
-            frozen::run_key(&which.trailer, which.page),
+            old_keys::run_key(&which.trailer, which.page),
         ];
         let is_saved =
             |row: &Row| places.contains(&row.key) && Run::parse(row).is_some_and(|it| it.pallets == pallets);
@@ -225,7 +225,7 @@ impl Freight {
         let old_id = |stored: &[u8]| of_version_1(stored)?.ok();
         let evidence = Evidence::<Vec<u8>> {
             places: &|stored| {
-                old_id(stored).map_or(Vec::new(), |_| frozen::pallet_keys(&which.trailer, which.page))
+                old_id(stored).map_or(Vec::new(), |_| old_keys::pallet_keys(&which.trailer, which.page))
             },
             is_borne_out: &|stored, writes| {
                 let held = writes.iter().filter(|row| row.key.as_str().starts_with(&which.canonical()));

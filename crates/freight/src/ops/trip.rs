@@ -12,12 +12,12 @@ use crate::model::name::Id;
 use crate::ops::booking::Order;
 use crate::ops::doors::Placing;
 use crate::ops::load::Load;
-use crate::ops::repeat::{BY_CLAIMS, Placement};
+use crate::ops::repeat::Placement;
 use crate::ops::run::Which;
 use crate::ops::site::no_facility;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::joined;
-use crate::ops::write::{Ask, Decision, Written};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written};
 use crate::{Appointment, AppointmentRequest, Details, Error, Freight, Saved, Space, Taken};
 
 /// What is to be booked together, all or nothing. That is ten bookings at most.

@@ -14,11 +14,10 @@ use crate::model::name::Id;
 use crate::model::notice::Notice;
 use crate::model::time::Minute;
 use crate::ops::holding::page_of;
-use crate::ops::known::Occasion;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::story::{Placed, Story};
 use crate::ops::taking::{amend, list};
-use crate::ops::write::{Ask, Decision};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision};
+use crate::state::known::Occasion;
 use crate::{Error, Freight};
 
 /// How many appointments one transaction notes.

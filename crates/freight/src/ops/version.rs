@@ -16,12 +16,11 @@ use proofs::{Hash, Height};
 use serde::{Deserialize, Serialize};
 
 use crate::error::quoted;
-use crate::freight::json;
-use crate::ops::story::Placed;
+use crate::json::json;
 use crate::{Error, Freight};
 
 /// A digest is above every height and sequence, and below 2^53, so JavaScript can hold it.
-const DIGEST_MIN: u64 = 1 << 52;
+pub const DIGEST_MIN: u64 = 1 << 52;
 
 /// What an edit expects to find. As text it is `any`, `none` or a number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -45,20 +44,6 @@ impl Freight {
     /// The version of a plan or a run that was `written` at that height. Its `content` is the plan, or the run's size.
     pub(crate) fn version_of(&self, written: Height, content: &impl Serialize) -> u64 {
         if self.client().genesis().follows_another() { digest(&(written.0, content)) } else { written.0 }
-    }
-
-    /// Refuses a move or a cancellation unless the version or the sequence that it has `read` is surely that of `placed`.
-    pub(crate) fn check_revision(&self, placed: &Placed, read: Option<u64>) -> Result<(), Error> {
-        let (Some(read), what) = (read, format!("appointment {}", placed.id)) else { return Ok(()) };
-        let is_sequence = read < DIGEST_MIN;
-        if is_sequence && self.client().genesis().follows_another() {
-            return Err(Error::Conflict(format!(
-                "after a recovery or a restore, a sequence does not say which revision of {what} you read. Look at it \
-                 again, and give its `version` as what your change replaces"
-            )));
-        }
-        let found = if is_sequence { placed.sequence.into() } else { placed.version };
-        Replaces::Version(read).check(Some(found), &what)
     }
 }
 

@@ -3,8 +3,9 @@
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::Plan;
 use crate::model::name::Name;
+use crate::typed::doors;
+use crate::{Error, Freight, Plan};
 
 /// A plan as JSON gives it. It keeps each limit or type that it leaves out, and removes one that is null, false or `{}`.
 #[derive(Clone, Debug, Deserialize)]
@@ -59,5 +60,27 @@ impl Plan {
     pub(crate) fn has_door(&self, door: &str) -> bool {
         let wanted = Name::new("door", door).ok();
         self.doors.iter().any(|listed| Name::new("door", listed).ok() == wanted)
+    }
+}
+
+impl Freight {
+    /// The canonical form of a plan that was typed for `facility`. The result must not be tidied again, since a door
+    /// that was typed in quotes would then be read as a range.
+    pub(crate) async fn tidy_plan(
+        &self,
+        facility: &str,
+        plan: &Plan,
+        request_key: Option<&str>,
+    ) -> Result<Plan, Error> {
+        request_key.map(client::RequestKey::parse).transpose()?;
+        let is_one_door = |door: &String| doors::expand(door).is_ok_and(|doors| doors == [door.as_str()]);
+        if plan.doors.iter().all(is_one_door) {
+            return plan.tidied(&[]);
+        }
+        match Box::pin(self.facility(facility)).await {
+            Ok(stored) => plan.tidied(&stored.doors),
+            Err(trouble @ Error::Client(_)) => Err(trouble.under_key(request_key)),
+            Err(_) => plan.tidied(&[]),
+        }
     }
 }

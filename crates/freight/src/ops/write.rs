@@ -10,13 +10,16 @@ use proofs::{Height, Position, Protocol};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::freight::json;
+use crate::json::json;
 use crate::ops::outdated::Parsing;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::{Error, Freight};
 
 const NOT_UPGRADED: &str = "the federation still runs protocol version 1, under which this program only reads freight. \
     Finish the upgrade by running `harborline upgrade ready` for each peer, and then send the same request again";
+
+/// For a result that the caller holds to the claims itself.
+pub const BY_CLAIMS: Evidence<Vec<u8>> =
+    Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| Some(true) };
 
 /// What a write came to.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! Times of day.
 
-use super::number;
 use crate::model::time::DAY_MINUTES;
+use crate::model::words::number;
 
 /// A time of day, and what its spelling tells about the text around it.
 #[derive(Clone, Copy)]

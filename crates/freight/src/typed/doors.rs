@@ -1,8 +1,8 @@
 //! Ranges of doors, such as `1-40` and `D01-D12`.
 
-use super::{DASHES, number, refusal};
 use crate::Error;
 use crate::model::plan::DOORS_MAX;
+use crate::model::words::{DASHES, number, refusal};
 
 /// A name, split around its last number.
 #[derive(Clone, Copy)]

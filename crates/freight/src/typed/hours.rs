@@ -1,9 +1,9 @@
 //! Opening hours.
 
 use super::clock::{Clock, Seconds};
-use super::{plain, refusal, weekday};
 use crate::model::time::DAY_MINUTES;
 use crate::model::week::clock;
+use crate::model::words::{plain, refusal, weekday};
 use crate::{Error, Hours};
 
 /// The days of [`Hours`], in order.

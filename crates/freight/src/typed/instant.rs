@@ -5,9 +5,10 @@ use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
 use super::clock::{Clock, Seconds};
-use super::{number, parse_day, plain, refusal};
+use super::parse_day;
 use crate::Error;
 use crate::model::time::{DAY_MINUTES, Minute};
+use crate::model::words::{number, plain, refusal};
 
 const BYTES_MAX: usize = 128;
 const NO_TIME: &str = "is not a time, as in 2027-01-04 08:00 or, with an offset, 2027-01-04T08:00:00-06:00";

@@ -3,34 +3,13 @@
 use jiff::tz::TimeZone;
 
 use super::clock::Clock;
-use super::{TypedTime, doors, parse_day, plain, refusal};
+use super::{TypedTime, doors, parse_day};
 use crate::error::require;
 use crate::model::name::Name;
 use crate::model::plan::DOORS_MAX;
+use crate::model::words::{plain, refusal};
 use crate::model::zone;
-use crate::{Closure, Error, Freight, Plan};
-
-impl Freight {
-    /// The canonical form of a plan that was typed for `facility`. The result must not be tidied again, since a door
-    /// that was typed in quotes would then be read as a range.
-    pub(crate) async fn tidy_plan(
-        &self,
-        facility: &str,
-        plan: &Plan,
-        request_key: Option<&str>,
-    ) -> Result<Plan, Error> {
-        request_key.map(client::RequestKey::parse).transpose()?;
-        let is_one_door = |door: &String| doors::expand(door).is_ok_and(|doors| doors == [door.as_str()]);
-        if plan.doors.iter().all(is_one_door) {
-            return plan.tidied(&[]);
-        }
-        match Box::pin(self.facility(facility)).await {
-            Ok(stored) => plan.tidied(&stored.doors),
-            Err(trouble @ Error::Client(_)) => Err(trouble.under_key(request_key)),
-            Err(_) => plan.tidied(&[]),
-        }
-    }
-}
+use crate::{Closure, Error, Plan};
 
 impl Plan {
     /// A name among `stored_doors` stays one door, however much it looks like a range.

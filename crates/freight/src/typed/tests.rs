@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::model::time::Minute;
-use crate::{Hours, Plan};
+use crate::{Error, Hours, Plan};
 
 #[track_caller]
 fn assert_refused<T: std::fmt::Debug>(result: Result<T, Error>, cause: &str) {

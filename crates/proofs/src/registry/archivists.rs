@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bundle::Bundle;
-use super::places::{Places, WEAK_PLACES_MAX};
-use super::vault::{PANEL, places};
+use super::places::Places;
+use super::vault::{PANEL, WEAK_PLACES_MAX, places};
 use super::{Assignment, Draft, Entry, Health, Refusal, Renewal, Report, Vault, VaultDuty, panel};
 use crate::codec::List;
 use crate::pieces::PIECES_NEEDED;

@@ -59,18 +59,18 @@ pub use self::lacks::{Lacks, Missing};
 pub use self::mark::{VIA, has_ready_mark, with_ready_mark};
 pub use self::parts::Gap;
 pub use self::predecessor::{Beginning, Handed, LAST_BLOCKS_MAX, PreRecoveryEpochs, Predecessor};
-pub use self::presence::{Attendance, Presence, Stake};
+pub use self::presence::{Attendance, Stake};
 pub use self::proposals::{Proposal, ProposalEnd, ProposalPage};
 pub use self::readiness::{Readiness, ReadyVoters};
 pub use self::recover::Dropped;
 pub use self::registry_proof::{RegistryProof, Topic};
 use self::rows::Keepers;
-pub use self::rows::is_plain;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
+pub use self::rows::{Presence, VaultDuty, is_plain};
 pub use self::upgrade::Switch;
 use self::upgrade::Upgrade;
 pub use self::vault::{
-    Assignment, AssignmentId, Health, PreRecovery, Rebuildable, Renewal, Report, Vault, VaultDuty, panel,
+    Assignment, AssignmentId, Health, PreRecovery, Rebuildable, Renewal, Report, Vault, panel,
 };
 use crate::codec::List;
 use crate::version::{extended, is_default};

@@ -14,13 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::stake_line::{Line, Lines, owner_of};
-use super::vault::{ASSIGNMENTS_MAX, places};
+use super::vault::{ASSIGNMENTS_MAX, WEAK_PLACES_MAX, places};
 use super::{Assignment, AssignmentId, Broker, Draft, Vault};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
 
-pub(super) const WEAK_PLACES_MAX: usize = 30;
 /// This many have ten places each on average, which is enough to share the cost of rebuilding a stripe.
 const FEW_ARCHIVISTS_MAX: usize = 20;
 /// How many places more than its share a broker may have in a vault, and a peer more than twice its share in all.

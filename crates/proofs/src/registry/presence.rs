@@ -8,25 +8,13 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
+use super::rows::Presence;
 use super::{Account, Draft, Peer, Refusal, Registry};
 use crate::seats::{QUORUM, SEATS};
-use crate::settings::Settings;
 use crate::{BrokerId, Epoch, Height, PeerId};
 
-/// A peer that says that it is leaving counts as present for this many more blocks. If it is only restarting,
-/// alone or with all the others, it is back before a draw or a shard has been touched.
-const LEAVING_BLOCKS: u64 = 16;
 /// When many vanish together, this many lapse in a block.
 const LAPSES_MAX: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Presence {
-    Never,
-    Gone(Height),
-    Leaving(Height),
-    /// Its last heartbeat named this epoch.
-    Present(Epoch),
-}
 
 /// A broker's part of the line that seats are drawn from.
 #[derive(Debug)]
@@ -58,21 +46,6 @@ impl Attendance {
     /// Whether operators should be warned.
     pub fn is_low(self) -> bool {
         self.percent() <= Self::WARNING_PERCENT
-    }
-}
-
-impl Presence {
-    pub fn is_present(self) -> bool {
-        matches!(self, Self::Present(_) | Self::Leaving(_))
-    }
-
-    /// The last height at which this word holds.
-    fn good_through(self, settings: Settings) -> Height {
-        match self {
-            Self::Present(epoch) => settings.closing(epoch).plus(settings.presence_blocks()),
-            Self::Leaving(since) => since.plus(LEAVING_BLOCKS),
-            Self::Never | Self::Gone(_) => Height(0),
-        }
     }
 }
 
@@ -272,6 +245,7 @@ mod tests {
     use super::*;
     use crate::bls::VotingSecret;
     use crate::codec::{decode, encode};
+    use crate::settings::Settings;
     use crate::{Hash, Leaf, PeerKey, Time};
 
     /// Gives a number below its argument.

@@ -2,16 +2,39 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Presence, VaultDuty};
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
 use crate::codec::{List, Text};
+use crate::settings::Settings;
 use crate::version::extended;
-use crate::{Address, BrokerId, Contact, Height, PeerId, PeerKey, Protocol, Shard, Shards, Time};
+use crate::{Address, BrokerId, Contact, Epoch, Height, PeerId, PeerKey, Protocol, Shard, Shards, Time};
 
 pub const BROKERS_MAX: usize = 65_535;
 pub const PEERS_MAX: usize = 1_000_000;
 /// So that no one broker can fill the registry.
 pub const BROKER_PEERS_MAX: usize = 4096;
+
+/// A peer that says that it is leaving counts as present for this many more blocks. If it is only restarting,
+/// alone or with all the others, it is back before a draw or a shard has been touched.
+const LEAVING_BLOCKS: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Presence {
+    Never,
+    Gone(Height),
+    Leaving(Height),
+    /// Its last heartbeat named this epoch.
+    Present(Epoch),
+}
+
+/// A line in a peer's entry, which tells it when to look at a vault again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VaultDuty {
+    pub vault: Shard,
+    /// Not counting those which it is draining.
+    pub places: u8,
+    /// The low bits of the height at which the vault last had news for this peer.
+    pub(super) called: u32,
+}
 
 /// Whether a broker that has `own` of the registry's peers may enrol another. Half of the room goes to whoever comes
 /// first. The other half is shared equally among the brokers, so that none can take another's part of it.
@@ -175,6 +198,28 @@ impl Entry {
 /// Whether a broker or a namespace may have this name.
 pub fn is_plain(name: &Name) -> bool {
     !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+impl Presence {
+    pub fn is_present(self) -> bool {
+        matches!(self, Self::Present(_) | Self::Leaving(_))
+    }
+
+    /// The last height at which this word holds.
+    pub(super) fn good_through(self, settings: Settings) -> Height {
+        match self {
+            Self::Present(epoch) => settings.closing(epoch).plus(settings.presence_blocks()),
+            Self::Leaving(since) => since.plus(LEAVING_BLOCKS),
+            Self::Never | Self::Gone(_) => Height(0),
+        }
+    }
+}
+
+impl VaultDuty {
+    /// When it was last called. `entry` is the one that has it.
+    pub fn called(&self, entry: &Entry) -> Height {
+        entry.changed.minus((entry.changed.0 as u32).wrapping_sub(self.called).into())
+    }
 }
 
 #[cfg(test)]

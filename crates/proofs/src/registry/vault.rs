@@ -10,8 +10,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bundle::Bundle;
-use super::places::WEAK_PLACES_MAX;
-use super::{Entry, EpochSet, Lacks, Missing, Registry};
+use super::{EpochSet, Lacks, Missing, Registry};
 use crate::codec::List;
 use crate::seats::{SEATS, Seats};
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
@@ -19,6 +18,8 @@ use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shar
 pub(super) const ASSIGNMENTS_MAX: usize = 4 * SEATS;
 /// Audits are made by a panel of this many places, of which most must agree.
 pub(super) const PANEL: usize = 20;
+
+pub(super) const WEAK_PLACES_MAX: usize = 30;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vault {
@@ -211,16 +212,6 @@ pub struct Renewal {
     pub missed: Seats,
 }
 
-/// A line in a peer's entry, which tells it when to look at a vault again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct VaultDuty {
-    pub vault: Shard,
-    /// Not counting those which it is draining.
-    pub places: u8,
-    /// The low bits of the height at which the vault last had news for this peer.
-    pub(super) called: u32,
-}
-
 /// What a peer tells the log about a vault.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Report {
@@ -340,13 +331,6 @@ impl Assignment {
     pub(super) fn holdings(&self) -> usize {
         let epochs = self.epochs.stretches(0..u32::MAX, true).into_iter().map(|stretch| stretch.len());
         epochs.sum::<usize>() + usize::from(self.has_snapshot)
-    }
-}
-
-impl VaultDuty {
-    /// When it was last called. `entry` is the one that has it.
-    pub fn called(&self, entry: &Entry) -> Height {
-        entry.changed.minus((entry.changed.0 as u32).wrapping_sub(self.called).into())
     }
 }
 

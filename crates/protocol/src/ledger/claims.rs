@@ -15,8 +15,8 @@ use proofs::registry::Registry;
 use proofs::{BrokerId, Hash, Height, Key, Position, Protocol, Time};
 use smallvec::SmallVec;
 
-use super::fingerprints::Fingerprint;
-use super::pages::{self, Event, Footprint};
+use super::fingerprints::{Event, Fingerprint, Footprint};
+use super::pages;
 use super::window::Window;
 
 /// Weight covers a take's lanes only where they are cheap to look up. In [crowded](pages::Page::is_crowded) pages, a take

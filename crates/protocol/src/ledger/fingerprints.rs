@@ -8,12 +8,10 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::claims::{Name, Page, Resource, RowName, is_entry};
+use proofs::claims::{Name, PAGE_MINUTES, Page, Resource, RowName, Section, is_entry};
 use proofs::codec::{List, invalid};
 use proofs::lanes::Digests;
-use proofs::{Hash, Height, Key, sort};
-
-use super::pages::{Event, Footprint};
+use proofs::{Hash, Height, Key, Time, sort};
 
 pub const BLOCK_FINGERPRINTS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
@@ -26,6 +24,32 @@ const LARGE: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(C, packed(4))]
 pub struct Fingerprint(u64, u32);
+
+/// Something that a block did in a page, in eight bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// In minutes after the page's start.
+    Taken {
+        lane: u16,
+        end: u16,
+        start: u16,
+    },
+    Rows {
+        holder: u16,
+        section: Section,
+        count: u16,
+    },
+    /// A release or a bulk eviction.
+    Freed,
+    /// A hold that lapses at this time, most significant byte first.
+    Held([u8; 7]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Footprint {
+    pub page: Fingerprint,
+    pub event: Event,
+}
 
 /// The name whose mark shows whether `name` has been written since `read_height`.
 ///
@@ -236,5 +260,29 @@ impl BorshDeserialize for Fingerprints {
             count => (Vec::new(), Encoded::deserialize_reader(&mut count.chain(reader))?),
         };
         Ok(Self::new(fingerprints.into_iter().map(Fingerprint::from_bytes).collect()).with(footprints))
+    }
+}
+
+impl Event {
+    pub fn held_until(lapse: Time) -> Self {
+        let [_, bytes @ ..] = lapse.0.min(u64::MAX >> 8).to_be_bytes();
+        Self::Held(bytes)
+    }
+}
+
+impl Footprint {
+    /// Whether these could be one block's: in order, and with no two takes overlapping.
+    pub fn are_well_formed(all: &[Self]) -> bool {
+        let is_sound = |each: &Self| match each.event {
+            Event::Taken { start, end, .. } => start < end && u32::from(end) <= PAGE_MINUTES,
+            _ => true,
+        };
+        let precedes = |one: &Self, next: &Self| match next.event {
+            Event::Taken { lane, start, .. } => {
+                *one <= Self { event: Event::Taken { lane, end: start, start }, ..*next }
+            }
+            _ => one < next,
+        };
+        all.iter().all(is_sound) && all.is_sorted_by(precedes)
     }
 }

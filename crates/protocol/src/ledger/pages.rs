@@ -10,38 +10,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::claims::{PAGE_MINUTES, Section};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Height, Time, cores};
+use proofs::{Height, cores};
 
-use super::fingerprints::Fingerprint;
-
-/// Something that a block did in a page, in eight bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Event {
-    /// In minutes after the page's start.
-    Taken {
-        lane: u16,
-        end: u16,
-        start: u16,
-    },
-    Rows {
-        holder: u16,
-        section: Section,
-        count: u16,
-    },
-    /// A release or a bulk eviction.
-    Freed,
-    /// A hold that lapses at this time, most significant byte first.
-    Held([u8; 7]),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Footprint {
-    pub page: Fingerprint,
-    pub event: Event,
-}
+use super::fingerprints::{Event, Fingerprint, Footprint};
 
 /// An event of one of the window's blocks.
 #[derive(Clone, Copy, Debug)]
@@ -85,30 +57,6 @@ const BUCKET_OVERHEAD_BYTES: usize = 64;
 const PREFETCHED: usize = 32;
 const CORE_FOOTPRINTS_MIN: usize = 2048;
 const UNCROWDED_EVENTS_MAX: usize = 2048;
-
-impl Event {
-    pub fn held_until(lapse: Time) -> Self {
-        let [_, bytes @ ..] = lapse.0.min(u64::MAX >> 8).to_be_bytes();
-        Self::Held(bytes)
-    }
-}
-
-impl Footprint {
-    /// Whether these could be one block's: in order, and with no two takes overlapping.
-    pub fn are_well_formed(all: &[Self]) -> bool {
-        let is_sound = |each: &Self| match each.event {
-            Event::Taken { start, end, .. } => start < end && u32::from(end) <= PAGE_MINUTES,
-            _ => true,
-        };
-        let precedes = |one: &Self, next: &Self| match next.event {
-            Event::Taken { lane, start, .. } => {
-                *one <= Self { event: Event::Taken { lane, end: start, start }, ..*next }
-            }
-            _ => one < next,
-        };
-        all.iter().all(is_sound) && all.is_sorted_by(precedes)
-    }
-}
 
 impl Dated {
     fn is_after(&self, height: u32) -> bool {

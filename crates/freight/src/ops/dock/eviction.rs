@@ -22,10 +22,9 @@ use crate::model::remark::Remark;
 use crate::model::time::{DAY_MINUTES, Minute, Span};
 use crate::ops::holding::mark_of;
 use crate::ops::load::Load;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::survey::{Doors, Survey};
 use crate::ops::taking::list;
-use crate::ops::write::{Ask, Decision, Written, key_of_part};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
 use crate::{Error, Saved, State};
 
 /// A transaction takes no further page that would give it more amendments than this.

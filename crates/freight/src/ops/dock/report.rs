@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::visits::{Dock, by_appointment, pages_of};
 use crate::error::require;
-use crate::model::time::parse_day;
+use crate::model::day::parse_day;
 use crate::ops::story::Story;
 use crate::{Error, State};
 

@@ -8,16 +8,15 @@ use utoipa::ToSchema;
 
 use super::visits::Dock;
 use crate::error::require;
+use crate::model::day::parse_day;
+use crate::model::keys;
 use crate::model::remark::{RULED, Remark};
-use crate::model::time::parse_day;
 use crate::ops::amending::or_lapsed;
 use crate::ops::holding::page_of;
-use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::story::Story;
 use crate::ops::taking::list;
-use crate::ops::write::{Ask, Decision};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision};
 use crate::{Error, Saved, State};
 
 /// The state that an owner gives an appointment at its facility.

@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use crate::error::quoted;
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
-use crate::model::time::{DAY_MINUTES, Span, parse_day};
+use crate::model::time::{DAY_MINUTES, Span};
+use crate::model::title::Title;
 use crate::ops::holding::page_of;
 use crate::ops::lookup::Sighted;
-use crate::ops::owner::Title;
 use crate::ops::site::no_facility;
 use crate::ops::story::Story;
 use crate::ops::survey::{Doors, Survey, counted};

@@ -1,18 +1,23 @@
 //! Gets one good answer out of peers of which any but one may be down, slow, stale or lying.
 
+mod admit;
+mod one;
+mod peers;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use proofs::PeerKey;
 use protocol::wire::Cannot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::flow::budget::Retry;
+use crate::rpc::ranking::PeerRanking;
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{Blame, PeerRanking};
+use crate::rpc::score::Blame;
+use crate::wait::next_by;
 use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
@@ -52,17 +57,6 @@ impl Pace {
             Self::Parked(_) => GAP_MAX,
         }
     }
-}
-
-/// The next of `running` to finish, or nothing if `wake` comes first.
-pub async fn next_by<F: Future>(running: &mut FuturesUnordered<F>, wake: Instant) -> Option<F::Output> {
-    let next = async {
-        match running.next().await {
-            Some(done) => done,
-            None => std::future::pending().await,
-        }
-    };
-    timeout_at(wake, next).await.ok()
 }
 
 impl Core {

@@ -2,9 +2,7 @@
 
 use proofs::{Folder, Key};
 
-use crate::Error;
 use crate::model::name::{Id, Name};
-use crate::ops::frozen;
 
 /// The held namespaces in which protocol version 1 kept freight.
 pub const NAMESPACES: [&str; 2] = ["facility", "space"];
@@ -16,26 +14,6 @@ pub fn key(text: String) -> Key {
 
 pub fn folder(text: String) -> Folder {
     Folder::new(&text).expect("names are short and printable")
-}
-
-/// Where version 1 kept the plan of the facility `id`.
-pub fn plan_key(id: &str) -> Result<Key, Error> {
-    Ok(frozen::plan_key(&Name::new("facility", id)?))
-}
-
-/// Whether version 1 kept the deed of a facility or a run under `key`.
-pub fn is_deed(key: &Key) -> bool {
-    key.as_str()
-        .strip_suffix("/deed")
-        .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| frozen::has_deed(&owned)))
-}
-
-/// Whether `key` may say who owns a facility or a run under version 1. Whoever takes it next reads the loads booked there.
-pub fn confers_ownership(key: &Key) -> bool {
-    matches!(
-        Vec::from_iter(key.as_str().split('/'))[..],
-        ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
-    ) || is_deed(key)
 }
 
 /// One of the folders over which a broker's markers are spread.

@@ -18,31 +18,29 @@ use parking_lot::Mutex;
 use proofs::succession::BadSuccession;
 use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Height, SealedHeader, codec};
 use tokio::sync::Notify;
-use tokio::time::timeout;
 
-use crate::client::{Core, until};
-use crate::{Client, Config, Error};
+use crate::Error;
 
 /// A header, its frontier and a descendant's proof come to about 5 KiB at most.
 const SLOT_BYTES: u64 = 8 << 10;
 const SPARES: usize = 7;
 const LOCK_GAP: Duration = Duration::from_millis(5);
 /// How often a lock is tried before its file is read without it, and how often all are before a write fails.
-const READ_TRIES: usize = 40;
+pub const READ_TRIES: usize = 40;
 const WRITE_TRIES: usize = 1000;
 /// Neither slot is sound.
 const DAMAGED: ErrorKind = ErrorKind::InvalidData;
 const FOREIGN: &str = "it is of another federation, so name another file";
 
 /// Each names its federation, which may be one that has since been recovered. Heights go on rising across a recovery.
-type Slots = [Option<(FederationId, CertifiedHeader)>; 2];
+pub type Slots = [Option<(FederationId, CertifiedHeader)>; 2];
 
 pub struct Stored {
-    path: PathBuf,
+    pub path: PathBuf,
     genesis: Arc<Genesis>,
     /// The last height that a write was tried for, and how that went.
-    tried: Mutex<(Height, Result<(), Error>)>,
-    changed: Notify,
+    pub tried: Mutex<(Height, Result<(), Error>)>,
+    pub changed: Notify,
 }
 
 impl Stored {
@@ -56,7 +54,7 @@ impl Stored {
     }
 
     /// A damaged file is left as it is, since it may have held a higher header than this one.
-    fn write(&self, header: &CertifiedHeader) -> Result<(), Error> {
+    pub fn write(&self, header: &CertifiedHeader) -> Result<(), Error> {
         for _ in 0..WRITE_TRIES {
             for each in with_spares(&self.path) {
                 let mut file = Shared::open(&each, 1).map_err(|error| failed(&each, error))?;
@@ -76,7 +74,7 @@ impl Stored {
 ///
 /// Being given a recovered federation's genesis is how a client accepts it, and it must lose nothing by that. Only the
 /// highest header says whose stake must have signed, since a spare may be from before the brokers changed.
-fn highest(
+pub fn highest(
     paths: impl Iterator<Item = PathBuf>,
     genesis: &Genesis,
 ) -> Result<Option<CertifiedHeader>, Error> {
@@ -108,26 +106,26 @@ fn with_spares(path: &Path) -> impl Iterator<Item = PathBuf> {
     [path.to_owned()].into_iter().chain(spares)
 }
 
-fn in_use(path: &Path) -> impl Iterator<Item = PathBuf> {
+pub fn in_use(path: &Path) -> impl Iterator<Item = PathBuf> {
     with_spares(path).filter(move |each| each == path || each.exists())
 }
 
-fn is_damaged(slots: &io::Result<Slots>) -> bool {
+pub fn is_damaged(slots: &io::Result<Slots>) -> bool {
     slots.as_ref().is_err_and(|error| error.kind() == DAMAGED)
 }
 
-fn failed(path: &Path, error: impl ToString) -> Error {
+pub fn failed(path: &Path, error: impl ToString) -> Error {
     Error::HeaderFile { path: path.to_owned(), why: error.to_string() }
 }
 
 /// The header file or a spare. It may be read without its lock, since a write spoils only one slot at a time.
-struct Shared {
+pub struct Shared {
     file: File,
-    is_locked: bool,
+    pub is_locked: bool,
 }
 
 impl Shared {
-    fn open(path: &Path, lock_tries: usize) -> io::Result<Self> {
+    pub fn open(path: &Path, lock_tries: usize) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         // Only Unix can sync a folder, and only there is it needed.
         if cfg!(unix) && file.metadata()?.len() == 0 {
@@ -144,7 +142,7 @@ impl Shared {
         Ok(Self { file, is_locked: false })
     }
 
-    fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
+    pub fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
         let mut bytes = Vec::new();
         self.file.rewind()?;
         (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
@@ -170,7 +168,12 @@ impl Shared {
     }
 
     /// Brings both slots up to `header`. The lower goes first, so that the other is sound if that write is torn.
-    fn fill(&mut self, slots: Slots, federation: FederationId, header: &CertifiedHeader) -> io::Result<()> {
+    pub fn fill(
+        &mut self,
+        slots: Slots,
+        federation: FederationId,
+        header: &CertifiedHeader,
+    ) -> io::Result<()> {
         let heights = slots.map(|slot| slot.map(|(_, header)| header.height));
         let (lower, content) = (usize::from(heights[1] < heights[0]), (federation, header.sealed()));
         for slot in [lower, 1 - lower] {
@@ -189,62 +192,6 @@ impl Drop for Shared {
     fn drop(&mut self) {
         if self.is_locked {
             _ = self.file.unlock();
-        }
-    }
-}
-
-impl Client {
-    /// Like [`Self::connect`], but a damaged header file is first made again, from a height that is proved fresh and so is
-    /// above all that the file can have held. That takes a block, so it fails while the log is stalled or out of reach.
-    pub async fn connect_mending(config: Config) -> Result<Self, Error> {
-        let (path, genesis) = match Self::connect(config.clone()) {
-            Err(Error::HeaderFile { path, .. }) => {
-                (config.header_file.clone().unwrap_or(path), &config.genesis)
-            }
-            connected => return connected,
-        };
-        let open_if_damaged = |path: &Path| {
-            let mut file = Shared::open(path, READ_TRIES).ok().filter(|file| file.is_locked)?;
-            is_damaged(&file.slots(genesis)).then_some(file)
-        };
-        let damaged = Vec::from_iter(in_use(&path).filter(|each| open_if_damaged(each).is_some()));
-        if !damaged.is_empty() {
-            // What it writes will be the highest, so it must extend what the sound files hold.
-            let sound = highest(in_use(&path).filter(|each| !damaged.contains(each)), genesis)?;
-            let pin = config.pin.clone().into_iter().chain(sound).max_by_key(|header| header.height);
-            let scout = Self::connect(Config { header_file: None, pin, ..config.clone() })?;
-            scout.fresh_height().await?;
-            for each in &damaged {
-                let Some(mut file) = open_if_damaged(each) else { continue };
-                file.fill(Slots::default(), genesis.id(), &scout.tip())
-                    .map_err(|error| failed(each, error))?;
-            }
-        }
-        Self::connect(config)
-    }
-}
-
-impl Core {
-    /// Gives `header` back once a restart could no longer take this client below it.
-    pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
-        if let Some(Stored { path, tried, changed, .. }) = &self.stored {
-            let is_tried = || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height);
-            let written = timeout(self.config.patience, until(changed, is_tried)).await;
-            written.map_err(|_| failed(path, "the disk does not answer"))?.1?;
-        }
-        Ok(header)
-    }
-
-    pub async fn keep_storing(self: Arc<Self>) {
-        let Some(stored) = &self.stored else { return };
-        loop {
-            let last = stored.tried.lock().0;
-            let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > last)).await;
-            let (core, height) = (self.clone(), tip.height);
-            let write = move || core.stored.iter().try_for_each(|stored| stored.write(&tip));
-            let written = tokio::task::spawn_blocking(write).await;
-            *stored.tried.lock() = (height, written.unwrap_or_else(|error| Err(failed(&stored.path, error))));
-            stored.changed.notify_waiters();
         }
     }
 }

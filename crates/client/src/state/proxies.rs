@@ -17,8 +17,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::time::Instant;
 
+use crate::rpc::ranking::{PeerRanking, Remotes};
 use crate::rpc::remote::Remote;
-use crate::rpc::score::{PeerRanking, Remotes};
 
 pub const PROXIES: usize = 3;
 /// A client that carries the load of many gets one more proxy for each this many bytes that were lately confirmed.

@@ -7,16 +7,16 @@
 
 use std::collections::BTreeSet;
 
-use client::{Client, Tx};
+use client::Client;
 use proofs::read::ProvenRow;
 use proofs::registry::Topic;
-use proofs::{BrokerId, Hash, Height, Key, PeerKey, SecretKey, Value};
+use proofs::{Hash, Height, Key, PeerKey, SecretKey, Value};
 
 use crate::error::require;
-use crate::model::sealing;
-use crate::ops::keys;
-use crate::ops::naming::LACKS_KEY;
-use crate::{Error, Freight, SealingKey};
+use crate::model::{keys, sealing};
+use crate::{Error, SealingKey};
+
+pub const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key: run `harborline grant` with the root key";
 
 /// What a program is given, from which it finds its broker's keyring.
 #[derive(Clone, Debug)]
@@ -181,35 +181,6 @@ pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
     parse_key(hex).filter(sealing::is_recipient)
 }
 
-fn parse_key(hex: &str) -> Option<PeerKey> {
+pub fn parse_key(hex: &str) -> Option<PeerKey> {
     Some(PeerKey(hex.parse::<Hash>().ok()?.0))
-}
-
-impl Freight {
-    /// Has the attempt made again after a proof of freshness, unless its reads are recent enough to seal to `broker`.
-    pub(crate) async fn check_recent(&self, tx: &Tx, broker: &str) -> Result<(), Error> {
-        if !self.allows_leases(tx, broker).await? {
-            tx.require_fresh()?;
-        }
-        Ok(tx.require_recent()?)
-    }
-
-    /// The transaction need not depend on this, since whoever changes it waits for all leases to end.
-    pub(crate) async fn allows_leases(&self, tx: &Tx, broker: &str) -> Result<bool, Error> {
-        Ok(tx.snapshot().rows(&keys::sealing_terms(broker)).await?[1].is_none())
-    }
-
-    /// The present key of `broker`. The transaction depends on it, so nothing that commits after an announcement is
-    /// sealed to an earlier key.
-    pub(crate) async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
-        let name = self.client().broker_name(broker).await?;
-        let key = match tx.get(&keys::seal_to(&name)).await? {
-            Some(announced) => parse_key(&announced.to_string()),
-            None => Some(self.client().first_sealing_key(broker).await?),
-        };
-        let is_recipient = |key: &PeerKey| self.known().recipients.get_or(key, || sealing::is_recipient(key));
-        key.filter(is_recipient).ok_or_else(|| {
-            Error::Conflict(format!("nothing can be sealed to {name}'s key. Ask it to run `rekey`"))
-        })
-    }
 }

@@ -6,7 +6,10 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use proofs::{Height, Time};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// A machine's clocks at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +38,13 @@ pub(crate) struct Leases {
     used: Option<Clocks>,
     /// Whether one is wanted however long ago that was.
     pub is_permanent: bool,
+}
+
+pub struct Recency {
+    pub leases: Mutex<Leases>,
+    pub used: Notify,
+    /// A simulated client's machine boots when the client starts, by Tokio's clock.
+    pub simulated_boot: Option<Instant>,
 }
 
 impl Clocks {
@@ -90,6 +100,16 @@ impl Leases {
 
     pub fn is_renewal_due(&self, now: Clocks, tip: Time) -> bool {
         self.is_in_use(now) && self.newest.is_none_or(|lease| lease.age(now, tip) >= Self::RENEWAL_AGE)
+    }
+}
+
+impl Recency {
+    pub fn new(is_simulated: bool) -> Self {
+        Self {
+            leases: Mutex::default(),
+            used: Notify::new(),
+            simulated_boot: is_simulated.then(Instant::now),
+        }
     }
 }
 

@@ -3,9 +3,9 @@
 use jiff::ToSpan;
 use jiff::civil::Date;
 
-use super::{abbreviated, number, plain, refusal, weekday};
 use crate::Error;
 use crate::model::time::YEARS;
+use crate::model::words::{abbreviated, number, plain, refusal, weekday};
 
 const MONTHS: [&str; 12] = [
     "january",

@@ -1,19 +1,21 @@
 //! What a handle has read, and need not read or parse again.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::Hash;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, OnceLock};
 
+use client::Errand;
 use parking_lot::Mutex;
 use proofs::claims::{self, Page};
+use proofs::{BrokerId, Shard};
+use tokio::sync::OnceCell;
 
-use crate::SealingKey;
+use crate::cache::Cache;
+use crate::model::cells::Cells;
 use crate::model::pair::PairKeys;
-use crate::ops::frozen::Cells;
-use crate::ops::maker::Maker;
-use crate::ops::owner::Title;
-use crate::ops::pages::Pages;
-use crate::ops::site::Site;
+use crate::model::site::Site;
+use crate::model::title::Title;
+use crate::state::pages::Pages;
+use crate::{Error, SealingKey};
 
 type CellsRead = (claims::Name, [Page; 2], Option<usize>);
 
@@ -37,10 +39,10 @@ pub struct Known {
     /// The facilities where it is noting some.
     noting: Mutex<BTreeMap<claims::Resource, Arc<tokio::sync::Mutex<()>>>>,
     /// Who first made each trailer under version 1.
-    pub old_runs: Cache<claims::Label, Option<crate::ops::old_runs::Makers>, 8192>,
-    pub old_days: crate::ops::old_days::Search,
+    pub old_runs: Cache<claims::Label, Option<crate::state::known::Makers>, 8192>,
+    pub old_days: crate::state::known::Search,
     /// Where version 1's markers may lie.
-    pub old_markers: std::sync::OnceLock<crate::ops::naming::EarlierMarkers>,
+    pub old_markers: std::sync::OnceLock<crate::state::markers::EarlierMarkers>,
     /// Whether anything can be sealed to each key, which takes a square root to tell.
     pub recipients: Cache<proofs::PeerKey, bool, 4096>,
     pub pairs: PairKeys,
@@ -53,47 +55,32 @@ pub struct Known {
 /// An appointment, with its sequence and the height of its facility's plan.
 pub type Occasion = (claims::Tag, u32, Option<proofs::Height>);
 
+#[derive(Clone, Copy)]
+pub enum Maker {
+    /// Version 1 never had the name, or a test federation's steward could hand it on.
+    NoOne,
+    Broker(BrokerId),
+    Unknown,
+}
+
+/// The brokers that made a trailer's first runs. There are several if their order is lost, and none if the first is not known.
+pub type Makers = BTreeSet<BrokerId>;
+
+/// Each shard's result is kept, so a search that fails leaves the next one less to do.
+#[derive(Default)]
+pub struct Search {
+    /// One large shard can take longer than any request waits, so the search outlives the request that began it.
+    pub running: tokio::sync::Mutex<Errand<Result<Vec<Page>, Error>>>,
+    pub found: OnceLock<Vec<OnceCell<BTreeSet<Page>>>>,
+    /// Every day that version 1 allowed. Only a shard that is too large to copy needs them.
+    pub candidates: OnceCell<HashMap<Shard, Vec<Page>>>,
+}
+
 impl Known {
     /// The lock that is held while notes are written at `resource`.
     pub fn turn_to_note(&self, resource: &claims::Resource) -> Arc<tokio::sync::Mutex<()>> {
         let noting = &mut *self.noting.lock();
         noting.retain(|_, turn| Arc::strong_count(turn) > 1);
         noting.entry(resource.clone()).or_default().clone()
-    }
-}
-
-/// When its newer half has `HALF` entries, it drops the older half.
-pub struct Cache<K, V, const HALF: usize>(Mutex<[HashMap<K, V>; 2]>);
-
-impl<K, V, const HALF: usize> Default for Cache<K, V, HALF> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Eq + Hash + Clone, V: Clone, const HALF: usize> Cache<K, V, HALF> {
-    pub fn get(&self, key: &K) -> Option<V> {
-        let older = match &mut *self.0.lock() {
-            [newer, _] if newer.contains_key(key) => return newer.get(key).cloned(),
-            [_, older] => older.remove(key)?,
-        };
-        self.put(key.clone(), older.clone());
-        Some(older)
-    }
-
-    pub fn get_or(&self, key: &K, make: impl FnOnce() -> V) -> V {
-        self.get(key).unwrap_or_else(|| {
-            let value = make();
-            self.put(key.clone(), value.clone());
-            value
-        })
-    }
-
-    pub fn put(&self, key: K, value: V) {
-        let [newer, older] = &mut *self.0.lock();
-        if newer.len() >= HALF {
-            *older = std::mem::take(newer);
-        }
-        newer.insert(key, value);
     }
 }

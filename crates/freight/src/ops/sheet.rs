@@ -2,8 +2,8 @@
 
 use csv::StringRecord;
 
-use super::Table;
 use crate::error::{quoted, require};
+use crate::typed::Table;
 use crate::{AppointmentRequest, Details, Error};
 
 const COLUMNS: [&str; 9] =

@@ -15,8 +15,8 @@ use proofs::{BrokerId, CertifiedHeader, Hash, Height, Key};
 use tokio::time::Instant;
 
 use crate::client::Core;
-use crate::read::scan::Scanned;
 use crate::rpc::meter::note_fetched;
+use crate::state::scans::Scanned;
 use crate::{At, Client, Error, Tx};
 
 const PROOFS_AT_ONCE: usize = 16;

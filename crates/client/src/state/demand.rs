@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::client::until;
+use crate::wait::until;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -22,11 +22,11 @@ pub enum Urgency {
 pub struct Freshness {
     numbers: Mutex<Numbers>,
     asked: Notify,
-    pub(super) ended: Notify,
+    pub ended: Notify,
     /// How long the last urgent nonce to be proved took.
-    pub(super) round_trip: Mutex<Duration>,
+    pub round_trip: Mutex<Duration>,
     /// When an urgent nonce was last proved late.
-    pub(super) late_at: Mutex<Option<Instant>>,
+    pub late_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ pub struct Demand {
 
 impl Freshness {
     /// Waits for the result of a nonce that is drawn after this call. None is sought after `deadline`.
-    pub(super) async fn wait(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {
+    pub async fn wait(&self, urgency: Urgency, deadline: Instant) -> Result<Height, Error> {
         let first = {
             let Numbers { drawn, wanted, .. } = &mut *self.numbers.lock();
             let wanted = &mut wanted[urgency as usize];
@@ -57,7 +57,7 @@ impl Freshness {
         until(&self.ended, || self.numbers.lock().last.clone().filter(|(number, _)| *number >= first)).await.1
     }
 
-    pub(super) fn demand(&self) -> Option<Demand> {
+    pub fn demand(&self) -> Option<Demand> {
         let Numbers { drawn, wanted, .. } = *self.numbers.lock();
         let [background, urgent] = wanted.map(|each| each.filter(|(_, deadline)| Instant::now() < *deadline));
         let urgency = if urgent.is_some() { Urgency::Urgent } else { Urgency::Background };
@@ -65,18 +65,18 @@ impl Freshness {
     }
 
     /// Waits until the demand is no longer what was `seen`.
-    pub(super) async fn change_from(&self, seen: Option<Demand>) {
+    pub async fn change_from(&self, seen: Option<Demand>) {
         until(&self.asked, || (self.demand() != seen).then_some(())).await
     }
 
     /// The number of a nonce that the caller has yet to draw.
-    pub(super) fn number_next(&self) -> u64 {
+    pub fn number_next(&self) -> u64 {
         let numbers = &mut *self.numbers.lock();
         numbers.drawn += 1;
         numbers.drawn
     }
 
-    pub(super) fn publish(&self, number: u64, result: Result<Height, Error>) {
+    pub fn publish(&self, number: u64, result: Result<Height, Error>) {
         let Numbers { wanted, last, .. } = &mut *self.numbers.lock();
         if last.as_ref().is_none_or(|(newest, _)| *newest < number) {
             wanted.iter_mut().for_each(|each| _ = each.take_if(|(first, _)| *first <= number));

@@ -17,18 +17,15 @@ use protocol::wire::Cannot;
 use protocol::wire::forward::RANKS;
 use tokio::time::Instant;
 
-use crate::client::Core;
 use crate::flow::budget::{Retry, RetryBudget};
-use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
+use crate::wait::next_by;
 use crate::{Error, Trouble};
 
 /// A shard that is read more often than this is worth a link, and so is every shard of a client that is this busy.
 const ONE_SHARD: Rate = Rate { gap: Duration::from_secs(2), burst: 16 };
 const ALL_SHARDS: Rate = Rate { gap: Duration::from_millis(5), burst: 256 };
-/// A client with no host and no list of keepers takes a pool of this size to mean that the federation is small.
-const SMALL_POOL_MAX: usize = 64;
 /// Bounds on the wait before the next member is asked too.
 const HEDGE_GAP_MIN: Duration = Duration::from_millis(100);
 const HEDGE_GAP_MAX: Duration = Duration::from_secs(1);
@@ -64,7 +61,7 @@ impl Forwarding {
     }
 
     /// Counts a read of `shard`, and says whether there are enough to pay for a link.
-    fn is_busy(&self, shard: Shard) -> bool {
+    pub fn is_busy(&self, shard: Shard) -> bool {
         let (buckets, now) = (&mut *self.buckets.lock(), Instant::now());
         ONE_SHARD.is_exceeded(buckets.entry(Some(shard)).or_insert(now), now)
             || ALL_SHARDS.is_exceeded(buckets.entry(None).or_insert(now), now)
@@ -124,23 +121,5 @@ impl Forwarding {
             Some(answer) = late.next() => Ok(answer),
             answer = directly => answer,
         }
-    }
-}
-
-impl Core {
-    /// The members that a read of `shard` should go through. There are none if it should go straight to a keeper.
-    pub fn forwarders(&self, shard: Shard) -> Vec<Arc<Remote>> {
-        let keepers = self.keepers_of(shard);
-        let needs_no_link = match keepers.pick(&[]) {
-            Some(best) => self.transport.is_up(&best.key),
-            None => self.config.host.is_none() && self.newest_pool().members().len() <= SMALL_POOL_MAX,
-        };
-        if needs_no_link || self.forwarding.is_busy(shard) {
-            return Vec::new();
-        }
-        let members = self.warm_members();
-        // That is so only where nearly every peer keeps every shard, and the same few links serve for all.
-        let keeps = |member: &Arc<Remote>| keepers.all().iter().any(|keeper| keeper.key == member.key);
-        if members.iter().all(keeps) { Vec::new() } else { members }
     }
 }

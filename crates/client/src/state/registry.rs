@@ -1,0 +1,70 @@
+//! What has been proved of the registry: names, signers, and which brokers have been expelled.
+
+use std::collections::BTreeMap;
+
+use parking_lot::{Mutex, RwLock};
+use proofs::registry::{Name, Namespace, Registry};
+use proofs::{BrokerId, CertifiedHeader, Genesis, Hash, Header, Height, PeerKey, Writer};
+
+/// What the registry last said of each broker that was asked about.
+pub struct Memberships(pub Mutex<BTreeMap<BrokerId, Membership>>);
+
+#[derive(Clone, Copy)]
+pub enum Membership {
+    Expelled,
+    /// An expulsion takes a broker's stake, so this holds wherever the broker table has this root.
+    Staked(Hash, Height),
+    /// This holds only wherever the whole registry has this root.
+    Unstaked(Hash, Height),
+}
+
+/// What can never change once it is in the registry, and so need be asked for only once.
+pub struct Known {
+    pub namespaces: RwLock<Vec<Namespace>>,
+    /// Each broker's name and first sealing key.
+    pub brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
+    /// Only this client's own signers are looked up.
+    pub signers: RwLock<BTreeMap<PeerKey, Writer>>,
+}
+
+impl Membership {
+    pub fn of(broker: BrokerId, registry: &Registry, header: &Header) -> Self {
+        if registry.account(broker).is_some_and(|account| account.is_removed) {
+            Self::Expelled
+        } else if registry.broker(broker).is_some_and(|broker| broker.stake > 0) {
+            Self::Staked(header.brokers, header.height)
+        } else {
+            Self::Unstaked(header.registry, header.height)
+        }
+    }
+
+    pub fn is_expelled_at(self, header: &Header) -> Option<bool> {
+        match self {
+            Self::Expelled => Some(true),
+            Self::Staked(root, seen) => (root == header.brokers || header.height <= seen).then_some(false),
+            Self::Unstaked(root, seen) => (root == header.registry || header.height <= seen).then_some(false),
+        }
+    }
+}
+
+impl Memberships {
+    pub fn new(genesis: &Genesis) -> Self {
+        let first = CertifiedHeader::genesis(genesis);
+        let staked = genesis.registry().brokers().filter(|(_, broker)| broker.stake > 0);
+        Self(Mutex::new(
+            staked.map(|(id, _)| (id, Membership::Staked(first.brokers, first.height))).collect(),
+        ))
+    }
+
+    /// `registry` is the one at `header`, and shows `broker`'s account.
+    pub fn note(&self, broker: BrokerId, registry: &Registry, header: &Header) {
+        self.0.lock().insert(broker, Membership::of(broker, registry, header));
+    }
+}
+
+impl Known {
+    pub fn new(genesis: &Genesis) -> Self {
+        let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
+        Self { namespaces, brokers: RwLock::default(), signers: RwLock::default() }
+    }
+}

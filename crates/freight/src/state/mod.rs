@@ -1,0 +1,6 @@
+//! What a handle remembers between calls. `Freight` holds these, and none of them knows of `Freight`.
+
+pub mod keyring;
+pub mod known;
+pub mod markers;
+pub mod pages;
