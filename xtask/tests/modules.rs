@@ -9,9 +9,6 @@ use std::path::{Path, PathBuf};
 
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 
-/// The cycles that are still to be undone, a line each.
-const REMAINING: &str = include_str!("cycles.txt");
-
 /// A path from the crate's root.
 type Name = Vec<String>;
 
@@ -167,10 +164,8 @@ fn no_module_is_in_a_cycle_with_its_siblings() {
         let name = src.parent().and_then(Path::file_name).unwrap().to_string_lossy();
         found.extend(cycles(&name, &parse(rust.map(read))));
     }
-    let gone = Vec::from_iter(REMAINING.lines().filter(|cycle| found.remove(*cycle).is_none()));
-    let new = Vec::from_iter(found.iter().map(|(cycle, edges)| format!("{cycle}\n{}", edges.join("\n"))));
-    assert!(new.is_empty(), "these modules depend on each other:\n{}", new.join("\n"));
-    assert!(gone.is_empty(), "take these out of cycles.txt: {gone:#?}");
+    let all = Vec::from_iter(found.iter().map(|(cycle, edges)| format!("{cycle}\n{}", edges.join("\n"))));
+    assert!(all.is_empty(), "these modules depend on each other:\n{}", all.join("\n"));
 }
 
 #[test]

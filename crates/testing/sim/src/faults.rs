@@ -5,52 +5,12 @@ use rand::RngExt;
 
 use crate::Life;
 use crate::host::{Disks, Host, Restore};
+use crate::kinds::Fault;
 use crate::network::{Partition, Place, Weather};
-use crate::world::{OFFICES, Outside, Sim, World};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    Crash,
-    /// A peer loses power just as a vote of its has left.
-    CrashAfterVote,
-    /// Every peer loses power at once.
-    Blackout,
-    Pause,
-    Partition,
-    OneWayPartition,
-    /// Loss, duplicates and long delays.
-    Storm,
-    ClockJump,
-    /// Jobs and syncs take up to seconds.
-    SlowMachine,
-    FullDisk,
-    FlippedBit,
-    LostRow,
-    OldDisk,
-    EmptyDisk,
-    /// Every keeper of a shard loses all of it at once. Only aimed plans have this, since it takes a long log to
-    /// reach a snapshot.
-    LostShard,
-}
+use crate::outside::Outside;
+use crate::world::{OFFICES, Sim, World};
 
 impl Fault {
-    pub const ALL: &[Self] = &[
-        Self::Crash,
-        Self::CrashAfterVote,
-        Self::Blackout,
-        Self::Pause,
-        Self::Partition,
-        Self::OneWayPartition,
-        Self::Storm,
-        Self::ClockJump,
-        Self::SlowMachine,
-        Self::FullDisk,
-        Self::FlippedBit,
-        Self::LostRow,
-        Self::OldDisk,
-        Self::EmptyDisk,
-    ];
-
     /// `number` tells this strike from all others.
     pub(crate) async fn strike(self, sim: Sim, number: u64) {
         let victims = sim.victims(if matches!(self, Self::Blackout | Self::LostShard) {

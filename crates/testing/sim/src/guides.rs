@@ -29,10 +29,11 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::brokers::Office;
+use crate::event::Event;
 use crate::host::Disks;
 use crate::network::Place;
 use crate::plan::{FOUNDED, text};
-use crate::world::{Event, Sim, World};
+use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
 
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -11,39 +11,26 @@ use proofs::bls::VotingSecret;
 use proofs::registry::{Action, Report};
 use proofs::transaction::Transaction;
 use proofs::tree::{Damaged, Rows};
-use proofs::{FederationId, Genesis, Height, PeerKey, SecretKey, Shard, Time};
+use proofs::{FederationId, Genesis, PeerKey, SecretKey, Shard, Time};
 use protocol::Message;
 use protocol::keeper::{self, Change, Disk as _, Keeper, Lane, MemoryDisk};
 use protocol::liar::{Habits, Liar};
-use protocol::node::{self, Effect, Effects, Input, Job, Node};
+use protocol::node::{self, Effect, Effects, Input, Node};
 use protocol::runtime;
 use protocol::runtime::{Disk, Now, SyncId, Tick};
 use protocol::wire::SeatMessage;
 use rand::RngExt;
 use store::{Simulated, Store, Volumes};
 
-use crate::lifetime::{Bare, Pruned};
+use crate::event::{Event, HostTask};
 use crate::network::Place;
+use crate::outside::Outside;
 use crate::plan::FOUNDED;
-use crate::world::{Event, Outside};
+use crate::pruned::{Bare, Pruned};
 use crate::{Plan, Scheme};
 
 /// How long a peer whose disk has failed waits before it tries again.
 const DISK_RETRY_MS: u64 = 1000;
-
-pub enum HostTask {
-    Start,
-    Wake,
-    Write,
-    Job(Job),
-    /// The result of a job that a limited machine has run.
-    Done(node::Done),
-    KeeperJob(keeper::Job),
-    Rebuild(Height),
-    Open,
-    Leave,
-    Ready,
-}
 
 /// All that outlasts a crash.
 #[derive(Default)]

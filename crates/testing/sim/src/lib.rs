@@ -3,21 +3,24 @@
 //! A seed draws a [`Plan`], and decides all that then happens, so a run replays exactly. Faults and liars do
 //! their worst while brokers book, an oracle checks the promises at every step, and then all must heal.
 //!
-//! To add a fault, give it an arm in `faults.rs`. To add work, give it one in `work.rs`. Trouble that takes
+//! A new fault or kind of work is named in `kinds.rs`, and gets an arm in `faults.rs` or `work.rs`. Trouble that takes
 //! several steps goes in `ordeals.rs`. A new role runs in `host.rs`, and has its promises checked in `oracle/`.
 //! The plans of `lifetime.rs` outlast heartbeats, keepers' terms and block stores, and change stakes and keys.
 //! Liars that plan are in `schemes/`. A [`Load`] runs on the cores and links of `limits/`, where `costs.rs` prices
 //! each kind of message and job.
 
 mod brokers;
+mod cabal;
 mod churn;
 mod dock;
+mod event;
 #[cfg(test)]
 mod false_panels;
 mod faults;
 #[cfg(test)]
 mod guides;
 mod host;
+mod kinds;
 mod lifetime;
 mod limits;
 mod load;
@@ -25,7 +28,10 @@ mod network;
 mod oracle;
 mod ordeals;
 mod outage;
+mod outside;
 mod plan;
+mod progress;
+mod pruned;
 pub mod rogue;
 mod schemes;
 #[cfg(test)]
@@ -43,15 +49,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::{Duration, Instant};
 
-pub use faults::Fault;
 use futures::FutureExt;
-pub use lifetime::{Episode, Life};
+pub use kinds::{Episode, Fault, Life, Ordeal, Scheme, Work};
 pub use limits::{Limits, Usage};
 pub use load::{Load, Measurement};
-pub use ordeals::Ordeal;
 pub use plan::{Character, Plan};
-pub use schemes::Scheme;
-pub use work::Work;
 
 /// What happened in a run that kept every promise.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

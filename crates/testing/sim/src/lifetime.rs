@@ -6,31 +6,25 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::Client;
 use futures::future::join_all;
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
-use proofs::pieces::Share;
-use proofs::pool::Roster;
 use proofs::registry::{Action, BrokerOp, Card, EpochSet, GovernanceOp, Presence, Report, Resolution, Voter};
 use proofs::seats::SEATS;
 use proofs::settings::Settings;
 use proofs::transaction::Offer;
-use proofs::{
-    BlockId, BrokerId, CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, SealedHeader, SecretKey, Shards,
-};
+use proofs::{BrokerId, Hash, Height, PeerId, SecretKey, Shards};
 use protocol::liar::{Habits, Lie};
-use protocol::storage::BlockStore;
 use protocol::wire::{Message, Submission};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::brokers::{Books, Office};
 use crate::host::Disks;
+use crate::kinds::{Episode, Life};
 use crate::ordeals::insist;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, one_of, some_of, text};
 use crate::world::{OFFICES, Sim, World};
@@ -40,55 +34,6 @@ use crate::{Character, Fault, Plan, Scheme, Work};
 const POSTPONED_BLOCKS_MAX: u64 = 100;
 /// The schemes that are cheap enough for a long run.
 const SCHEMES: &[Scheme] = &[Scheme::CensorHeartbeats, Scheme::StarveKeepers, Scheme::Frame];
-
-#[derive(Clone, Debug, Default)]
-pub struct Life {
-    /// Each with the height at which it begins.
-    pub episodes: Vec<(u64, Episode)>,
-    /// Whether a block store drops at once all that its node lets it drop. The store waits until height 3,072.
-    pub prunes_early: bool,
-    /// Whether the faulty peers store none of the archive, and tell the log that they hold all of it.
-    pub liars_boast: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Episode {
-    /// A peer is down for this many blocks. If it is polite, it first tells the log that it is leaving.
-    Sleep {
-        peer: usize,
-        blocks: u64,
-        is_polite: bool,
-        loses_disk: bool,
-    },
-    /// A peer's disk is copied, and the copy is put back this many blocks later.
-    Restore {
-        peer: usize,
-        blocks: u64,
-    },
-    /// For this many blocks, each peer is killed just as the log shows that it has filled a shard, and is back at once.
-    Stumble {
-        blocks: u64,
-    },
-    /// Each peer in turn leaves, and is down for this many blocks.
-    Upgrade {
-        blocks: u64,
-    },
-    /// All peers leave together, and start again one by one.
-    Shutdown,
-    Stake {
-        broker: usize,
-        stake: u32,
-    },
-    /// A broker replaces its key for checkpoints, and restarts its peers with the new one.
-    Rekey {
-        broker: usize,
-    },
-    /// A founder is given new keys, and keeps its disk.
-    Rotate {
-        peer: usize,
-        is_renamed: bool,
-    },
-}
 
 impl Plan {
     /// A small federation whose terms are all short, in a story that outlasts them. It shares nothing with
@@ -275,13 +220,6 @@ pub async fn look_back(sim: &Sim, dormant: Option<Office>, books: &[Rc<Books>]) 
         if !tickets.is_empty() {
             office.look_up(sim.one_of(&tickets)).await.expect("an old lookup failed after the faults");
         }
-    }
-}
-
-impl Life {
-    /// How many more machines there are for clients: a dormant one, and one for each episode.
-    pub(crate) fn offices(&self) -> usize {
-        1 + self.episodes.len()
     }
 }
 
@@ -556,55 +494,5 @@ impl World {
             self.outside.report.add("changes of keys that no landmark bridges", 1);
         }
         None
-    }
-}
-
-/// How far a node has let its block store be pruned.
-#[derive(Default)]
-pub struct Pruned(AtomicU64, AtomicU32);
-
-impl Pruned {
-    pub fn raise(&self, height: Height, epoch: Epoch) {
-        self.0.fetch_max(height.0, Relaxed);
-        self.1.fetch_max(epoch.0, Relaxed);
-    }
-
-    pub fn copy(&self) -> Self {
-        Self(self.0.load(Relaxed).into(), self.1.load(Relaxed).into())
-    }
-}
-
-/// A block store that has nothing that it was free to drop.
-pub struct Bare(pub Arc<dyn BlockStore>, pub Arc<Pruned>);
-
-impl Bare {
-    fn keeps(&self, height: Height) -> Option<()> {
-        (height.0 >= self.1.0.load(Relaxed).min(self.0.tip().minus(1024).0)).then_some(())
-    }
-}
-
-impl BlockStore for Bare {
-    fn tip(&self) -> Height {
-        self.0.tip()
-    }
-
-    fn certified(&self, height: Height) -> Option<CertifiedHeader> {
-        self.keeps(height).and_then(|()| self.0.certified(height))
-    }
-
-    fn header(&self, height: Height) -> Option<SealedHeader> {
-        self.keeps(height).and_then(|()| self.0.header(height))
-    }
-
-    fn roster(&self, epoch: Epoch) -> Option<Roster> {
-        self.0.roster(epoch).filter(|_| epoch.0 >= self.1.1.load(Relaxed))
-    }
-
-    fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
-        self.keeps(block.height).and_then(|()| self.0.share(block))
-    }
-
-    fn archive(&self) -> &dyn protocol::storage::archive::Disk {
-        self.0.archive()
     }
 }

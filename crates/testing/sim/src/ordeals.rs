@@ -22,53 +22,11 @@ use store::Store;
 
 use crate::brokers::Office;
 use crate::host::Disks;
+use crate::kinds::Ordeal;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
 
 const SNAPSHOT_EPOCHS: u64 = 32;
-
-/// The first peer is the victim, where there is one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ordeal {
-    /// A peer is down until it is too far behind to follow header by header, and must then catch up.
-    Sleep,
-    /// The same, and it comes back with an empty disk.
-    Amnesia,
-    /// This many brokers replace their keys together, and their peers cosign checkpoints with the new ones at once.
-    /// The log then goes on until every block store has dropped those blocks. If asked, a peer then loses its disk.
-    Rekey { brokers: usize, loses_disk: bool },
-    /// A peer starts on an old disk with its clock an hour behind, and sees the log stand still for 25 s. It must
-    /// not call itself mended until it has its pieces of the last blocks before that.
-    Stall,
-    /// The same, but meanwhile it is shown one old header a second, as if the log were moving. They must be of one epoch.
-    Drip,
-    /// A peer's report reaches the log 50 blocks after its disk was lost, and it cannot get that epoch back. It must
-    /// not call itself mended before or after.
-    LateReport,
-    /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
-    LostSnapshot,
-    /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their successors must take all the
-    /// other epochs, and new ones must be archived. The plan needs churn, so that no one has a seat's pieces.
-    LostEpochs,
-    /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
-    SpoiledSnapshot,
-    /// The first keeper that is asked for a snapshot never offers one, so only the log's patience can pass it over.
-    UnmadeSnapshot,
-    /// No peer has room for the archive until long after its first blocks could otherwise have been dropped.
-    FullArchive,
-    /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time. The draw
-    /// never shrinks below two-thirds of the stake, so between those times the survivors take away the dead's stake.
-    Attrition,
-    /// The blows of [`Self::Attrition`], with no resolution between them.
-    UnattendedAttrition,
-    /// Three tenths of the peers die soon after the first block, and the log must reach the plan's height without them.
-    Desertion,
-    /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
-    Government,
-    /// Every keeper of the first shard starts to tell these lies whenever it can, and makes no snapshot, but stays present.
-    /// Clients that it failed must come to read and write the shard again, and drawn keepers must take all of its places.
-    BadKeepers(&'static [Lie]),
-}
 
 impl Ordeal {
     pub(crate) async fn undergo(self, sim: &Sim) {

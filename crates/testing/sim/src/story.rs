@@ -19,10 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::brokers::{self, Books, Office};
 use crate::network::{Place, Weather};
-use crate::oracle::progress;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
-use crate::{Ordeal, Plan, Report, churn, lifetime, outage, schemes, timing};
+use crate::{Ordeal, Plan, Report, churn, lifetime, outage, progress, schemes, timing};
 
 /// Once the faults are over, the log must move within this, and each request must succeed within it.
 const PATIENCE: Duration = Duration::from_secs(60);

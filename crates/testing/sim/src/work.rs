@@ -9,60 +9,13 @@ use proofs::transaction::{NAMES_MAX, Read};
 use proofs::{Folder, Height, Key, Value};
 
 use crate::brokers::Office;
+use crate::kinds::Work;
 use crate::plan::{WRITERS, text};
 
 const FOLDERS: usize = 4;
 const SLOTS: usize = 6;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Work {
-    Book,
-    /// Several bookings at once, all for the same fresh slots.
-    Race,
-    /// Under a request key, and asked again if the client crashes or cannot tell.
-    BookOnce,
-    Move,
-    Release,
-    /// Changes two counters at once.
-    Transfer,
-    /// Writes how many keys a folder has, which a phantom would make wrong.
-    Census,
-    /// Writes a key that it may have no right to.
-    Trespass,
-    Read,
-    List,
-    /// Follows a key or a folder, or waits to hear who has displaced a booking.
-    Watch,
-    /// Asks what became of a transaction, or who has ever written a key.
-    LookUp,
-    /// Submits reads from about 64 blocks ago.
-    Dawdle,
-    /// Now and then, more than a block and a gatherer's queue can hold.
-    Overload,
-    /// Several puts at once to a slot that others book. Only plans that name it have it.
-    Overwrite,
-    /// Books, and waits to hear how it loses that slot. Only plans that name it have it.
-    Guard,
-}
-
 impl Work {
-    pub const ALL: &[Self] = &[
-        Self::Book,
-        Self::Race,
-        Self::BookOnce,
-        Self::Move,
-        Self::Release,
-        Self::Transfer,
-        Self::Census,
-        Self::Trespass,
-        Self::Read,
-        Self::List,
-        Self::Watch,
-        Self::LookUp,
-        Self::Dawdle,
-        Self::Overload,
-    ];
-
     /// An error is no failure while there are faults. A wrong answer panics. With nothing else to do, it books.
     pub(crate) async fn perform(self, office: &Office) -> Result<(), Error> {
         let (sim, books) = (&office.sim, &office.books);

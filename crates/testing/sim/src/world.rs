@@ -1,73 +1,33 @@
-//! Everything outside the machines: one clock, one queue of what is about to happen, and one source of chance.
+//! The machines and all that surrounds them on one clock, and the handle through which a run changes them.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, HashMap};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::DefaultHasher;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::{Inbox, Transport};
-use proofs::caller::Caller;
-use proofs::pass::Pass;
-use proofs::{Contact, Genesis, PeerKey, Time, codec};
-use protocol::runtime::Origin;
-use protocol::wire::{Answer, Message, Rejection, SeatMessage, keeper};
+use proofs::{Contact, PeerKey, Time};
+use protocol::wire::Message;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::host::{Host, HostTask};
+use crate::cabal::Cabal;
+use crate::event::{Event, Sender};
+use crate::host::Host;
 use crate::limits::Machines;
 use crate::network::{Network, Place, Weather};
 use crate::oracle::Oracle;
+use crate::outside::Outside;
 use crate::plan::{FOUNDED, WRITERS};
-use crate::schemes::Cabal;
 use crate::{Plan, Report};
 
 /// The brokers' machines: one for each writer, and one for the checks at the end.
 pub const OFFICES: usize = WRITERS + 1;
-
-type Sender = (Place, PeerKey);
-
-/// A test's own liar or network. It is shown each message, and may return others to be sent in its place.
-pub type Tap = Box<dyn FnMut(Place, &[PeerKey], &Message) -> Option<Vec<(Vec<PeerKey>, Message)>>>;
-
-pub enum Event {
-    Arrives {
-        from: Sender,
-        key: PeerKey,
-        message: Rc<Message>,
-        /// When a limited machine's socket had it.
-        since_ms: Option<u64>,
-    },
-    LinkDown(PeerKey),
-    /// For the host's process with this number. It dies with it.
-    HostTask(u64, HostTask),
-}
-
-/// All that a host acts on.
-pub struct Outside {
-    pub genesis: Arc<Genesis>,
-    pub rng: ChaCha8Rng,
-    pub network: Network,
-    /// If the plan has limits, every message and job goes through these.
-    pub machines: Option<Machines>,
-    pub cabal: Cabal,
-    pub oracle: Oracle,
-    pub report: Report,
-    began: Instant,
-    /// Milliseconds since then, which is as finely as Tokio's clock ticks.
-    pub now: u64,
-    events: BTreeMap<u64, Vec<(Place, Event)>>,
-    pub places: HashMap<PeerKey, Vec<Place>>,
-    /// What each client's link has shown of itself.
-    callers: HashMap<PeerKey, Caller>,
-    pub tap: Option<Tap>,
-    digest: DefaultHasher,
-}
 
 pub struct World {
     pub outside: Outside,
@@ -105,87 +65,6 @@ pub struct Sim {
     pub plan: Rc<Plan>,
     world: Rc<RefCell<World>>,
     outbox: Arc<Outbox>,
-}
-
-impl Outside {
-    /// Who a peer's links would say is calling. This goes by genesis, so a key that was enrolled later stays a stranger.
-    pub fn origin(&self, link: PeerKey) -> Origin {
-        let caller = self.callers.get(&link).copied().unwrap_or(Caller::stranger(link));
-        let known =
-            caller.as_member(self.genesis.pool()).or_else(|| caller.as_enrolled(self.genesis.registry()));
-        Origin { caller: known.unwrap_or(caller), ..Origin::of(link) }
-    }
-
-    fn show_pass(&mut self, link: PeerKey, key: &proofs::SecretKey) {
-        let caller =
-            Caller::stranger(link).with_pass(self.genesis.id(), &Pass::sign(self.genesis.id(), key, link));
-        self.callers.insert(link, caller.expect("the pass is for this link"));
-    }
-
-    pub fn after(&mut self, ms: u64, place: Place, event: Event) {
-        self.events.entry(self.now + ms).or_default().push((place, event));
-    }
-
-    pub fn send(&mut self, from: Sender, to: &[PeerKey], message: &Message) {
-        match self.tap.as_mut().and_then(|tap| tap(from.0, to, message)) {
-            Some(others) => {
-                for (to, message) in &others {
-                    self.oracle.note_substitute(from.0, message);
-                    self.carry(from, to, message);
-                }
-            }
-            None => self.carry(from, to, message),
-        }
-    }
-
-    /// What arrives is what the codec made of it.
-    fn carry(&mut self, from: Sender, to: &[PeerKey], message: &Message) {
-        let bytes = codec::encode(message);
-        (self.now, from, to, &bytes).hash(&mut self.digest);
-        let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
-        rarity(&message).into_iter().for_each(|what| self.report.add(what, 1));
-        let arrival =
-            |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone(), since_ms: None };
-        let mut limited = Vec::new();
-        for key in to {
-            if *key == from.1 {
-                self.after(0, from.0, arrival(key));
-                continue;
-            }
-            for place in
-                self.places.get(key).into_iter().flatten().filter(|to| self.network.reaches(from.0, **to))
-            {
-                if self.machines.is_some() {
-                    limited.push((*place, *key));
-                    continue;
-                }
-                for delay in self.network.delays_ms(&mut self.rng).into_iter().flatten() {
-                    self.events.entry(self.now + delay).or_default().push((*place, arrival(key)));
-                }
-            }
-        }
-        if let Some(machines) = &mut self.machines {
-            machines.send(from, limited, &message, bytes.len());
-        }
-    }
-
-    pub fn digest(&self) -> u64 {
-        self.digest.finish()
-    }
-}
-
-/// Messages that show a run to have reached a seldom used path.
-fn rarity(message: &Message) -> Option<&'static str> {
-    match message {
-        Message::Seat(SeatMessage::Snapshot(_)) => Some("sent: snapshot"),
-        Message::Seat(SeatMessage::WantDeltas { .. }) => Some("sent: a call for steps"),
-        Message::Seat(SeatMessage::Rows(_)) => Some("sent: rows"),
-        Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } => Some("sent: chunk"),
-        Message::Answer { answer: Answer::Share(_), .. } => Some("sent: pieces"),
-        Message::Restore(..) => Some("chunks sought in the archive"),
-        Message::Rejection(all) if matches!(all[..], [(_, Rejection::Busy { .. }), ..]) => Some("sent: busy"),
-        _ => None,
-    }
 }
 
 /// Whether it is down, or in touch with under half of the machines.

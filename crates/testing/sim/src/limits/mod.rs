@@ -21,9 +21,8 @@ use rand_chacha::ChaCha8Rng;
 use self::costs::{Costs, KEEPER_JOB_US, Price};
 use self::interface::Line;
 use self::threads::{Queue, THREADS, Task, Threads, rank};
-use crate::host::HostTask;
+use crate::event::{Event, HostTask};
 use crate::network::{Network, Place};
-use crate::world::Event;
 
 const TICK_US: u64 = 1000;
 const SLICE_US: u64 = 250;

@@ -6,9 +6,8 @@ use protocol::wire::Message;
 
 use super::costs::Costs;
 use super::{Packet, Senders, senders};
-use crate::host::HostTask;
+use crate::event::{Event, HostTask};
 use crate::network::Place;
-use crate::world::Event;
 
 /// A rank that has been passed over this often is served next.
 const PASSES_MAX: usize = 64;

@@ -8,7 +8,6 @@ mod checkpoints;
 mod claims;
 mod disks;
 mod model;
-pub mod progress;
 mod roll;
 mod votes;
 

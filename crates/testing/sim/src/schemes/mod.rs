@@ -4,7 +4,6 @@
 //! A scheme has only the liars' keys, their nodes' status and what their peers are sent. To add one, give it an arm in
 //! [`Scheme::act`] if it sends anything, and in [`Cabal`] if it listens or withholds.
 
-mod cabal;
 mod rogue;
 
 use std::collections::BTreeSet;
@@ -18,46 +17,12 @@ use proofs::{Hash, Key, Shard};
 use protocol::wire::keeper::At;
 use protocol::wire::{Message, Query, keeper};
 
-pub use self::cabal::Cabal;
 pub(crate) use self::rogue::Rogue;
+use crate::kinds::Scheme;
 use crate::plan::text;
 use crate::world::Sim;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub enum Scheme {
-    /// Valid transactions, each given to several batchers. Now and then they are the heaviest that are allowed.
-    FloodTransactions,
-    /// Valid heartbeats, to batchers and through the seats that pass a peer's actions on.
-    FloodActions,
-    /// Queries of every kind that is dear to answer.
-    FloodRequests,
-    /// Races a transaction whose id was ground to be low against one that was not, and counts the wins.
-    GrindIds,
-    /// Leaves peers holding watches, reads and transactions for heights that have not come.
-    Park,
-    /// As a batcher and as a seat, drops other brokers' actions and passes on all else.
-    CensorHeartbeats,
-    /// A batcher leaks honest transactions. Others send them first, to pass for that broker's links, and then forge.
-    Frame,
-    /// Seats feed only the liars' keepers, and those keepers refuse their honest fellows what they missed.
-    StarveKeepers,
-    /// A keeper leaks which folders are being read, and another liar writes to them at once.
-    Shadow,
-}
-
 impl Scheme {
-    pub const ALL: &[Self] = &[
-        Self::FloodTransactions,
-        Self::FloodActions,
-        Self::FloodRequests,
-        Self::GrindIds,
-        Self::Park,
-        Self::CensorHeartbeats,
-        Self::Frame,
-        Self::StarveKeepers,
-        Self::Shadow,
-    ];
-
     /// Makes one move. A flood's move is `burst` messages. Returns nothing if there was no move to make.
     async fn act(self, rogue: &Rogue<'_>, burst: u64) -> Option<()> {
         let (sim, tip) = (rogue.sim, rogue.tip.height);

@@ -18,9 +18,10 @@ use tokio::time::sleep;
 
 use super::{PATIENCE, book, calm, kill, play, reach, seconds, start, with_liar, within};
 use crate::brokers::Office;
+use crate::event::Event;
 use crate::network::Place;
 use crate::plan::text;
-use crate::world::{Event, Sim, World};
+use crate::world::{Sim, World};
 use crate::{Character, Limits, Load, Plan};
 
 /// The faults are over, and honest peers with a quorum are running and in touch.

@@ -15,10 +15,11 @@ use protocol::wire::{Message, Proposal, SeatMessage};
 
 use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::Plan;
+use crate::event::Event;
 use crate::network::Place;
 use crate::plan::text;
 use crate::story;
-use crate::world::{Event, Sim, World};
+use crate::world::{Sim, World};
 
 /// Votes that a tap has taken off the network, with their senders and receivers.
 type HeldVotes = Rc<RefCell<Vec<(Place, Vec<PeerKey>, Message)>>>;

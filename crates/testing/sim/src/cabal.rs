@@ -6,8 +6,8 @@ use proofs::transaction::Transaction;
 use proofs::{Folder, PeerKey};
 use protocol::wire::{Message, Query, SeatMessage, keeper};
 
-use super::Scheme;
 use crate::Plan;
+use crate::kinds::Scheme;
 
 /// How much of each kind is kept until a scheme uses it.
 const LEAKS_MAX: usize = 16;
@@ -15,8 +15,8 @@ const LEAKS_MAX: usize = 16;
 pub struct Cabal {
     keys: BTreeSet<PeerKey>,
     /// What honest clients have lately submitted, and which open folders they have read.
-    pub(super) transactions: Vec<Transaction>,
-    pub(super) folders: Vec<Folder>,
+    pub transactions: Vec<Transaction>,
+    pub folders: Vec<Folder>,
 }
 
 impl Cabal {
