@@ -35,6 +35,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [wrong-answers](decisions/wrong-answers.md) | Reads that were not named, a gateway that forgot, and a restore that went by number |
 | [workloads](measurements/workloads.md), [checker](testing/checker.md) | Making load, and judging what came of it |
 | [protocol-layers](decisions/protocol-layers.md) | A runtime that names no role |
+| [module-layers](decisions/module-layers.md) | Ending the last cycles between modules |
 | [threads](decisions/threads.md) | A peer's threads and queues |
 | [dev](decisions/dev.md), [gateway](decisions/gateway.md), [console](decisions/console.md), [console-dock](decisions/console-dock.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](testing/simulation.md), [model-check](testing/model-check.md), [fuzzing](testing/fuzzing.md), [torture](testing/torture.md), [torture-gateways](testing/torture-gateways.md) | Four kinds of evidence, and the bugs that each found |

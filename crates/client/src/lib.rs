@@ -37,6 +37,7 @@ mod handover;
 mod legible;
 mod light;
 mod network;
+mod prover;
 mod read;
 mod rpc;
 mod state;

@@ -1,8 +1,8 @@
 //! Gets one good answer out of peers of which any but one may be down, slow, stale or lying.
 
-mod admit;
 mod one;
 mod peers;
+pub mod stall;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -4,23 +4,18 @@
 //! random nonce was made after that nonce was drawn, and so comes after every block that was certified by then. So
 //! the proof is a [path](proofs::fresh) from a nonce to a certified header. It rests on no clock and on no one peer.
 
-mod nonces;
+pub mod nonces;
 pub mod renewal;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::transaction::Offer;
-use proofs::{Hash, Height, PeerKey, Protocol, SecretKey, Time};
-use tokio::time::{Instant, sleep, timeout_at};
+use proofs::{Height, Time};
+use tokio::time::{Instant, timeout_at};
 
-use self::nonces::Sender;
 use crate::client::Core;
-use crate::light::follow::AWAY;
 use crate::state::demand::{Freshness, Urgency};
-use crate::ticket::PendingTransaction;
-use crate::wait::{RESPITE, until};
-use crate::{Client, Error, Fate, Ticket};
+use crate::wait::until;
+use crate::{Client, Error};
 
 /// How long peers get to show a height that a caller has seen elsewhere, before the log itself is asked.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
@@ -116,50 +111,6 @@ impl Core {
             _ = until(&self.freshness.ended, || self.lease()) => Ok(false),
         }
     }
-
-    /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
-    pub async fn keep_proving(self: Arc<Self>) {
-        let mut member = None;
-        loop {
-            self.freshness.change_from(None).await;
-            if let Err(error) = self.meet_demand(&mut member).await {
-                self.freshness.publish(self.freshness.number_next(), Err(error));
-                sleep(RESPITE).await;
-            }
-        }
-    }
-
-    async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
-        let is_shared = || self.tip().protocol >= Protocol::V2;
-        // A question about the tip finds a live member much sooner than a nonce would.
-        if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
-            self.recent(self.deadline()).await?;
-        }
-        if is_shared() {
-            return Sender::run(self, member).await;
-        }
-        let number = self.freshness.number_next();
-        self.freshness.publish(number, Ok(self.prove_by_transaction().await?));
-        Ok(())
-    }
-
-    /// Version 1's headers have no nonces, so its proof is a receipt, with any verdict, of an empty transaction.
-    async fn prove_by_transaction(&self) -> Result<Height, Error> {
-        let (deadline, read_height) = (self.deadline(), self.height());
-        let drawn = self.clocks();
-        let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
-        let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);
-        let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
-        let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
-        let signed = offer.sign(self.config.genesis.id(), &secret)?;
-        let doubt = PendingTransaction::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
-        let (fate, _) = self.see_through(&signed, doubt, true, deadline).await;
-        self.renew_lease(drawn, &fate);
-        match fate {
-            Fate::Included(receipt) => Ok(receipt.header().height),
-            _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
-        }
-    }
 }
 
 #[cfg(test)]
@@ -172,7 +123,7 @@ mod tests {
         freshness.note_round_trip(2 * PROMPT);
         freshness.note_round_trip(PROMPT / 2);
         assert!(freshness.are_proofs_late());
-        sleep(LATE_SPELL).await;
+        tokio::time::sleep(LATE_SPELL).await;
         assert!(!freshness.are_proofs_late());
     }
 }

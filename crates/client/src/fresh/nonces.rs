@@ -42,7 +42,7 @@ struct Sent {
     urgency: Urgency,
 }
 
-pub(super) struct Sender<'a> {
+pub struct Sender<'a> {
     core: &'a Core,
     /// The member that gets the nonces. It is kept from one spell of demand to the next.
     member: &'a mut Option<PeerKey>,

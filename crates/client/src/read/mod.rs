@@ -1,11 +1,13 @@
 //! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
+pub mod admit;
 pub mod census;
 pub mod filter;
 pub mod history;
 pub mod keepers;
 pub mod rebuild;
+pub mod registry;
 pub mod rewind;
 pub mod scan;
 pub mod shard;

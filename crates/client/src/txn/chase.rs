@@ -22,12 +22,12 @@ use proofs::{Height, PeerKey};
 use protocol::wire::Rejection;
 use tokio::time::Instant;
 
+use crate::ask::stall::{RESEND_MAX, RESEND_MIN};
 use crate::client::Core;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
 use crate::state::proxies::Failure;
 use crate::ticket::PendingTransaction;
-use crate::txn::submit::{RESEND_MAX, RESEND_MIN};
 use crate::wait::{RESPITE, next_by};
 use crate::{Fate, Trouble};
 

@@ -9,6 +9,7 @@ use proofs::transaction::SignedTransaction;
 use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Query, Service, Submission};
 use tokio::time::{Instant, sleep};
 
+use crate::ask::stall::{RESEND_MAX, RESEND_MIN};
 use crate::client::Core;
 use crate::flow::budget::Retry;
 use crate::rpc::remote::{Remote, Word};
@@ -19,9 +20,6 @@ use crate::state::proxies::Tasks;
 /// A busy client waits this long between messages, so that each carries many transactions.
 const SEND_GAP: Duration = Duration::from_millis(4);
 const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
-/// A block's gap and a quick round.
-pub const RESEND_MIN: Duration = Duration::from_millis(350);
-pub const RESEND_MAX: Duration = Duration::from_secs(3);
 
 impl Core {
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So a resend is paid
@@ -43,26 +41,6 @@ impl Core {
         let trip = if is_only_copy { now - sent } else { self.receipt_time.lock().timeout() };
         let until = &mut *self.outbox.overtaken_until.lock();
         *until = sent.checked_sub(2 * trip.clamp(RESEND_MIN, RESEND_MAX)).max(*until);
-    }
-
-    /// Asks whether the log has moved on. However many transactions wait, that is done less often as the tip ages.
-    pub fn doubt_tip(&self) {
-        let (tip, now) = (self.tip(), Instant::now());
-        let (gap, doubted) = (self.age(&tip).clamp(RESEND_MIN, RESEND_MAX), &mut *self.outbox.doubted.lock());
-        if doubted.is_none_or(|(.., last)| now - last >= gap) {
-            let ongoing =
-                doubted.filter(|(height, _, last)| *height == tip.height && now - *last < 2 * RESEND_MAX);
-            *doubted = Some((tip.height, ongoing.map_or(now, |(_, first, _)| first), now));
-            self.tip_doubted.notify_one();
-        }
-    }
-
-    /// For how long transactions have been overdue with no new block.
-    pub fn stalled_for(&self) -> Duration {
-        let doubted = *self.outbox.doubted.lock();
-        let ongoing =
-            doubted.filter(|(height, _, last)| last.elapsed() < 2 * RESEND_MAX && *height == self.height());
-        ongoing.map_or(Duration::ZERO, |(_, first, _)| first.elapsed())
     }
 
     pub fn tend_proxies(&self) {

@@ -1,0 +1,60 @@
+//! The task that makes proofs of freshness: by nonces or, under protocol version 1, by an empty transaction.
+
+use std::sync::Arc;
+
+use proofs::transaction::Offer;
+use proofs::{Hash, Height, PeerKey, Protocol, SecretKey};
+use tokio::time::sleep;
+
+use crate::client::Core;
+use crate::fresh::nonces::Sender;
+use crate::light::follow::AWAY;
+use crate::ticket::PendingTransaction;
+use crate::wait::RESPITE;
+use crate::{Error, Fate, Ticket};
+
+impl Core {
+    /// The proofs are made here and not by those who wait, so that a caller who gives up strands no other.
+    pub async fn keep_proving(self: Arc<Self>) {
+        let mut member = None;
+        loop {
+            self.freshness.change_from(None).await;
+            if let Err(error) = self.meet_demand(&mut member).await {
+                self.freshness.publish(self.freshness.number_next(), Err(error));
+                sleep(RESPITE).await;
+            }
+        }
+    }
+
+    async fn meet_demand(&self, member: &mut Option<PeerKey>) -> Result<(), Error> {
+        let is_shared = || self.tip().protocol >= Protocol::V2;
+        // A question about the tip finds a live member much sooner than a nonce would.
+        if !is_shared() || member.is_none() || self.age(&self.tip()) > AWAY {
+            self.recent(self.deadline()).await?;
+        }
+        if is_shared() {
+            return Sender::run(self, member).await;
+        }
+        let number = self.freshness.number_next();
+        self.freshness.publish(number, Ok(self.prove_by_transaction().await?));
+        Ok(())
+    }
+
+    /// Version 1's headers have no nonces, so its proof is a receipt, with any verdict, of an empty transaction.
+    async fn prove_by_transaction(&self) -> Result<Height, Error> {
+        let (deadline, read_height) = (self.deadline(), self.height());
+        let drawn = self.clocks();
+        let (nonce, (common, choices, holders)) = (self.nonce(), Default::default());
+        let stranger = || SecretKey::from_seed(Hash::of("stranger", &nonce).0);
+        let secret = self.reader.secret().cloned().unwrap_or_else(stranger);
+        let offer = Offer { nonce, read_height, common, choices, holders, action: None, claims: None };
+        let signed = offer.sign(self.config.genesis.id(), &secret)?;
+        let doubt = PendingTransaction::none(Ticket::new(self.config.genesis.id(), signed.id(), read_height));
+        let (fate, _) = self.see_through(&signed, doubt, true, deadline).await;
+        self.renew_lease(drawn, &fate);
+        match fate {
+            Fate::Included(receipt) => Ok(receipt.header().height),
+            _ => self.unhalted().and(Err(Error::Stale { height: self.height() })),
+        }
+    }
+}
