@@ -69,6 +69,11 @@ We read again with 1,600 at once, for 200 s. That reached 1,799,006 of the 1,874
 
 Some minutes after all load had ended, the median machine was 92% busy, and one machine's disk had grown by 1 GB. We did not trace that. An idle log takes many shards' first snapshots at once, which would explain it.
 
+## The fourth question
+
+Rounds lengthened while the median machine was 60% busy, and each member had one worker. Do four threads a voter raise the rate, and where does each role's time go at that rate?
+And does that federation survive an epoch's edge, churn, a newcomer and a tenth of its machines losing power? Neither a pool of 400 busy members nor 500 million keys fit one machine, so we use the same 100 machines.
+
 ## The next bottlenecks
 
 1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.

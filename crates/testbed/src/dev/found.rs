@@ -133,8 +133,9 @@ pub async fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let (file, front) = (genesis.to_file(), genesis.to_front());
 
     let cores = std::thread::available_parallelism()?.get();
-    // A few voters among many gateways do most of the work.
-    let rivals = |number| if number < voters { (voters as usize).div_ceil(hosts.len()) } else { share };
+    // The voters that hold a round's seats do most of the work, so they share a machine's cores among themselves.
+    let on_duty = (voters as usize).min(proofs::seats::SEATS).div_ceil(hosts.len());
+    let rivals = |number| if number < voters { on_duty } else { share };
     local.par_iter().try_for_each(|&number| {
         let (host, nth) = place(number);
         // A machine seldom knows itself by the name or the address that others use for it.
