@@ -162,10 +162,13 @@ impl Roles {
             });
             // Each thread that has had a stripe keeps the memory, so only one ever does.
             self.spawn(scope, "archivist", || self.work_for_archivist());
-            for _ in 0..workers {
+            // The next block is decided while the payload after it is checked.
+            for _ in 0..workers.max(2) {
                 self.spawn(scope, "node worker", move || {
                     self.work_for_node(|| self.node_jobs.take(Rank::Bulk, None))
                 });
+            }
+            for _ in 0..workers {
                 self.spawn(scope, "background", move || {
                     yield_to_the_round(BACKGROUND_NICENESS);
                     self.work_for_node(|| self.background_jobs.take(Rank::Bulk, None))

@@ -111,6 +111,10 @@ impl Lately {
     }
 }
 
+fn backdated(time: Time) -> Time {
+    Time(time.0.saturating_sub(BACKDATING_MAX.as_millis() as u64))
+}
+
 impl Default for Pacemaker {
     fn default() -> Self {
         // Until it has measured anything, a member seals a round ahead.
@@ -205,9 +209,23 @@ impl Pacemaker {
         opening.due.minus(self.lead() + 2 * self.hop())
     }
 
-    /// The time that a leader gives the child of `parent`.
-    pub fn date(now: Now, parent: &Header) -> Time {
-        Time(now.wall.0.saturating_sub(BACKDATING_MAX.as_millis() as u64)).max(parent.time + BLOCK_GAP)
+    /// The earliest date that a leader expects to give its block, `ahead` rounds after the present one.
+    pub fn forecast(&self, now: Now, round: Timing, ahead: u32) -> Time {
+        backdated(now.wall + (round.due + self.period * ahead).since(now.tick))
+    }
+
+    /// The first date from `earliest` on that a child of `parent` may have.
+    pub fn date_from(earliest: Time, parent: &Header) -> Time {
+        earliest.max(parent.time + BLOCK_GAP)
+    }
+
+    /// The time that a leader gives the child of `parent`. Seats may have decided the block by its `forecast`, so it keeps
+    /// to that unless the date would be in the future, or a third of a round too old. Terms are judged by dates, and an older
+    /// one would put the blame for the last leader's delay on the next.
+    pub fn date(&self, now: Now, parent: &Header, forecast: Option<Time>) -> Time {
+        let fresh = Self::date_from(backdated(now.wall), parent);
+        let is_near = |date: &Time| *date <= now.wall && fresh.since(*date) <= self.period / 3;
+        forecast.map(|earliest| Self::date_from(earliest, parent)).filter(is_near).unwrap_or(fresh)
     }
 
     /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its

@@ -10,12 +10,12 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
-use super::shred::{self, Routes, WAVES};
+use super::shred::{self, Routes, Sealed, WAVES};
 use super::{Host, Rebuilt};
 use crate::consensus::Pacemaker;
 use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{PayloadId, SeatMessage, Shred};
+use crate::wire::{Forecast, PayloadId, SeatMessage, Shred};
 
 /// How far a seat has got with a payload.
 #[derive(Clone, Debug)]
@@ -29,6 +29,14 @@ pub enum Supply {
     Invalid,
 }
 
+pub struct Unproposed<'a> {
+    pub committee: &'a Committee,
+    pub leader: MemberId,
+    pub id: PayloadId,
+    pub forecast: Forecast,
+    pub payload: &'a Arc<Payload>,
+}
+
 pub struct Assembly {
     pub seats: Seats,
     pub supply: Supply,
@@ -37,6 +45,7 @@ pub struct Assembly {
     leader: MemberId,
     /// The payload that the proposal names or, until then, the first that the leader was shown to have sealed.
     payload: Option<(PayloadId, Code)>,
+    forecast: Option<Forecast>,
     shreds: BTreeMap<usize, Bytes>,
     first_shred_at: Option<Tick>,
     /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
@@ -57,6 +66,7 @@ impl Assembly {
             me,
             leader,
             payload: None,
+            forecast: None,
             shreds: BTreeMap::new(),
             first_shred_at: None,
             relayed: Seats::default(),
@@ -69,6 +79,12 @@ impl Assembly {
 
     pub fn has_nothing(&self) -> bool {
         matches!(self.supply, Supply::Short) && self.shreds.is_empty()
+    }
+
+    pub fn unproposed(&self) -> Option<Unproposed<'_>> {
+        let (Supply::Ready(payload), None) = (&self.supply, self.proposed_at) else { return None };
+        let ((id, _), forecast) = self.payload.zip(self.forecast)?;
+        Some(Unproposed { committee: &self.committee, leader: self.leader, id, forecast, payload })
     }
 
     fn is_of(&self, id: PayloadId) -> bool {
@@ -101,8 +117,10 @@ impl Assembly {
     }
 
     /// Takes the payload that we sealed ourselves, whose signatures we checked before it was sealed.
-    pub fn take_own(&mut self, cx: &mut Context<impl Host>, id: PayloadId, bytes: Bytes) {
+    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &Sealed) {
+        let (id, bytes) = (sealed.id(), sealed.bytes());
         self.start_on(id);
+        self.forecast = sealed.forecast();
         if id.len > 0 {
             self.check(cx, id, Seats::default(), move || Some(bytes));
         }
@@ -127,6 +145,7 @@ impl Assembly {
                 return;
             }
             self.start_on(shred.id());
+            self.forecast = shred.seal.forecast;
         }
         let Some((id, code)) = self.payload.filter(|(id, code)| *id == shred.id() && index < code.count)
         else {

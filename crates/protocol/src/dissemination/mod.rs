@@ -23,7 +23,7 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 
 use self::assembly::Assembly;
-pub use self::assembly::Supply;
+pub use self::assembly::{Supply, Unproposed};
 pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
 pub use self::shred::Sealed;
@@ -31,7 +31,7 @@ use self::spread::Spread;
 use crate::consensus::{Pacemaker, Schedule};
 use crate::ledger::Payload;
 use crate::runtime::{Context, RoleHost};
-use crate::wire::{PayloadId, Shred};
+use crate::wire::{Forecast, PayloadId, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
@@ -83,10 +83,10 @@ impl Payloads {
 
     /// Sends out a payload that we have sealed.
     pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: Sealed) {
-        let (round, id) = (sealed.round(), sealed.id());
+        let round = sealed.round();
         if round >= schedule.round() {
             if let Some(assembly) = self.assembly(schedule, round) {
-                assembly.take_own(cx, id, sealed.bytes());
+                assembly.take_own(cx, &sealed);
             }
             let is_grouped = self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
             self.spreads
@@ -95,8 +95,8 @@ impl Payloads {
     }
 
     /// The payload that we have sealed for `round`.
-    pub fn own(&self, round: Round) -> Option<PayloadId> {
-        self.spreads.get(&round).map(Spread::id)
+    pub fn own(&self, round: Round) -> Option<(PayloadId, Option<Forecast>)> {
+        self.spreads.get(&round).map(|spread| (spread.id(), spread.sealed.forecast()))
     }
 
     pub fn handle_shred(
@@ -163,6 +163,11 @@ impl Payloads {
             Supply::Ready(payload) => Some(&**payload),
             _ => None,
         })
+    }
+
+    /// The payloads from round `first` on that are checked and have a forecast, and whose proposals have yet to come.
+    pub fn unproposed(&self, first: Round) -> impl Iterator<Item = Unproposed<'_>> {
+        self.assemblies.range(first..).filter_map(|(_, assembly)| assembly.unproposed())
     }
 
     /// Whether not one shred has come of the payload that was proposed for `round`.

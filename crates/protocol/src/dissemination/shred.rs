@@ -11,7 +11,7 @@ use proofs::seats::SEATS;
 use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
-use crate::wire::{PayloadId, Seal, Shred};
+use crate::wire::{Forecast, PayloadId, Seal, Shred};
 
 /// The most shreds that a payload can need, if there is to be a seat to relay each of its shreds.
 const NEEDED_MAX: usize = 141;
@@ -105,9 +105,18 @@ impl Routes {
 impl Sealed {
     /// Codes and signs the payload of `committee`'s round.
     pub fn new(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>) -> Self {
+        Self::with_forecast(committee, secret, bytes, None)
+    }
+
+    pub fn with_forecast(
+        committee: &Committee,
+        secret: &SecretKey,
+        bytes: Vec<u8>,
+        forecast: Option<Forecast>,
+    ) -> Self {
         assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a leader keeps within a payload's limits");
         let shreds = code(committee, bytes.len()).encode(bytes.clone(), |_| true);
-        Self::signed(committee, secret, bytes, shreds)
+        Self::signed(committee, secret, bytes, shreds, forecast)
     }
 
     /// The same, with the shreds passed through `alter` before they are signed. Only a liar alters any.
@@ -120,15 +129,21 @@ impl Sealed {
         let Self { bytes, mut shreds, .. } = Self::new(committee, secret, bytes);
         alter(&mut shreds);
         let hashes = shreds.iter().map(|shred| Hash::of_bulk(shred)).collect();
-        Self::signed(committee, secret, bytes.into(), Fragments { bytes: shreds, hashes })
+        Self::signed(committee, secret, bytes.into(), Fragments { bytes: shreds, hashes }, None)
     }
 
-    fn signed(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>, shreds: Fragments) -> Self {
+    fn signed(
+        committee: &Committee,
+        secret: &SecretKey,
+        bytes: Vec<u8>,
+        shreds: Fragments,
+        forecast: Option<Forecast>,
+    ) -> Self {
         let (shreds, tree) = (shreds.bytes, Tree::new(shreds.hashes));
         let id = PayloadId { hash: Hash::of_bulk(&bytes), root: tree.root(), len: bytes.len() as u32 };
         let (pool, round) = (committee.pool(), committee.round());
-        let seal =
-            Seal { epoch: pool.epoch(), round, id, signature: secret.sign(&Seal::digest(pool, round, id)) };
+        let signature = secret.sign(&Seal::digest(pool, round, id, forecast));
+        let seal = Seal { epoch: pool.epoch(), round, id, forecast, signature };
         Self { seal, bytes: bytes.into(), shreds, tree }
     }
 
@@ -142,6 +157,10 @@ impl Sealed {
 
     pub fn id(&self) -> PayloadId {
         self.seal.id
+    }
+
+    pub fn forecast(&self) -> Option<Forecast> {
+        self.seal.forecast
     }
 
     /// The payload's encoding.

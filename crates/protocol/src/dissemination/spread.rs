@@ -25,7 +25,7 @@ const FAILURE_ASKERS: usize = shred::GROUP_MEMBERS_MIN / 2;
 
 pub struct Spread {
     committee: Committee,
-    sealed: Sealed,
+    pub sealed: Sealed,
     routes: Routes,
     /// How many shreds rebuild the payload.
     needed: usize,

@@ -45,7 +45,7 @@ pub(super) type Charges = List<(Bucket, u32), { 2 * BLOCK_TRANSACTIONS_MAX }>;
 /// What each bucket that is not full lacks, in order.
 pub(super) type Debts = Arc<List<(Bucket, Tokens), DEBTS_MAX>>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Budgets {
     pub(super) debts: Debts,
     /// Each broker's daily weight, by its number. This follows from the registry.

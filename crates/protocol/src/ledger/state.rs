@@ -24,7 +24,7 @@ use super::draw::Draw;
 use super::fingerprints::Fingerprints;
 use super::window::{Marked, Window};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct State {
     pub leaf: Leaf,
     pub id: BlockId,
@@ -87,6 +87,13 @@ impl StateDelta {
             && self.changes.digest() == self.leaf.header.delta
     }
 
+    /// Whether applying it takes little work even if its actions are forged.
+    pub(crate) fn is_routine(&self) -> bool {
+        const CHECKS_MAX: usize = 2048;
+        self.changes.deeds.iter().map(|deed| deed.action.checks()).sum::<usize>() <= CHECKS_MAX
+            && self.keeps_enrolments()
+    }
+
     /// Whether it has the block's outcomes.
     pub fn has_outcomes(&self) -> bool {
         self.leaf.header.transactions == 0 || !self.changes.outcomes.all().is_empty()
@@ -124,12 +131,31 @@ pub(super) struct Contents {
 }
 
 /// A block that this peer decided or applied.
+#[derive(Clone)]
 pub struct Block {
     pub state: Arc<State>,
     pub step: Arc<StateDelta>,
     pub outcomes: Arc<OutcomeTree>,
     /// Only a seat that decided the block has its rows.
     pub runs: Option<Arc<Runs>>,
+}
+
+/// Nothing but these two fields of its header depends on a block's nonces.
+fn add_nonces(header: &mut Header, nonces: Option<proofs::Nonces>) {
+    header.nonces = nonces.filter(|_| header.protocol >= proofs::Protocol::V2);
+    if header.nonces.is_some_and(|it| it.is_urgent) {
+        header.quiet = 0;
+    }
+}
+
+impl Block {
+    /// What this block would have been with `nonces` in its opening. It must have been decided with none.
+    pub fn with_nonces(mut self, nonces: Option<proofs::Nonces>) -> Self {
+        let (state, step) = (Arc::make_mut(&mut self.state), Arc::make_mut(&mut self.step));
+        add_nonces(&mut state.leaf.header, nonces);
+        (state.id, step.leaf) = (state.leaf.id(), state.leaf.clone());
+        self
+    }
 }
 
 impl State {
@@ -207,8 +233,7 @@ impl State {
         let (outcomes_root, transactions) =
             claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
 
-        let nonces = opening.nonces.filter(|_| pool.protocol() >= proofs::Protocol::V2);
-        let header = Header {
+        let mut header = Header {
             height,
             epoch: pool.epoch(),
             round: opening.round,
@@ -226,7 +251,7 @@ impl State {
             transactions,
             load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
             weight,
-            quiet: if transactions as usize > changes.deeds.len() || nonces.is_some_and(|it| it.is_urgent) {
+            quiet: if transactions as usize > changes.deeds.len() {
                 0
             } else if registry.is_switching() {
                 1
@@ -235,12 +260,13 @@ impl State {
             },
             protocol: pool.protocol(),
             protocol_since: pool.protocol_since(),
-            nonces,
+            nonces: None,
             keys_changed: match writes_key_material && pool.protocol() >= proofs::Protocol::V2 {
                 true => height,
                 false => parent.keys_changed,
             },
         };
+        add_nonces(&mut header, opening.nonces);
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(StateDelta { leaf: leaf.clone(), changes });
         let state = Self { id: leaf.id(), leaf, table, window, budgets, registry, next_pool, draw, frozen };
@@ -263,5 +289,56 @@ impl State {
         let opening = Opening { round, time, lot, nonces: step.leaf.header.nonces };
         let block = self.then(pool, &opening, contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::claims::{take, taking, wish};
+    use proofs::codec::{decode, encode};
+
+    use super::*;
+    use crate::ledger::Payload;
+
+    /// A crewmate can make up any changes, and a header to match, and have the next block decided on them.
+    #[test]
+    fn no_state_that_false_changes_lead_to_makes_deciding_panic() {
+        let mut log = fixtures::Log::busy(2);
+        let traffic = |log: &fixtures::Log| {
+            let claim = log.claim(1, taking([take([wish(0..60, 0..4, 1)])])).sign();
+            let others = log.batch(&[claim, log.act("b1.0", Action::Present(proofs::Epoch(1)))]);
+            Vec::from_iter(log.traffic().into_iter().chain([others]))
+        };
+        log.push(log.decide(&traffic(&log)).block);
+        // The fixtures are built on this crate's library, whose types are not those of its tests.
+        let delta = |height| decode::<StateDelta>(&encode(&log.block(height).step)).unwrap();
+        let ((pool, next), header) = (log.opening(), log.tip.header());
+        let parent = (1..=2).fold(Arc::new(State::genesis(&log.genesis)), |state, height| {
+            state.apply(&pool, &delta(height)).unwrap().state
+        });
+        let payload = Payload::check(
+            log.payload(&traffic(&log)).into(),
+            &pool.committee(next.round),
+            Default::default(),
+        )
+        .unwrap();
+        let (mut decided, lot) = (0, header.lot);
+        for changes in fixtures::damaged(&delta(3).changes) {
+            let body = Coding { len: u32::MAX, ..header.body };
+            let contents = Contents { body, weight: u32::MAX, outcomes: None, writes_key_material: false };
+            let state = parent
+                .then(
+                    &pool,
+                    &Opening { round: header.round, time: header.time, lot, nonces: None },
+                    contents,
+                    changes,
+                )
+                .state;
+            let opening = Opening { round: next.round, time: next.time, lot, nonces: None };
+            let child = state.decide_for(Default::default(), &pool, &opening, &payload).block.state;
+            assert_eq!(child.leaf.parent(), state.id);
+            decided += 1;
+        }
+        assert!(decided > 1000, "{decided}");
     }
 }

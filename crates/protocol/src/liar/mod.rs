@@ -26,9 +26,10 @@ use proofs::{
 
 use crate::consensus::BLOCK_GAP;
 use crate::keeper::{Input as KeeperInput, Keeper};
-use crate::ledger::{FoldCertificate, State, StateDelta};
+use crate::ledger::{Block, FoldCertificate, State, StateDelta};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
-use crate::runtime::{Now, Tick, ms};
+use crate::runtime::{Disk, Now, Tick, ms};
+use crate::storage::Record;
 use crate::wire::{Advance, Message, Query, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
@@ -223,6 +224,8 @@ pub struct Liar {
     /// The shard table after the last block that this peer decided.
     table: Option<Table>,
     forks: VecDeque<Fork>,
+    /// Blocks that were decided ahead of their proposals, and so lack their nonces.
+    unproposed: VecDeque<Block>,
     submitted: VecDeque<(PeerKey, Transaction)>,
     /// The fold certificates that it was lately sent, with their epochs.
     fold_certificates: VecDeque<(Epoch, FoldCertificate)>,
@@ -250,6 +253,7 @@ impl Liar {
             tip: None,
             table: None,
             forks: VecDeque::new(),
+            unproposed: VecDeque::new(),
             submitted: VecDeque::new(),
             fold_certificates: VecDeque::new(),
             led: VecDeque::new(),
@@ -309,11 +313,10 @@ impl Liar {
                 input = Input::Woke
             }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
-                if let Some((block, _)) = &decided.block {
-                    let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
-                    self.table = Some(block.state.table.clone());
-                    remember(&mut self.forks, fork);
-                }
+                decided.block.iter().for_each(|(block, _)| self.note_fork(block))
+            }
+            Input::Done(Done(Finished::Seat(crate::seat::Done::DecidedEarly(decided)))) => {
+                decided.block.iter().for_each(|(block, _)| remember(&mut self.unproposed, block.clone()))
             }
             _ => {}
         }
@@ -329,6 +332,15 @@ impl Liar {
         }
         for effect in honest.drain() {
             match &effect {
+                Effect::Disk(Disk::Append(Record::StateDelta(step))) => {
+                    let header = &step.leaf.header;
+                    let mut guesses =
+                        self.unproposed.iter().map(|block| block.clone().with_nonces(header.nonces));
+                    if let Some(block) = guesses.find(|block| block.state.leaf == step.leaf) {
+                        self.note_fork(&block);
+                    }
+                    self.unproposed.retain(|block| block.state.id.height > header.height);
+                }
                 Effect::Keeper(KeeperInput::Pool(pool)) => self.pool = pool.clone(),
                 Effect::Keeper(KeeperInput::Certified(header)) => {
                     self.forks.retain(|fork| fork.state.id != header.id());
@@ -342,6 +354,11 @@ impl Liar {
                 effect => out.push(effect),
             }
         }
+    }
+
+    fn note_fork(&mut self, Block { state, step, .. }: &Block) {
+        self.table = Some(state.table.clone());
+        remember(&mut self.forks, Fork { state: state.clone(), step: step.clone(), notarized: None });
     }
 
     /// Stands in for [`Keeper::handle`].

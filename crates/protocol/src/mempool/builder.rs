@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::identity::all_signed;
-use proofs::pool::MemberId;
+use proofs::pool::{MemberId, Pool};
 use proofs::transaction::{SignedTransaction, Transaction};
-use proofs::{BrokerId, Epoch, FederationId, Round, Shard};
+use proofs::{BrokerId, Epoch, FederationId, Round, Shard, Time};
 
 use super::cap::Limits;
 use super::draft::{Candidate, Draft, Source};
@@ -18,7 +18,7 @@ use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule, Timing};
 use crate::dissemination::{Payloads, Sealed};
 use crate::ledger::{FoldCertificate, PAYLOAD_FOLDS_MAX, Payload, State, weight};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{Part, SeatMessage};
+use crate::wire::{Forecast, Part, SeatMessage};
 
 /// What one job checks: about 2,000 signatures, which is enough for each to cost its least.
 const JOB_WEIGHT: usize = 512 << 10;
@@ -106,6 +106,17 @@ fn check_job(
     let checked = job.into_iter().zip(check(federation, parts));
     let candidates = |all: Vec<Unchecked>, signed| all.into_iter().zip(signed).map(candidate).collect();
     checked.map(|((batcher, all), signed)| (batcher, signed.map(|signed| candidates(all, signed)))).collect()
+}
+
+/// Whether the VRF output of `round` may be shown before its proposal. The last outputs that seed the next pool may not,
+/// or the leaders before them could tell which pool would come of withholding their own blocks.
+fn may_reveal_lot(pool: &Pool, latest: &State, round: Round) -> bool {
+    let (settings, header) = (pool.federation().settings, latest.header());
+    let highest = match header.epoch == pool.epoch() {
+        true => header.height.plus(round.since(header.round).into()),
+        false => settings.closing(pool.epoch().previous()).plus(round.0.into()),
+    };
+    !(header.height.next()..=highest.plus(ROUNDS_AHEAD.into())).contains(&settings.drawing(pool.epoch()))
 }
 
 impl Open {
@@ -250,7 +261,9 @@ impl Builder {
                     None => (tip, present.minus(1)..round),
                 };
                 open.draft.leave_out_copies(latest, payloads.ready(undecided).flat_map(Payload::ids));
-                self.seal(cx, schedule, round, latest, limits);
+                let earliest = may_reveal_lot(schedule.pool(), latest, round)
+                    .then(|| pacemaker.forecast(cx.now, timing, ahead));
+                self.seal(cx, schedule, (round, earliest), latest, limits);
             }
         }
         if !self.is_checking {
@@ -301,11 +314,12 @@ impl Builder {
         });
     }
 
+    /// `earliest` is the date to forecast, if there is to be a forecast.
     fn seal(
         &mut self,
         cx: &mut Context<impl Host>,
         schedule: &Schedule,
-        round: Round,
+        (round, earliest): (Round, Option<Time>),
         latest: &State,
         limits: Limits,
     ) {
@@ -318,7 +332,7 @@ impl Builder {
         self.folds.retain(|_, each| latest.table.accepts(&each.result));
         let folds = self.folds.extract_if(.., |_, each| each.is_current(round)).take(PAYLOAD_FOLDS_MAX);
         let folds = Vec::from_iter(folds.map(|(_, certificate)| certificate));
-        let (committee, secret) = (pool.committee(round), cx.me.secret.clone());
+        let (committee, secret, voting) = (pool.committee(round), cx.me.secret.clone(), cx.me.voting.clone());
         cx.out.work(Urgency::Now, move || {
             let transactions = open.draft.into_transactions();
             let bytes = Payload::encode(
@@ -326,7 +340,10 @@ impl Builder {
                 transactions.iter().map(|each| &**each),
                 folds,
             );
-            Sealed::new(&committee, &secret, bytes)
+            let forecast = earliest
+                .zip(voting)
+                .map(|(earliest, voting)| Forecast { lot: voting.sign(&committee.vrf_digest()), earliest });
+            Sealed::with_forecast(&committee, &secret, bytes, forecast)
         });
     }
 }

@@ -1,7 +1,7 @@
 //! The states that a seat holds: the last certified one, and those of the blocks that may yet be.
 //!
 //! Steps from other members are applied only on the way to a block that is known to be notarized or certified,
-//! so a liar's steps cost nothing but the room that they wait in.
+//! so a liar's steps cost nothing but the room that they wait in. [`EarlyDeltas`] are the one exception.
 //!
 //! That way may be longer than an answer, a link or that room can hold. So it is first traced back from its newest
 //! block, keeping each block's parent even if its step is dropped, and is then fetched and applied from its oldest.
@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::encoded_len;
-use proofs::{BlockId, Height, PeerKey};
+use proofs::{BlockId, Epoch, Height, PeerKey, Round};
 
+use super::early_deltas::EarlyDeltas;
 use super::transfer::Transfer;
 use super::{Done, Host};
-use crate::consensus::Pacemaker;
+use crate::consensus::{Pacemaker, Schedule};
 use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, StateDelta};
 use crate::runtime::{Context, Disk, Tick, Urgency, ms};
 use crate::storage::Record;
@@ -71,6 +72,7 @@ pub struct Blocks {
     /// Steps read back from our own WAL. They may hold blocks that we voted for, so none is dropped early.
     recovered: BTreeMap<BlockId, Arc<StateDelta>>,
     applying: BTreeSet<BlockId>,
+    pub early: EarlyDeltas,
     /// Members whose steps did not apply, since the tip last moved. Theirs are tried last.
     failed: BTreeSet<PeerKey>,
     transfer: Transfer,
@@ -158,6 +160,7 @@ impl Blocks {
             parents: BTreeMap::new(),
             recovered: BTreeMap::new(),
             applying: BTreeSet::new(),
+            early: EarlyDeltas::default(),
             failed: BTreeSet::new(),
             transfer: Transfer::default(),
             sources: Sources::default(),
@@ -188,6 +191,21 @@ impl Blocks {
 
     pub fn state(&self, id: BlockId) -> Option<&Arc<State>> {
         if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
+    }
+
+    /// The state after that round's block, as far as we can guess. The block may never be notarized.
+    pub fn likely_state(&self, epoch: Epoch, round: Round) -> Option<&Arc<State>> {
+        let held = [&self.tip].into_iter().chain(self.open.values().map(|block| &block.state));
+        held.chain(self.early.states()).find(|it| (it.header().epoch, it.header().round) == (epoch, round))
+    }
+
+    /// `schedule` is ours, if we are in the present pool.
+    pub fn apply_early(&mut self, cx: &mut Context<impl Host>, schedule: Option<&Schedule>) {
+        let mut early = std::mem::take(&mut self.early);
+        if let Some(schedule) = schedule {
+            early.advance(cx, schedule, |id| self.state(id));
+            self.early = early;
+        }
     }
 
     pub fn step(&self, id: BlockId) -> Option<&Arc<StateDelta>> {
@@ -292,7 +310,13 @@ impl Blocks {
         true
     }
 
-    pub fn handle_delta(&mut self, cx: &Context<impl Host>, from: PeerKey, step: Arc<StateDelta>) {
+    pub fn handle_delta(
+        &mut self,
+        cx: &Context<impl Host>,
+        schedule: Option<&Schedule>,
+        from: PeerKey,
+        step: Arc<StateDelta>,
+    ) {
         // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
         let height = step.leaf.header.height;
         let mut asked =
@@ -304,6 +328,11 @@ impl Blocks {
         }
         let id = step.leaf.id();
         if !self.open.contains_key(&id) {
+            if let Some(schedule) = schedule.filter(|_| !self.applying.contains(&id))
+                && let Some(member) = schedule.pool().find(&from)
+            {
+                self.early.offer(cx, schedule, member, &step);
+            }
             let bytes = step.bytes();
             self.offered.insert(id, from, (step, bytes), self.asked.back().map(|(asked, ..)| asked));
         }
@@ -369,10 +398,16 @@ impl Blocks {
             Err(untraced) => return Some(untraced),
         };
         let id = *way.first()?;
-        if let Some((from, step)) = self.best_delta(id)
+        if let Some((from, step)) = self.best_delta(id).map(|(from, step)| (from, step.clone()))
             && let Some(parent) = self.state(self.parents[&id]).cloned()
+            && !self.early.is_applying(id)
         {
-            let (step, stored) = (step.clone(), cx.chain.stored.clone());
+            if let Some(block) = self.early.take(id) {
+                self.applied(cx, id, from, Some(block));
+                cx.wake_by(cx.now.tick);
+                return self.pursue(cx, target);
+            }
+            let stored = cx.chain.stored.clone();
             let pool = cx.chain.pool(step.leaf.header.epoch).cloned();
             self.applying.insert(id);
             cx.out.work(Urgency::Now, move || {

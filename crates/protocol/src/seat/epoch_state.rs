@@ -13,9 +13,11 @@ use proofs::{BlockId, PeerKey, Round};
 
 use super::blocks::send_delta;
 use super::collector::{Collector, Counted};
+use super::decision::Decided;
 use super::deferred::{self, Deferred};
-use super::proposal::{Decided, Proposed, Stage};
+use super::proposal::{Proposed, Stage};
 use super::route::{self, COLLECTORS};
+use super::speculation::Speculation;
 use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
@@ -43,6 +45,7 @@ pub struct EpochState {
     pub builder: Builder,
     pub payloads: Payloads,
     pub deferred: Deferred,
+    pub speculation: Speculation,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
     nonces: Gathered,
@@ -95,6 +98,7 @@ impl EpochState {
             builder: Builder::default(),
             payloads: Payloads::default(),
             deferred: Deferred::default(),
+            speculation: Speculation::default(),
             sent: Vec::new(),
             gave_up: Round(0),
             forgers: BTreeSet::new(),
@@ -186,8 +190,7 @@ impl EpochState {
             if let Some(content) = &proposal.content {
                 self.payloads.expect(cx, self.me, &committee, from, content.payload);
             }
-            let seats = committee.seats_of(self.me);
-            self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, seats));
+            self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, self.me));
         }
     }
 
@@ -398,8 +401,19 @@ impl EpochState {
     /// Does whatever has become possible.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         for (round, proposed) in &mut self.proposals {
-            proposed.advance(cx, &held.blocks, &self.payloads, self.agreement.may_fill(*round));
+            proposed.advance(
+                cx,
+                &held.blocks,
+                &self.payloads,
+                &mut self.speculation,
+                self.agreement.may_fill(*round),
+            );
         }
+        while let Some(decided) = self.speculation.poll_decided() {
+            self.decided(cx, held, decided);
+            cx.wake_by(cx.now.tick);
+        }
+        self.speculation.advance(cx, &self.schedule, &held.blocks, &self.payloads);
         self.certify(cx, held);
         // Transactions that are notarized but not certified are saved only by another block.
         let is_awaited = self.agreement.parent() != Some(self.agreement.certified())
@@ -443,6 +457,7 @@ impl EpochState {
         self.log_end(cx, was_skipped);
         (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);
         self.payloads.enter_round(round);
+        self.speculation.enter_round(round);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
@@ -539,11 +554,14 @@ impl EpochState {
         let content = if self.agreement.is_closing(parent.1) {
             cx.is_time(Pacemaker::propose_again_at(timing)).then_some(None)?
         } else {
-            let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
+            let (state, (payload, forecast)) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
-            let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.vrf_digest());
+            let voting = cx.me.voting.as_ref()?;
+            let lot =
+                forecast.map_or_else(|| voting.sign(&self.schedule.committee.vrf_digest()), |it| it.lot);
+            let time = held.pacemaker.date(cx.now, state.header(), forecast.map(|it| it.earliest));
             let nonces = self.nonces.seal(cx, &self.schedule);
-            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload, nonces })
+            Some(Content { time, lot, payload, nonces })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.

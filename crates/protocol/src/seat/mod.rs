@@ -7,7 +7,9 @@
 mod blocks;
 mod certified;
 mod collector;
+mod decision;
 mod deferred;
+mod early_deltas;
 mod eligibility;
 mod epoch_state;
 mod feeder;
@@ -15,6 +17,7 @@ mod folds;
 mod prelude;
 mod proposal;
 mod route;
+mod speculation;
 mod status;
 mod timings;
 mod transfer;
@@ -75,7 +78,9 @@ pub(crate) enum Done {
     Sealed(Box<Sealed>),
     Rebuilt(Rebuilt),
     Fold(Box<CheckedFold>),
-    Decided(Box<proposal::Decided>),
+    Decided(Box<decision::Decided>),
+    DecidedEarly(Box<decision::Decided>),
+    AppliedEarly(Box<early_deltas::AppliedEarly>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
     Counted(Box<collector::Counted>),
 }
@@ -177,7 +182,7 @@ impl Seat {
                 .for_each(|_| cx.catch_up(from)),
             SeatMessage::StateDelta(step) if self.is_following => {
                 held.outcomes.handle_delta(from, &step);
-                held.blocks.handle_delta(cx, from, step)
+                held.blocks.handle_delta(cx, self.duty.as_ref().map(|duty| &duty.schedule), from, step)
             }
             SeatMessage::StepTimes(round, times) => {
                 let schedule = self.duty.as_ref().map(|duty| &duty.schedule);
@@ -384,13 +389,24 @@ impl Seat {
             (Done::Decided(decided), Some(duty)) if decided.epoch == epoch => {
                 duty.decided(cx, held, *decided)
             }
+            (Done::AppliedEarly(applied), _) => held.blocks.early.applied(*applied),
+            (Done::DecidedEarly(decided), Some(duty)) if decided.epoch == epoch => {
+                duty.speculation.decided(*decided)
+            }
             (Done::Decided(decided), _) => {
                 decided.block.into_iter().for_each(|(block, _)| held.blocks.add(cx, block))
             }
             (Done::Counted(counted), Some(duty)) if counted.statement.epoch == epoch => {
                 duty.counted(cx, held, &counted)
             }
-            (Done::Counted(_) | Done::Parts(_) | Done::Sealed(_) | Done::Rebuilt(_), _) => {}
+            (
+                Done::Counted(_)
+                | Done::DecidedEarly(_)
+                | Done::Parts(_)
+                | Done::Sealed(_)
+                | Done::Rebuilt(_),
+                _,
+            ) => {}
         }
     }
 
@@ -652,5 +668,6 @@ impl Seat {
                 .map(|id| pool.key(id))
                 .collect()
         });
+        self.held.blocks.apply_early(cx, duty.map(|duty| &duty.schedule));
     }
 }

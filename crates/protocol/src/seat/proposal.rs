@@ -5,19 +5,18 @@
 
 use std::sync::Arc;
 
+use proofs::BlockId;
 use proofs::committee::Committee;
-use proofs::pieces::Share;
 use proofs::pool::MemberId;
-use proofs::seats::Seats;
-use proofs::{BlockId, Epoch, Round};
 
 use super::blocks::Blocks;
+use super::decision::{Inputs, may_follow};
+use super::speculation::Speculation;
 use super::{Done, Host};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
 use crate::dissemination::{Payloads, Supply};
-use crate::ledger::{Block, Opening};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::Proposal;
+use crate::wire::{Content, Proposal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -55,14 +54,7 @@ pub struct Proposed {
     pub date: Date,
     pub committee: Committee,
     leader: MemberId,
-    seats: Seats,
-}
-
-pub struct Decided {
-    pub epoch: Epoch,
-    pub round: Round,
-    /// The block and our pieces of it, unless the proposal was invalid.
-    pub block: Option<(Block, Share)>,
+    me: MemberId,
 }
 
 impl Proposed {
@@ -71,7 +63,7 @@ impl Proposed {
         proposal: Arc<Proposal>,
         leader: MemberId,
         committee: Committee,
-        seats: Seats,
+        me: MemberId,
     ) -> Self {
         let closing = cx.federation().settings.closing(proposal.epoch);
         let stage = match (&proposal.content, proposal.parent.1) {
@@ -94,7 +86,7 @@ impl Proposed {
             date,
             committee,
             leader,
-            seats,
+            me,
         }
     }
 
@@ -116,6 +108,7 @@ impl Proposed {
         cx: &mut Context<impl Host>,
         blocks: &Blocks,
         payloads: &Payloads,
+        speculation: &mut Speculation,
         may_fill: bool,
     ) {
         let (Stage::Waiting | Stage::Checking, Some(content)) = (self.stage, &self.proposal.content) else {
@@ -131,28 +124,19 @@ impl Proposed {
             (Supply::Checking, Some(_)) => return self.stage = Stage::Checking,
             (Supply::Short, _) | (_, None) => return self.stage = Stage::Waiting,
         };
-        let (pool, leader) = (self.committee.pool().clone(), self.leader);
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
             self.date = Date::Wrong;
         }
-        let is_valid = content.time >= parent.header().time + BLOCK_GAP
-            && (parent.header().epoch, parent.header().round) < (pool.epoch(), self.proposal.round)
-            && (may_fill || !payload.has_transactions())
-            && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch();
+        let Content { time, lot, payload: id, nonces } = *content;
+        let round = self.proposal.round;
+        let is_valid = may_follow(&parent, self.committee.pool(), round, time)
+            && (may_fill || !payload.has_transactions());
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
-        if is_valid {
-            let opening = Opening {
-                round: self.proposal.round,
-                time: content.time,
-                lot: content.lot,
-                nonces: content.nonces,
-            };
-            let (digest, seats) = (self.committee.vrf_digest(), self.seats);
+        let inputs = Inputs { parent: parent.id, payload: id, leader: self.leader, time, lot };
+        if is_valid && !speculation.confirm(round, inputs, nonces) {
+            let (committee, me) = (self.committee.clone(), self.me);
             cx.out.work(Urgency::Now, move || {
-                let is_leaders_vrf_output = opening.lot.is_by([&pool.member(leader).voting], &digest);
-                let ran = is_leaders_vrf_output.then(|| parent.decide_for(seats, &pool, &opening, &payload));
-                let block = ran.map(|ran| (ran.block, ran.coded.share(seats)));
-                Done::Decided(Box::new(Decided { epoch: pool.epoch(), round: opening.round, block }))
+                Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_nonces(nonces)))
             });
         }
     }

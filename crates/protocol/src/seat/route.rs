@@ -86,18 +86,27 @@ pub fn warm_from(next: &Pool, member: MemberId) -> Height {
 /// get them from two more seats, since a whole round would wait if its leader's crewmate were slow or lying.
 pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -> Vec<PeerKey> {
     let pool = committee.pool();
-    let is_ours = |homes: &[usize], id: MemberId| committee.holders()[homes[usize::from(id.0)]] == me;
     let (homes, on_duty) = (home_seats(pool), committee.members());
-    let mut helped = next_leaders(pool, committee.round(), state);
-    helped.retain(|leader| {
-        let helps = |step: usize| committee.holders()[(homes[usize::from(leader.0)] + step) % SEATS] == me;
-        helps(SEATS / 3) || helps(2 * SEATS / 3)
-    });
-    let wants = |id: MemberId| is_ours(&homes, id) || helped.contains(&id);
+    let leaders = next_leaders(pool, committee.round(), state);
+    let wants = |id: MemberId| {
+        delta_senders(committee, homes[usize::from(id.0)], leaders.contains(&id)).any(|it| it == me)
+    };
     let off_duty = pool.members().filter(|(id, _)| wants(*id) && on_duty.binary_search(id).is_err());
     let mut to: Vec<_> = off_duty.map(|(_, member)| member.contact.key).collect();
     to.extend(incoming(committee, me, state, chain));
     to
+}
+
+/// Who passes a block's changes to the member with this `home` seat.
+fn delta_senders(committee: &Committee, home: usize, will_lead: bool) -> impl Iterator<Item = MemberId> {
+    let seats = [0, SEATS / 3, 2 * SEATS / 3].into_iter().take(if will_lead { 3 } else { 1 });
+    seats.map(move |step| committee.holders()[(home + step) % SEATS])
+}
+
+/// Whether [`step`] has `from` pass the changes of `committee`'s block to `to`.
+pub fn sends_delta(committee: &Committee, from: MemberId, to: MemberId, will_lead: bool) -> bool {
+    let home = home_seats(committee.pool())[usize::from(to.0)];
+    !committee.has(to) && delta_senders(committee, home, will_lead).any(|it| it == from)
 }
 
 /// The next pool's new members that follow the state through our seats.

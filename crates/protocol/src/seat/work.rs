@@ -31,10 +31,11 @@ impl Done {
             Self::Sealed(sealed) => Work::Sealed(sealed.bytes().len()),
             Self::Rebuilt(rebuilt) => Work::Rebuilt(rebuilt.transaction_count()),
             Self::Fold(checked) => Work::Folded(encoded_len(&checked.fold)),
-            Self::Decided(decided) => {
+            Self::Decided(decided) | Self::DecidedEarly(decided) => {
                 Work::Decided(decided.block.iter().map(|(block, _)| count(block)).sum())
             }
             Self::Applied { block, .. } => Work::Applied(block.iter().map(|block| count(block)).sum()),
+            Self::AppliedEarly(applied) => Work::Applied(applied.block.iter().map(count).sum()),
             Self::Counted(_) => Work::Counted,
         }
     }

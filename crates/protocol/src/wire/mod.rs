@@ -28,7 +28,7 @@ pub(crate) use self::mempool::PARTS_MAX;
 pub use self::mempool::{MESSAGE_TRANSACTIONS_MAX, Part, Rejection, Submission, Taken};
 pub use self::seat::{Content, Proposal, SeatMessage, StepTimes};
 pub(crate) use self::shred::Seal;
-pub use self::shred::{PayloadId, Shred};
+pub use self::shred::{Forecast, PayloadId, Shred};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {

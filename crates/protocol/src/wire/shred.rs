@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use proofs::bls::BlsSignature;
 use proofs::codec::within;
 use proofs::erasure::Code;
 use proofs::identity::Signature;
 use proofs::log::InclusionProof;
 use proofs::pool::{MemberId, Pool};
-use proofs::{Epoch, Hash, Round};
+use proofs::{Epoch, Hash, Round, Time};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
 
@@ -21,12 +22,22 @@ pub struct PayloadId {
     pub len: u32,
 }
 
+/// What a leader expects to propose with a payload, so that seats can decide the block ahead of time. It binds no one.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Forecast {
+    /// The payload is sealed, so no signer can use this to win a place in the block's order.
+    pub lot: BlsSignature,
+    /// The block's date, unless its parent's makes that too early.
+    pub earliest: Time,
+}
+
 /// A claim that a round's leader sealed a payload.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seal {
     pub(crate) epoch: Epoch,
     pub(crate) round: Round,
     pub(crate) id: PayloadId,
+    pub(crate) forecast: Option<Forecast>,
     pub(crate) signature: Signature,
 }
 
@@ -44,8 +55,8 @@ pub struct Shred {
 
 impl Seal {
     /// What the leader signs.
-    pub(crate) fn digest(pool: &Pool, round: Round, id: PayloadId) -> Hash {
-        Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id))
+    pub(crate) fn digest(pool: &Pool, round: Round, id: PayloadId, forecast: Option<Forecast>) -> Hash {
+        Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id, forecast))
     }
 }
 
@@ -64,7 +75,8 @@ impl Shred {
     }
 
     pub(crate) fn is_sealed_by(&self, pool: &Pool, leader: MemberId) -> bool {
-        pool.key(leader).signed(&Seal::digest(pool, self.round(), self.id()), &self.seal.signature)
+        pool.key(leader)
+            .signed(&Seal::digest(pool, self.round(), self.id(), self.seal.forecast), &self.seal.signature)
     }
 
     /// Whether it is under its own id's root, given how that payload is coded.

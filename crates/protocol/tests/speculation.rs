@@ -1,0 +1,186 @@
+//! Work that a member does ahead of a proposal or a certificate saves time, and never changes which blocks it holds.
+
+use std::sync::Arc;
+
+use fixtures::{Log, found, secret, settings, votes, voting};
+use harborline_protocol::dissemination::Sealed;
+use harborline_protocol::ledger::{Block, Opening};
+use harborline_protocol::node::{Config, Effect, Input};
+use harborline_protocol::runtime::{Disk, Now, Origin, Tick, ms};
+use harborline_protocol::seat::Work;
+use harborline_protocol::storage::Record;
+use harborline_protocol::wire::{Content, Forecast, Proposal, SeatMessage};
+use harborline_protocol::{Effects, Node};
+use proofs::certificate::{Statement, VoteKind};
+use proofs::codec::List;
+use proofs::pool::{MemberId, Pool};
+use proofs::settings::Settings;
+use proofs::{BlockId, Epoch, Hash, Nonces, Round};
+use store::{Simulated, Store};
+
+/// A member that is off duty in round 1, and on duty in round 2. The log has round 1's block.
+struct Member {
+    log: Log,
+    pool: Arc<Pool>,
+    node: Node,
+    crewmate: MemberId,
+    /// The blocks that it has put in its WAL.
+    held: Vec<BlockId>,
+}
+
+impl Member {
+    fn start() -> Self {
+        let mut log = Log::new(found(&[(1, 1); 300], Settings { epoch_blocks: 100, crew: 2, ..settings() }));
+        let pool = log.opening().0;
+        let [first, second] = [1, 2].map(|round| pool.committee(Round(round)));
+        let leaders = [1, 2, 3].map(|round| log.tip.leader(&pool.committee(Round(round))));
+        let is_fit = |id: &MemberId| !first.has(*id) && pool.stake(*id) == 1 && !leaders.contains(id);
+        let seat = second.holders().iter().position(is_fit).unwrap();
+        log.submit(log.sign(0, "dock/1=a"));
+
+        let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+        let name = &pool.member(second.holders()[seat]).name;
+        let (genesis, secret, voting, options) =
+            (log.genesis.clone(), secret(name), Some(voting(name)), Default::default());
+        let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
+        let now = Now { tick: Tick::default(), wall: log.tip.header().time };
+        let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
+        Self { log, pool, node, crewmate: first.holders()[seat], held: Vec::new() }
+    }
+
+    /// Returns how many deltas it applied and how many blocks it decided.
+    fn hear(&mut self, from: MemberId, message: SeatMessage) -> [usize; 2] {
+        let now = Now { tick: Tick::default(), wall: self.log.tip.header().time };
+        let (mut inputs, mut jobs) =
+            (vec![Input::Received(Origin::of(self.pool.key(from)), message.into())], [0; 2]);
+        inputs.splice(..0, [Input::Woke, Input::Woke]);
+        while let Some(input) = inputs.pop() {
+            let mut effects = Effects::default();
+            self.node.handle(now, input, &mut effects);
+            for effect in effects.drain() {
+                match effect {
+                    Effect::Work(job) => {
+                        let done = job.run();
+                        jobs[0] += usize::from(matches!(done.seat_work(), Some(Work::Applied(_))));
+                        jobs[1] += usize::from(matches!(done.seat_work(), Some(Work::Decided(_))));
+                        inputs.push(Input::Done(done));
+                    }
+                    Effect::Disk(Disk::Append(Record::StateDelta(delta))) => self.held.push(delta.leaf.id()),
+                    _ => {}
+                }
+            }
+        }
+        jobs
+    }
+
+    fn leader(&self) -> MemberId {
+        self.log.tip.leader(&self.pool.committee(Round(2)))
+    }
+
+    fn hear_delta(&mut self, from: MemberId, block: &Block) -> [usize; 2] {
+        self.hear(from, SeatMessage::StateDelta(block.step.clone()))
+    }
+
+    fn seal(&self, steps: &str, opening: &Opening) -> Sealed {
+        let (log, leader) = (&self.log, secret(&self.pool.member(self.leader()).name));
+        let (bytes, forecast) = (
+            log.payload(&[log.batch(&[log.sign(0, steps)])]),
+            Forecast { lot: opening.lot, earliest: opening.time },
+        );
+        Sealed::with_forecast(&self.pool.committee(Round(2)), &leader, bytes, Some(forecast))
+    }
+
+    fn hear_payload(&mut self, sealed: &Sealed) -> [usize; 2] {
+        self.hear(self.leader(), SeatMessage::Shred { shred: sealed.shred(0), relay: false })
+    }
+
+    fn hear_proposal(
+        &mut self,
+        sealed: &Sealed,
+        &Opening { round, time, lot, nonces }: &Opening,
+    ) -> [usize; 2] {
+        let (epoch, parent) = (Epoch(1), (Round(1), self.log.tip.id));
+        let statement = Statement { epoch, round: parent.0, vote_kind: VoteKind::Notarize(parent.1) };
+        let certificates = List::first_of([votes(&self.pool, statement, 0..200)]);
+        let content = Some(Content { time, lot, payload: sealed.id(), nonces });
+        self.hear(
+            self.leader(),
+            SeatMessage::Proposal(Arc::new(Proposal { epoch, round, parent, certificates, content })),
+        )
+    }
+
+    /// The two blocks that a seat would hold if it did nothing ahead of time.
+    fn expected(&self, sealed: &Sealed, opening: &Opening) -> [BlockId; 2] {
+        let payload = harborline_protocol::ledger::Payload::check(
+            sealed.bytes(),
+            &self.pool.committee(Round(2)),
+            Default::default(),
+        );
+        [self.log.tip.id, self.log.tip.decide(&self.pool, opening, &payload.unwrap()).block.state.id]
+    }
+}
+
+#[test]
+fn a_proposal_that_was_forecast_leaves_nothing_to_apply_or_decide_whatever_its_nonces() {
+    for nonces in [None, Some(Nonces { root: Hash([7; 32]), is_urgent: true })] {
+        let mut member = Member::start();
+        let (opening, parent) = (Opening { nonces, ..member.log.opening().1 }, member.log.block(1).clone());
+        let sealed = member.seal("dock/2=b", &opening);
+        assert_eq!(member.hear_delta(member.crewmate, &parent), [1, 0]);
+        assert_eq!(member.hear_payload(&sealed), [0, 1]);
+        assert_eq!(member.held, []);
+        assert_eq!(member.hear_proposal(&sealed, &opening), [0, 0]);
+        assert_eq!(member.held, member.expected(&sealed, &opening));
+    }
+}
+
+#[test]
+fn a_proposal_that_departs_from_its_forecast_in_any_way_is_decided_afresh() {
+    for departure in ["time", "lot", "payload"] {
+        let mut member = Member::start();
+        let (opening, parent) = (member.log.opening().1, member.log.block(1).clone());
+        let mut sealed = member.seal(
+            "dock/2=b",
+            &match departure {
+                "time" => Opening { time: opening.time + ms(1), ..opening },
+                "lot" => Opening { lot: parent.state.header().lot, ..opening },
+                _ => opening,
+            },
+        );
+        member.hear_delta(member.crewmate, &parent);
+        assert_eq!(member.hear_payload(&sealed), [0, 1]);
+        if departure == "payload" {
+            sealed = member.seal("dock/3=c", &opening);
+        }
+        assert_eq!(member.hear_proposal(&sealed, &opening)[1] + member.hear_payload(&sealed)[1], 1);
+        assert_eq!(member.held, member.expected(&sealed, &opening), "{departure}");
+    }
+}
+
+#[test]
+fn a_false_vrf_output_makes_no_block_though_it_was_forecast() {
+    let mut member = Member::start();
+    let parent = member.log.block(1).clone();
+    let opening = Opening { lot: parent.state.header().lot, ..member.log.opening().1 };
+    let sealed = member.seal("dock/2=b", &opening);
+    member.hear_delta(member.crewmate, &parent);
+    member.hear_payload(&sealed);
+    member.hear_proposal(&sealed, &opening);
+    assert_eq!(member.held, [parent.state.id]);
+}
+
+#[test]
+fn only_a_crewmate_can_have_a_delta_applied_early_only_once_and_a_false_one_is_never_held() {
+    let mut member = Member::start();
+    let (opening, parent) = (member.log.opening().1, member.log.block(1).clone());
+    let (sealed, rival) = (member.seal("dock/2=b", &opening), Log::new(member.log.genesis.clone()));
+    let [one, other] =
+        ["dock/2=x", "dock/2=y"].map(|it| rival.decide(&[rival.batch(&[rival.sign(1, it)])]).block);
+    assert_eq!(member.hear_delta(member.leader(), &one), [0, 0]);
+    assert_eq!(member.hear_delta(member.crewmate, &one), [1, 0]);
+    assert_eq!(member.hear_delta(member.crewmate, &other), [0, 0]);
+    assert_eq!(member.hear_payload(&sealed), [0, 1]);
+    assert_eq!(member.hear_proposal(&sealed, &opening), [0, 0]);
+    assert_eq!(member.hear_delta(member.leader(), &parent), [1, 1]);
+    assert_eq!(member.held, member.expected(&sealed, &opening));
+}
