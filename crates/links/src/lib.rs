@@ -24,6 +24,7 @@ mod owner;
 mod packets;
 mod party;
 mod queue;
+mod read_ahead;
 mod relay;
 mod relay_address;
 mod sites;

@@ -21,6 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::knock::Knock;
+use crate::read_ahead::ReadAhead;
 use crate::stream::Stream;
 use crate::{Fault, curve, frame};
 
@@ -104,7 +105,7 @@ impl Tls {
     {
         let unused = ServerName::try_from("peer").expect("a valid name");
         let protocols = Vec::from_iter(knock.map(|knock| knock.0.to_vec()));
-        let mut stream = self.connector.with_alpn(protocols).connect(unused, socket).await?;
+        let mut stream = self.connector.with_alpn(protocols).connect(unused, ReadAhead::new(socket)).await?;
         let state = stream.get_mut().1;
         state.set_buffer_limit(Some(BUFFER_BYTES));
         Ok((proven_key(state)?, Box::new(stream)))
@@ -115,7 +116,7 @@ impl Tls {
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), ReadAhead::new(socket)).await?;
         begin();
         let mut stream = hello.into_stream(self.server.clone()).await?;
         let state = stream.get_mut().1;
