@@ -23,22 +23,25 @@ const CHUNK_START: u32 = 1;
 const CHUNK_END: u32 = 2;
 const PARENT: u32 = 4;
 const ROOT: u32 = 8;
+const KEYED_HASH: u32 = 16;
 
 /// The same word of every lane.
 type Words = [u32; LANES];
 
-/// Where a chunk lies in its message.
+/// Where a chunk lies in its message, and the key if that is hashed with one.
 #[derive(Clone, Copy)]
 struct Chunk {
     number: u32,
     is_root: bool,
+    key: Option<[u32; 8]>,
 }
 
-const WHOLE: Chunk = Chunk { number: 0, is_root: true };
+const WHOLE: Chunk = Chunk { number: 0, is_root: true, key: None };
 
 /// Takes messages one by one, and gives all of their digests at the end.
 #[derive(Default)]
 pub struct Digests {
+    key: Option<[u32; 8]>,
     hashes: Vec<Hash>,
     /// Messages wait with others that have as many blocks.
     groups: [Group; BLOCKS_MAX],
@@ -60,6 +63,16 @@ struct Group {
 }
 
 impl Digests {
+    /// What [`blake3::keyed_hash`] would give for each of `messages`, none of which may be longer than a chunk.
+    pub(crate) fn keyed<'a>(key: [u32; 8], messages: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
+        let mut digests = Self { key: Some(key), ..Self::default() };
+        for message in messages {
+            assert!(message.len() <= CHUNK_LEN, "a keyed message is one chunk");
+            digests.push_message(&[], &[message]);
+        }
+        digests.finish()
+    }
+
     /// Asks for what [`Hash::of_bytes`] would give.
     #[inline(always)]
     pub fn push(&mut self, purpose: &'static str, pieces: &[&[u8]]) {
@@ -88,14 +101,14 @@ impl Digests {
         group.bytes.truncate(group.count * (earlier + 1) * BLOCK_BYTES);
         self.hashes.push(Hash::ZERO);
         if group.count == LANES {
-            group.empty_into(WHOLE, &mut self.words, &mut self.hashes);
+            group.empty_into(Chunk { key: self.key, ..WHOLE }, &mut self.words, &mut self.hashes);
         }
     }
 
     /// The digests, in the order that they were asked for.
     pub fn finish(mut self) -> Vec<Hash> {
         for group in self.groups.iter_mut().filter(|group| group.count > 0) {
-            group.empty_into(WHOLE, &mut self.words, &mut self.hashes);
+            group.empty_into(Chunk { key: self.key, ..WHOLE }, &mut self.words, &mut self.hashes);
         }
         self.placements.iter().for_each(|(place, placement)| placement.apply(&mut self.hashes[*place]));
         self.hashes
@@ -135,7 +148,7 @@ pub(crate) struct Column(Vec<[u8; 32]>);
 impl Column {
     /// `chunks` has chunk `number` of each message, and each message has `count` chunks.
     pub fn of(chunks: &[&[u8]], number: usize, count: usize) -> Self {
-        let chunk = Chunk { number: number as u32, is_root: count == 1 };
+        let chunk = Chunk { number: number as u32, is_root: count == 1, key: None };
         let whole = chunks.iter().map(|bytes| <&[u8; CHUNK_LEN]>::try_from(*bytes));
         match whole.collect::<Result<Vec<_>, _>>() {
             Ok(whole) => {
@@ -196,13 +209,14 @@ fn hash_widely(blocks: &[[Words; 16]], last_lens: &Words, chunk: Chunk) -> [Word
 /// The loop over lanes has no branch, so the compiler turns each of its operations into one on a vector.
 #[inline(always)]
 fn hash(blocks: &[[Words; 16]], last_lens: &Words, chunk: Chunk) -> [Words; 8] {
-    let mut chains = IV.map(|word| [word; LANES]);
+    let mut chains = chunk.key.unwrap_or(IV).map(|word| [word; LANES]);
     for (index, block) in blocks.iter().enumerate() {
         let (lens, flags) = match index + 1 == blocks.len() {
             true => (*last_lens, CHUNK_END | root_flag(chunk.is_root)),
             false => ([BLOCK_BYTES as u32; LANES], 0),
         };
         let flags = if index == 0 { flags | CHUNK_START } else { flags };
+        let flags = if chunk.key.is_some() { flags | KEYED_HASH } else { flags };
         for lane in 0..LANES {
             let mut state =
                 [0, 0, 0, 0, 0, 0, 0, 0, IV[0], IV[1], IV[2], IV[3], chunk.number, 0, lens[lane], flags];

@@ -11,11 +11,14 @@ use borsh::BorshSerialize;
 
 use super::Prefix;
 use crate::Hash;
+use crate::lanes::Digests;
 
 const PADDED_BYTES: usize = 128;
 const KEY: [u8; 32] = *b"Harborline: trie nodes and rows.";
 /// Enough to fill the lanes at most levels, and few enough to stay in the cache.
 const WAITING_MAX: usize = 1024;
+/// With fewer waiting, too few of the longer messages are of one length to fill the lanes.
+const WAITING_MANY: usize = 128;
 
 /// The first byte of whatever is hashed here.
 #[derive(Clone, Copy)]
@@ -50,6 +53,10 @@ impl Hashed {
     }
 }
 
+fn key_words() -> [u32; 8] {
+    std::array::from_fn(|word| u32::from_le_bytes(KEY.as_chunks().0[word]))
+}
+
 fn hash_one(message: &[u8]) -> Hash {
     Hash(blake3::keyed_hash(&KEY, message).into())
 }
@@ -60,8 +67,7 @@ fn hash_many(messages: &[&[u8; PADDED_BYTES]], hashes: &mut [[u8; 32]]) {
     const KEYED: u8 = 16;
     const START: u8 = 1;
     const END_AND_ROOT: u8 = 2 | 8;
-    let key = std::array::from_fn(|word| u32::from_le_bytes(KEY.as_chunks().0[word]));
-    let hashes = hashes.as_flattened_mut();
+    let (key, hashes) = (key_words(), hashes.as_flattened_mut());
     Platform::detect().hash_many(messages, &key, 0, IncrementCounter::No, KEYED, START, END_AND_ROOT, hashes);
 }
 
@@ -156,6 +162,7 @@ impl Hasher {
     fn catch_up(&mut self) {
         const LANES: usize = 16;
         let Self { hashes, queue: Queue { bytes, waiting, levels } } = self;
+        let mut longer = Vec::new();
         for last in levels.drain(..) {
             let (mut starts, mut numbers, mut count, mut next) = ([0; LANES], [0; LANES], 0, last);
             while let Some(each) = next.map(|index| &waiting[index as usize]) {
@@ -167,6 +174,8 @@ impl Hasher {
                 if message.len() == PADDED_BYTES {
                     (starts[count], numbers[count]) = (each.start, each.number);
                     count += 1;
+                } else if waiting.len() >= WAITING_MANY && message.len() <= blake3::CHUNK_LEN {
+                    longer.push(each);
                 } else {
                     hashes[each.number as usize] = hash_one(message);
                 }
@@ -180,6 +189,14 @@ impl Hasher {
                     );
                     (0..count).for_each(|lane| hashes[numbers[lane] as usize] = Hash(lanes[lane]));
                 }
+            }
+            if !longer.is_empty() {
+                let digests =
+                    Digests::keyed(key_words(), longer.iter().map(|each| &bytes[each.start..each.end]));
+                longer
+                    .drain(..)
+                    .zip(digests)
+                    .for_each(|(each, digest)| hashes[each.number as usize] = digest);
             }
         }
         bytes.clear();
@@ -221,7 +238,7 @@ mod tests {
         for count in (0..40).chain([3 * WAITING_MAX]) {
             let (mut hasher, mut asked) = (Hasher::default(), Vec::<(Later, Hash)>::new());
             for number in 0..count {
-                let rest = vec![number as u8; number * 7 % 150];
+                let rest = vec![number as u8; number * 7 % [150, 1100][number % 5 / 4]];
                 asked.push(match (asked.get(number / 2), asked.get(number / 3)) {
                     (Some(a), Some(b)) if number % 4 > 0 => (
                         hasher.later(Hashed::Branch, &[a.0, b.0], &rest),
