@@ -122,9 +122,14 @@ impl Wal {
 
     pub fn append(&mut self, entry: Vec<u8>) {
         let offset = self.len + self.unwritten.len() as u64;
-        let sealed = seal(&offset.to_le_bytes(), entry);
-        self.unwritten.extend(u32::try_from(sealed.len()).expect("an entry is under 4 GiB").to_le_bytes());
-        self.unwritten.extend_from_slice(&sealed);
+        let mut sealed = seal(&offset.to_le_bytes(), entry);
+        sealed.splice(..0, u32::try_from(sealed.len()).expect("an entry is under 4 GiB").to_le_bytes());
+        // A snapshot is written alone, and a copy of it would be tens of megabytes.
+        if self.unwritten.is_empty() {
+            self.unwritten = sealed;
+        } else {
+            self.unwritten.extend_from_slice(&sealed);
+        }
     }
 
     /// After this, what was appended survives the process, though not yet the machine.
