@@ -161,6 +161,8 @@ impl Metrics {
 
     pub fn text(&self, status: &Status, links: links::Counters) -> String {
         let (node, archive) = (&status.node, status.node.archive.health);
+        let duty = node.seat.duty_times;
+        let [parent, payload, proposal, decided, voted] = duty.until.map(|sum| sum.as_secs_f64());
         #[rustfmt::skip]
         let all = [
             ("height", node.tip.height.0 as f64, "The highest certified block that this peer knows."),
@@ -187,6 +189,16 @@ impl Metrics {
             ("refused_reads_total", self.refused_reads.get(), "Questions from keys not known to be enrolled."),
             ("malformed_messages_total", self.malformed_messages.get(), "Messages that did not decode."),
             ("syncs_total", self.syncs.get(), "Times that votes have waited for the disk."),
+            ("duty_rounds_total", duty.rounds as f64, "Notarized rounds in which this peer held a seat."),
+            ("duty_foreseen_total", duty.foreseen as f64, "Those whose block it began to decide before the proposal."),
+            ("duty_seconds_total", duty.whole.as_secs_f64(), "The length of those rounds."),
+            ("duty_receiving_seconds_total", duty.receiving.as_secs_f64(), "From each payload's first shred until there were enough."),
+            ("duty_checking_seconds_total", duty.checking.as_secs_f64(), "From enough shreds until the payload was checked."),
+            ("duty_parent_seconds_total", parent, "From each round's start until this peer had the parent's state."),
+            ("duty_payload_seconds_total", payload, "From each round's start until the payload was checked."),
+            ("duty_proposal_seconds_total", proposal, "From each round's start until the proposal came."),
+            ("duty_decided_seconds_total", decided, "From each round's start until the block was decided."),
+            ("duty_voted_seconds_total", voted, "From each round's start until the vote was synced and sent."),
             ("journal_seconds_total", self.wal_time.seconds(), "Time spent writing the journal and shelf."),
             ("node_seconds_total", self.node_time.seconds(), "Time that the one thread of agreement was busy."),
             ("node_job_seconds_total", self.node_job_time.seconds(), "Time that its workers were busy."),

@@ -47,7 +47,9 @@ pub struct Assembly {
     payload: Option<(PayloadId, Code)>,
     forecast: Option<Forecast>,
     shreds: BTreeMap<usize, Bytes>,
-    first_shred_at: Option<Tick>,
+    pub first_shred_at: Option<Tick>,
+    pub complete_at: Option<Tick>,
+    pub checked_at: Option<Tick>,
     /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
     relayed: Seats,
     relayed_to_groups: Seats,
@@ -69,6 +71,8 @@ impl Assembly {
             forecast: None,
             shreds: BTreeMap::new(),
             first_shred_at: None,
+            complete_at: None,
+            checked_at: None,
             relayed: Seats::default(),
             relayed_to_groups: Seats::default(),
             forgers: BTreeSet::new(),
@@ -210,7 +214,7 @@ impl Assembly {
         bytes: impl FnOnce() -> Option<Bytes> + Send + 'static,
     ) {
         let committee = self.committee.clone();
-        self.supply = Supply::Checking;
+        (self.supply, self.complete_at) = (Supply::Checking, Some(cx.now.tick));
         // Work on the present round comes before the next payload.
         let urgency = if self.proposed_at.is_some() { Urgency::Now } else { Urgency::Soon };
         cx.out.work(urgency, move || {
@@ -222,6 +226,7 @@ impl Assembly {
     pub fn rebuilt(&mut self, now: Tick, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
         if self.is_of(rebuilt.id) {
             self.supply = rebuilt.payload.map_or(Supply::Invalid, Supply::Ready);
+            self.checked_at = Some(now);
             if let Some(first) = self.first_shred_at {
                 pacemaker.spreading.note(now.since(first));
             }

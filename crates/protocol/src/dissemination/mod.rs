@@ -30,7 +30,7 @@ pub use self::shred::Sealed;
 use self::spread::Spread;
 use crate::consensus::{Pacemaker, Schedule};
 use crate::ledger::Payload;
-use crate::runtime::{Context, RoleHost};
+use crate::runtime::{Context, RoleHost, Tick};
 use crate::wire::{Forecast, PayloadId, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
@@ -169,6 +169,11 @@ impl Payloads {
     /// The payloads from round `first` on that are checked and have a forecast, and whose proposals have yet to come.
     pub fn unproposed(&self, first: Round) -> impl Iterator<Item = Unproposed<'_>> {
         self.assemblies.range(first..).filter_map(|(_, assembly)| assembly.unproposed())
+    }
+
+    /// When that round's first shred came, when there were enough, and when the payload had been checked.
+    pub fn times(&self, round: Round) -> [Option<Tick>; 3] {
+        self.assemblies.get(&round).map_or([None; 3], |it| [it.first_shred_at, it.complete_at, it.checked_at])
     }
 
     /// Whether not one shred has come of the payload that was proposed for `round`.

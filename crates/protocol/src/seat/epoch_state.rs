@@ -63,6 +63,7 @@ struct Turn {
     /// The block whose state the schedule has as the parent, and since when.
     parent: Option<(Notarized, Tick)>,
     own_proposal: Option<Arc<Proposal>>,
+    voted_at: Option<Tick>,
     /// The earlier round that we have last thought of certifying.
     certified: Option<Round>,
     /// When to say again what we have said in this round, and how often we have.
@@ -364,6 +365,7 @@ impl EpochState {
             SeatMessage::Vote { vote, is_resent: false },
         );
         if statement.round == self.schedule.round() {
+            self.turn.voted_at.get_or_insert(cx.now.tick);
             self.turn.resend_at = cx.now.tick + held.pacemaker.resend_gap(1);
         }
     }
@@ -447,6 +449,9 @@ impl EpochState {
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
             // A round that waited for its seats to start says nothing of how long rounds take.
             self.note_block(cx, &mut held.pacemaker);
+            if self.schedule.is_on_duty() {
+                self.note_duty(cx.now.tick, held);
+            }
             // The next leader hears of both ends of the round as soon as its seats do, and may never hold a seat.
             let is_timed =
                 self.schedule.is_on_duty() || self.schedule.leader_of(left.next()) == Some(self.me);
@@ -504,6 +509,20 @@ impl EpochState {
         let since =
             since.filter(|_| self.schedule.is_on_duty() || !self.deferred.has_delayed(self.schedule.round()));
         pacemaker.notarized(since.map(|since| cx.now.tick.since(since)), had_given_up);
+    }
+
+    fn note_duty(&self, now: Tick, held: &mut Held) {
+        let (round, start) = (self.schedule.round(), self.schedule.timing.entered_at);
+        let proposed = self.proposals.get(&round);
+        let decided = proposed.filter(|it| matches!(it.stage, Stage::Valid(_))).map(|it| it.decided_at);
+        let stages =
+            [self.turn.parent.map(|(_, at)| at), proposed.map(|it| it.heard_at), decided, self.turn.voted_at];
+        held.duty_times.note(
+            (start, now),
+            self.payloads.times(round),
+            stages,
+            proposed.is_some_and(|it| it.was_foreseen),
+        );
     }
 
     fn log_end(&self, cx: &Context<impl Host>, was_skipped: bool) {

@@ -9,6 +9,7 @@ mod certified;
 mod collector;
 mod decision;
 mod deferred;
+mod duty_times;
 mod early_deltas;
 mod eligibility;
 mod epoch_state;
@@ -28,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use duty_times::DutyTimes;
 use proofs::caller::Caller;
 use proofs::codec::{List, decode, encode, encoded_len};
 use proofs::outcome::OutcomeProof;
@@ -106,6 +108,7 @@ struct Held {
     outcomes: RecentOutcomes,
     pacemaker: Pacemaker,
     voting_since: Tick,
+    duty_times: DutyTimes,
 }
 
 pub(crate) struct Seat {
@@ -142,9 +145,18 @@ impl Seat {
         let mut blocks = Blocks::new(genesis.clone());
         records.iter().for_each(|record| blocks.recover(record));
         let wal = Wal::recover(records, tip);
-        let (cap, feeder, outcomes, pacemaker) = Default::default();
+        let (cap, feeder, outcomes, pacemaker, duty_times) = Default::default();
         Self {
-            held: Held { blocks, cap, feeder, wal, outcomes, pacemaker, voting_since: Tick::default() },
+            held: Held {
+                blocks,
+                cap,
+                feeder,
+                wal,
+                outcomes,
+                pacemaker,
+                voting_since: Tick::default(),
+                duty_times,
+            },
             mempool: Mempool::default(),
             folds: Folds::default(),
             prover: Prover::default(),

@@ -50,6 +50,8 @@ pub struct Proposed {
     /// When we first had the votes of a quorum in its round, and they notarized nothing.
     pub split_at: Option<Tick>,
     pub stage: Stage,
+    /// Whether the block was being decided before the proposal came.
+    pub was_foreseen: bool,
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
     pub date: Date,
     pub committee: Committee,
@@ -83,6 +85,7 @@ impl Proposed {
             decided_at: cx.now.tick,
             split_at: None,
             stage,
+            was_foreseen: false,
             date,
             committee,
             leader,
@@ -133,7 +136,8 @@ impl Proposed {
             && (may_fill || !payload.has_transactions());
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         let inputs = Inputs { parent: parent.id, payload: id, leader: self.leader, time, lot };
-        if is_valid && !speculation.confirm(round, inputs, nonces) {
+        self.was_foreseen = is_valid && speculation.confirm(round, inputs, nonces);
+        if is_valid && !self.was_foreseen {
             let (committee, me) = (self.committee.clone(), self.me);
             cx.out.work(Urgency::Now, move || {
                 Done::Decided(Box::new(inputs.decide(&parent, &payload, &committee, me).with_nonces(nonces)))

@@ -6,6 +6,7 @@ use proofs::seats::Seats;
 use proofs::{Protocol, Round};
 
 use super::Seat;
+use super::duty_times::DutyTimes;
 use super::eligibility::VoteEligibility;
 use crate::storage::AbstainReason;
 
@@ -28,6 +29,7 @@ pub struct SeatStatus {
     /// Those of them, this peer included, that are up but may have forgotten a vote.
     pub abstaining: Vec<(Name, AbstainReason)>,
     pub window_bytes: usize,
+    pub duty_times: DutyTimes,
     /// The weight left in the budget of this peer's broker. Only a member of the pool knows, from protocol version 2 on.
     pub budget_left: Option<u64>,
     pub evidence: Vec<Evidence>,
@@ -40,6 +42,7 @@ impl Seat {
             may_vote: matches!(self.standing, VoteEligibility::Sure(..)),
             doubt: self.standing.doubt(&self.held.wal),
             window_bytes: self.held.blocks.tip.window.bytes(),
+            duty_times: self.held.duty_times,
             evidence: self.held.wal.evidence.clone(),
             ..SeatStatus::default()
         };
