@@ -4,7 +4,9 @@
 //! that starts from a snapshot gives the same answers. It keeps each minute of a lane under the last block that took it,
 //! so a look-up costs no more for a page that is taken again and again.
 //!
-//! A block copies each bucket of pages that it touches. A footprint is so copied at most once in each of the window's
+//! Each bucket of pages has two tables. A block copies only the small one, of recent events. Every eighth block *settles*
+//! the bucket: it merges the two, and drops what has left the window. A bucket with a page that could be crowded is settled
+//! whenever it is touched, so no answer depends on that timing. A footprint is copied at most once in each of the window's
 //! blocks, which its weight pays for.
 
 use std::ops::Range;
@@ -12,6 +14,7 @@ use std::sync::Arc;
 
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, cores};
+use smallvec::SmallVec;
 
 use super::fingerprints::{Event, Fingerprint, Footprint};
 
@@ -25,38 +28,57 @@ struct Dated {
     later: u32,
 }
 
-/// One page's events, in order.
+/// One page's events, in two ordered lists. A settled take may overlap a recent one.
 #[derive(Clone, Copy, Default)]
-pub struct Page<'a>(&'a [Dated]);
+pub struct Page<'a> {
+    settled: &'a [Dated],
+    recent: &'a [Dated],
+    before_window: u32,
+}
 
-/// Buckets by the first bits of a page's mark. A state shares with its parent every bucket that its block left alone.
+/// Buckets by the first bits of a page's mark. A state shares with its parent every table that its block left alone.
 ///
 /// Sharing a bucket costs a cache miss for its reference count, so their number follows the load.
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
     /// None, or a power of two.
     buckets: Arc<Vec<Arc<Bucket>>>,
-    events: usize,
+    /// The low bits of the last height that has left the window.
+    before_window: u32,
+    footprints: usize,
     bytes: usize,
+}
+
+#[derive(Debug)]
+struct Bucket {
+    settled: Arc<Table>,
+    recent: Table,
+    /// Whether a settled page has over half of [`UNCROWDED_EVENTS_MAX`].
+    has_large_page: bool,
 }
 
 /// Some pages, in order. They lie in two flat arrays, so a copy follows no pointer and counts no reference.
 #[derive(Debug, Default)]
-struct Bucket {
+struct Table {
     /// Each page, and where its events end.
     ends: Vec<(Fingerprint, u32)>,
     events: Vec<Dated>,
 }
 
-/// A bucket has from a quarter of this many events to twice as many, on average. An appointment leaves two.
-const BUCKET_EVENTS: usize = 48;
-/// The reference counts, and the overhead of three allocations.
-const BUCKET_OVERHEAD_BYTES: usize = 64;
+/// A bucket has from a quarter of this many footprints to twice as many, on average. An appointment leaves two.
+const BUCKET_FOOTPRINTS: usize = 384;
+/// The reference counts, and the overhead of six allocations.
+const BUCKET_OVERHEAD_BYTES: usize = 128;
+const SETTLING_BLOCKS: u64 = 8;
 
+/// How far a page usually lies from where its mark would put it in an even table.
+const NEAR: usize = 12;
 /// How many buckets are fetched from memory at once.
 const PREFETCHED: usize = 32;
-const CORE_FOOTPRINTS_MIN: usize = 2048;
+const CORE_FOOTPRINTS_MIN: usize = 4096;
 const UNCROWDED_EVENTS_MAX: usize = 2048;
+/// Each recent event can also cut a settled one in two, so this many cannot make a page crowded unless it was large.
+const RECENT_EVENTS_MAX: usize = UNCROWDED_EVENTS_MAX / 4;
 
 impl Dated {
     fn is_after(&self, height: u32) -> bool {
@@ -67,33 +89,39 @@ impl Dated {
 impl Page<'_> {
     /// Whether a look-up may miss the cache at each of its steps, and so take microseconds.
     pub fn is_crowded(self) -> bool {
-        self.0.len() > UNCROWDED_EVENTS_MAX
+        self.settled.len() > UNCROWDED_EVENTS_MAX
     }
 
-    /// The events of blocks after `since`, from `first` on for as long as they are `within`. Each step past older events
-    /// reaches a later block, so there are at most 64 before each answer.
+    /// The events of blocks after `since`, from `first` on for as long as they are `within`, of one list and then of the
+    /// other. Each step past older events reaches a later block, so there are at most 72 before each answer.
     pub fn events(
         self,
         since: Height,
         first: Event,
         within: impl Fn(&Event) -> bool,
     ) -> impl Iterator<Item = Event> {
-        let mut at = self.0.partition_point(|each| each.event < first);
+        let since = self
+            .before_window
+            .wrapping_add_signed((since.0 as u32).wrapping_sub(self.before_window).cast_signed().max(0));
+        let [mut list, mut other] =
+            [self.recent, self.settled].map(|all| &all[all.partition_point(|each| each.event < first)..]);
         std::iter::from_fn(move || {
             loop {
-                let next = self.0.get(at).filter(|next| within(&next.event))?;
-                if next.is_after(since.0 as u32) {
-                    at += 1;
-                    return Some(next.event);
+                match list.first().filter(|next| within(&next.event)) {
+                    Some(next) if next.is_after(since) => {
+                        return list.split_off_first().map(|next| next.event);
+                    }
+                    Some(next) => list = &list[next.later as usize..],
+                    None if other.is_empty() => return None,
+                    None => list = std::mem::take(&mut other),
                 }
-                at += next.later as usize;
             }
         })
     }
 }
 
 /// Adds to `kept` what `new`, which is in order, leaves of an older event. It moves `new` past what precedes that event.
-fn keep(old: Dated, new: &mut &[Footprint], kept: &mut Vec<Dated>) {
+fn keep(old: Dated, new: &mut &[Dated], kept: &mut Vec<Dated>) {
     let Event::Taken { lane, end, mut start } = old.event else {
         let is_replaced = old.event == Event::Freed && new.iter().any(|each| each.event == Event::Freed);
         return kept.extend((!is_replaced).then_some(old));
@@ -129,37 +157,33 @@ fn load<T: Copy>(items: &[T]) {
     items.iter().step_by(64 / size_of::<T>()).take(16).for_each(|item| _ = std::hint::black_box(*item));
 }
 
-/// The footprints of the block that leaves the window, and of the block that enters it.
-type Turnover<'a> = [&'a [Footprint]; 2];
-
-/// Splits both lists by `key`, which must keep the pages' order.
-fn group_by<K: Copy + Ord>(
-    mut lists: Turnover<'_>,
-    key: impl Fn(Fingerprint) -> K,
-) -> impl Iterator<Item = (K, Turnover<'_>)> {
-    std::iter::from_fn(move || {
-        let least = lists.iter().filter_map(|list| Some(key(list.first()?.page))).min()?;
-        let fronts = lists.each_mut().map(|list| {
-            let front;
-            (front, *list) = list.split_at(list.iter().take_while(|each| key(each.page) == least).count());
-            front
-        });
-        Some((least, fronts))
-    })
-}
-
-impl Bucket {
+impl Table {
     fn start(&self, nth: usize) -> usize {
         nth.checked_sub(1).map_or(0, |before| self.ends[before].1 as usize)
     }
 
-    /// The page's place in `ends`, which is empty if the page has no events.
-    fn find(&self, page: Fingerprint) -> Range<usize> {
-        self.ends.binary_search_by_key(&page, |each| each.0).map_or_else(|nth| nth..nth, |nth| nth..nth + 1)
+    /// Where in `ends` the page most likely is, if the table is of one bucket among `buckets`.
+    fn near(&self, page: Fingerprint, buckets: usize) -> Range<usize> {
+        let guess = page.place_among(buckets * self.ends.len()) - page.place_among(buckets) * self.ends.len();
+        guess.saturating_sub(NEAR)..self.ends.len().min(guess + NEAR)
+    }
+
+    fn get(&self, page: Fingerprint, buckets: usize) -> &[Dated] {
+        let near = self.near(page, buckets);
+        let found = match self.ends[near.clone()].binary_search_by_key(&page, |each| each.0) {
+            Ok(nth) => Some(near.start + nth),
+            Err(nth) if nth > 0 && nth < near.len() => None,
+            Err(_) => self.ends.binary_search_by_key(&page, |each| each.0).ok(),
+        };
+        found.map_or(&[], |nth| self.events_of(nth..nth + 1))
     }
 
     fn events_of(&self, pages: Range<usize>) -> &[Dated] {
         &self.events[self.start(pages.start)..self.start(pages.end)]
+    }
+
+    fn pages(&self) -> impl Iterator<Item = (Fingerprint, &[Dated])> {
+        self.ends.iter().enumerate().map(|(nth, (page, _))| (*page, self.events_of(nth..nth + 1)))
     }
 
     fn copy_from(&mut self, old: &Self, pages: Range<usize>) {
@@ -168,113 +192,172 @@ impl Bucket {
         self.events.extend_from_slice(old.events_of(pages));
     }
 
-    fn advanced(&self, height: u32, turnover: Turnover) -> Self {
+    /// This table with later events for some pages, which are in order. Those pages also lose what has left the window.
+    fn with(&self, later: &[(Fingerprint, &[Dated])], before_window: u32) -> Self {
+        let added: usize = later.iter().map(|(_, events)| events.len()).sum();
         let mut next = Self {
-            ends: Vec::with_capacity(self.ends.len() + turnover[1].chunk_by(|a, b| a.page == b.page).count()),
-            events: Vec::with_capacity(self.events.len() + 2 * turnover[1].len()),
+            ends: Vec::with_capacity(
+                self.ends.len() + later.iter().filter(|(_, events)| !events.is_empty()).count(),
+            ),
+            events: Vec::with_capacity(self.events.len() + added),
         };
-        let (before_window, mut copied) = (height.wrapping_sub(WINDOW_BLOCKS as u32), 0);
-        for (page, [_, new]) in group_by(turnover, |page| page) {
-            let old = self.find(page);
-            next.copy_from(self, std::mem::replace(&mut copied, old.end)..old.start);
+        let (mut copied, room) = (0, next.events.capacity());
+        for &(page, new) in later {
+            let at = copied + self.ends[copied..].iter().take_while(|each| each.0 < page).count();
+            let old = at..at + usize::from(self.ends.get(at).is_some_and(|each| each.0 == page));
+            next.copy_from(self, std::mem::replace(&mut copied, old.end)..at);
             let (start, mut ahead) = (next.events.len(), new);
             let staying = self.events_of(old).iter().filter(|each| each.is_after(before_window));
             staying.for_each(|old| keep(*old, &mut ahead, &mut next.events));
-            next.events.extend(new.iter().map(|each| Dated { event: each.event, height, later: 0 }));
+            next.events.extend_from_slice(new);
             // This merges two runs.
             next.events[start..].sort_by_key(|each| each.event);
             link_to_later(&mut next.events[start..]);
             next.ends.extend((next.events.len() > start).then_some((page, next.events.len() as u32)));
         }
         next.copy_from(self, copied..self.ends.len());
+        // Only takes that cut others in two can have made it grow.
+        next.events.shrink_to(room);
         next
     }
 
     fn bytes(&self) -> usize {
-        let arrays = self.ends.capacity() * size_of::<(Fingerprint, u32)>()
-            + self.events.capacity() * size_of::<Dated>();
-        size_of::<(Arc<Self>, Self)>() + BUCKET_OVERHEAD_BYTES + arrays
+        size_of::<Self>()
+            + self.ends.capacity() * size_of::<(Fingerprint, u32)>()
+            + self.events.capacity() * size_of::<Dated>()
+    }
+}
+
+impl Bucket {
+    fn of(settled: Table) -> Self {
+        let has_large_page = settled.pages().any(|(_, events)| events.len() > UNCROWDED_EVENTS_MAX / 2);
+        Self { settled: Arc::new(settled), recent: Table::default(), has_large_page }
+    }
+
+    /// All of its events that are in the window, with no overlaps.
+    fn merged(&self, before_window: u32) -> Table {
+        let stale =
+            self.settled.pages().filter(|(_, events)| !events.iter().all(|it| it.is_after(before_window)));
+        let mut later = Vec::from_iter(self.recent.pages().chain(stale.map(|(page, _)| (page, &[][..]))));
+        later.sort_by_key(|(page, _)| *page);
+        later.dedup_by_key(|(page, _)| *page);
+        self.settled.with(&later, before_window)
+    }
+
+    fn with(&self, entering: &[(Fingerprint, &[Dated])], before_window: u32, is_due: bool) -> Self {
+        let next = Self {
+            settled: self.settled.clone(),
+            recent: self.recent.with(entering, before_window),
+            ..*self
+        };
+        let must_settle = is_due || next.has_large_page || next.recent.events.len() > RECENT_EVENTS_MAX;
+        if must_settle { Self::of(next.merged(before_window)) } else { next }
+    }
+
+    fn bytes(&self) -> usize {
+        BUCKET_OVERHEAD_BYTES + self.settled.bytes() + self.recent.bytes()
     }
 }
 
 impl Pages {
+    fn bucket(&self, page: Fingerprint) -> Option<&Bucket> {
+        self.buckets.get(page.place_among(self.buckets.len())).map(|bucket| &**bucket)
+    }
+
     pub fn get(&self, page: Fingerprint) -> Page<'_> {
-        let bucket = self.buckets.get(page.place_among(self.buckets.len()));
-        Page(bucket.map_or(&[], |bucket| bucket.events_of(bucket.find(page))))
+        let Some(Bucket { settled, recent, .. }) = self.bucket(page) else { return Page::default() };
+        let [settled, recent] = [&**settled, recent].map(|table| table.get(page, self.buckets.len()));
+        Page { settled, recent, before_window: self.before_window }
     }
 
     /// Brings `pages` into the cache, several times faster than looking them up one by one would.
     pub fn prefetch(&self, pages: impl Iterator<Item = Fingerprint>) {
-        let count = self.buckets.len();
-        let placed = Vec::from_iter(
-            pages.filter_map(|page| Some((page, &**self.buckets.get(page.place_among(count))?))),
-        );
-        let ends = Vec::from_iter(placed.iter().map(|(_, bucket)| &bucket.ends[..]));
+        let (count, buckets) =
+            (self.buckets.len(), pages.filter_map(|page| Some((page, self.bucket(page)?))));
+        let placed =
+            Vec::from_iter(buckets.flat_map(|(page, it)| [(page, &*it.settled), (page, &it.recent)]));
+        let ends = Vec::from_iter(placed.iter().map(|(page, table)| &table.ends[table.near(*page, count)]));
         ends.into_iter().for_each(load);
-        let events = Vec::from_iter(placed.iter().map(|(page, bucket)| bucket.events_of(bucket.find(*page))));
+        let events = Vec::from_iter(placed.iter().map(|(page, table)| table.get(*page, count)));
         events.into_iter().for_each(load);
     }
 
-    /// Takes in the block at `height`, and lets go of the one that it pushes out of a full window.
+    /// Takes in the block at `height`, and lets go of the one that it pushes out of a full window. Call it for every block.
     pub fn advance(&mut self, height: Height, leaving: &[Footprint], entering: &[Footprint]) {
-        if leaving.is_empty() && entering.is_empty() {
-            return;
+        self.footprints = self.footprints + entering.len() - leaving.len();
+        if self.footprints == 0 {
+            return *self = Self::default();
         }
-        let fitting = (self.events + entering.len()).div_ceil(BUCKET_EVENTS);
-        if !(fitting.div_ceil(2)..=4 * fitting).contains(&self.buckets.len()) || self.buckets.is_empty() {
+        let fitting = self.footprints.div_ceil(BUCKET_FOOTPRINTS);
+        if !(fitting.div_ceil(2)..=4 * fitting).contains(&self.buckets.len()) {
             self.resize(fitting.next_power_of_two());
         }
-        let (old, count) = (&self.buckets[..], self.buckets.len());
-        let least = 1 + count * CORE_FOOTPRINTS_MIN / (leaving.len() + entering.len());
-        let parts = cores::split(count, least, |numbers| {
-            let before =
-                |list: &[Footprint], end| list.partition_point(|it| it.page.place_among(count) < end);
-            let own =
-                [leaving, entering].map(|list| &list[before(list, numbers.start)..before(list, numbers.end)]);
-            let (mut buckets, mut events, mut bytes) = (Vec::with_capacity(numbers.len()), 0, 0);
-            let touched = Vec::from_iter(group_by(own, |page| page.place_among(count)));
-            for (nth, &(number, turnover)) in touched.iter().enumerate() {
-                if nth.is_multiple_of(PREFETCHED) {
-                    let next = touched[nth..].iter().take(PREFETCHED).map(|(number, _)| &old[*number]);
-                    for (ends, events) in
-                        Vec::from_iter(next.map(|bucket| (&bucket.ends[..], &bucket.events[..])))
-                    {
-                        load(ends);
-                        load(events);
-                    }
-                }
-                buckets.extend_from_slice(&old[numbers.start + buckets.len()..number]);
-                let next = old[number].advanced(height.0 as u32, turnover);
-                events += next.events.len() as isize - old[number].events.len() as isize;
-                bytes += next.bytes() as isize - old[number].bytes() as isize;
-                buckets.push(Arc::new(next));
-            }
-            buckets.extend_from_slice(&old[numbers.start + buckets.len()..numbers.end]);
-            (buckets, (events, bytes))
-        });
+        self.before_window = (height.0 as u32).wrapping_sub(WINDOW_BLOCKS as u32);
+        let count = self.buckets.len();
+        let least = 1 + count * CORE_FOOTPRINTS_MIN / (1 + leaving.len() + entering.len());
+        let parts = cores::split(count, least, |numbers| self.advanced(numbers, height, [leaving, entering]));
         let (buckets, gains): (_, Vec<_>) = parts.into_iter().unzip();
         self.buckets = Arc::new(cores::flatten(buckets));
-        for (events, bytes) in gains {
-            (self.events, self.bytes) =
-                (self.events.strict_add_signed(events), self.bytes.strict_add_signed(bytes));
+        self.bytes = self.bytes.strict_add_signed(gains.into_iter().sum());
+    }
+
+    /// What becomes of the buckets with these `numbers`, and how many bytes they gain.
+    fn advanced(
+        &self,
+        numbers: Range<usize>,
+        height: Height,
+        turnover: [&[Footprint]; 2],
+    ) -> (Vec<Arc<Bucket>>, isize) {
+        let place = |each: &Footprint| each.page.place_among(self.buckets.len());
+        let mut lists = turnover.map(|list| &list[list.partition_point(|it| place(it) < numbers.start)..]);
+        let (mut buckets, mut dated, mut gain) = (Vec::with_capacity(numbers.len()), Vec::new(), 0);
+        for number in numbers {
+            if buckets.len().is_multiple_of(PREFETCHED) {
+                let next = self.buckets[number..].iter().take(PREFETCHED).map(|bucket| &bucket.recent);
+                for (ends, events) in Vec::from_iter(next.map(|table| (&table.ends[..], &table.events[..]))) {
+                    load(ends);
+                    load(events);
+                }
+            }
+            let [leaving, entering] = lists.each_mut().map(|list| {
+                let own;
+                (own, *list) = list.split_at(list.iter().take_while(|it| place(it) == number).count());
+                own
+            });
+            let (old, is_due) =
+                (&self.buckets[number], (height.0 + number as u64).is_multiple_of(SETTLING_BLOCKS));
+            if !is_due && entering.is_empty() && (leaving.is_empty() || !old.has_large_page) {
+                buckets.push(old.clone());
+                continue;
+            }
+            dated.clear();
+            dated.extend(entering.iter().map(|it| Dated {
+                event: it.event,
+                height: height.0 as u32,
+                later: 0,
+            }));
+            let mut rest = &dated[..];
+            let pages = entering.chunk_by(|a, b| a.page == b.page);
+            let pages = pages.filter_map(|own| Some((own[0].page, rest.split_off(..own.len())?)));
+            let next = old.with(&SmallVec::<[_; 16]>::from_iter(pages), self.before_window, is_due);
+            gain += next.bytes() as isize - old.bytes() as isize;
+            buckets.push(Arc::new(next));
         }
-        if self.events == 0 {
-            *self = Self::default();
-        }
+        (buckets, gain)
     }
 
     /// Deals the pages into `count` buckets.
     fn resize(&mut self, count: usize) {
-        let mut buckets = Vec::from_iter((0..count).map(|_| Bucket::default()));
-        for old in self.buckets.iter() {
+        let mut tables = Vec::from_iter((0..count).map(|_| Table::default()));
+        for old in self.buckets.iter().map(|bucket| bucket.merged(self.before_window)) {
             let mut first = 0;
             for pages in old.ends.chunk_by(|a, b| a.0.place_among(count) == b.0.place_among(count)) {
-                buckets[pages[0].0.place_among(count)].copy_from(old, first..first + pages.len());
+                tables[pages[0].0.place_among(count)].copy_from(&old, first..first + pages.len());
                 first += pages.len();
             }
         }
-        self.bytes = buckets.iter().map(Bucket::bytes).sum();
-        self.buckets = Arc::new(buckets.into_iter().map(Arc::new).collect());
+        self.buckets = Arc::new(tables.into_iter().map(|table| Arc::new(Bucket::of(table))).collect());
+        self.bytes = self.buckets.iter().map(|bucket| bucket.bytes()).sum();
     }
 
     /// The most memory that it takes.
@@ -302,6 +385,32 @@ mod tests {
         blocks.push_back((height, taken));
     }
 
+    /// A page's events, as settling its bucket would leave them.
+    fn exact(pages: &Pages, page: Fingerprint) -> Vec<(Event, u32)> {
+        let table = pages.bucket(page).map(|bucket| bucket.merged(pages.before_window)).unwrap_or_default();
+        table.get(page, pages.buckets.len()).iter().map(|it| (it.event, it.height)).collect()
+    }
+
+    #[test]
+    fn a_page_is_crowded_exactly_while_the_window_has_too_many_events_for_it() {
+        let (page, mut pages, mut blocks) = (Fingerprint::of(b"page"), Pages::default(), VecDeque::new());
+        let (mut was_crowded, mut changes) = (false, 0);
+        for height in 1..900 {
+            // Each take is in a lane of its own, or else in the middle of one of the last block's.
+            let (start, end) = if height % 2 == 0 { (0, 3) } else { (1, 2) };
+            let most = [44, 10, 200, 1, 900, 0, 44, 44, 44][height as usize / 100];
+            let lanes = (0..Hash::of("draw", &(height / 2)).number() % (most + 1))
+                .map(|nth| height / 2 % 40 * 1000 + nth);
+            let taken =
+                lanes.map(|lane| Footprint { page, event: Event::Taken { lane: lane as u16, end, start } });
+            advance(&mut pages, &mut blocks, Height(height), taken.collect());
+            let is_crowded = exact(&pages, page).len() > UNCROWDED_EVENTS_MAX;
+            assert_eq!(pages.get(page).is_crowded(), is_crowded, "at {height}");
+            changes += usize::from(std::mem::replace(&mut was_crowded, is_crowded) != is_crowded);
+        }
+        assert!(changes > 6, "{changes}");
+    }
+
     #[test]
     fn the_index_answers_as_a_scan_of_the_window_does_and_grows_no_larger_than_its_page() {
         let (page, mut pages, mut blocks) = (Fingerprint::of(b"page"), Pages::default(), VecDeque::new());
@@ -321,13 +430,11 @@ mod tests {
             taken.extend((below(40) == 0).then_some(Footprint { page, event: Event::Freed }));
             assert!(Footprint::are_well_formed(&taken));
             advance(&mut pages, &mut blocks, height, taken);
-            assert!(pages.get(page).0.len() <= 3 * 60);
+            assert!(pages.get(page).settled.len() + pages.get(page).recent.len() <= 3 * 60);
             // A page's size can decide a verdict, so a member that starts from a snapshot must have the same events.
             let mut restarted = Pages::default();
             blocks.iter().for_each(|(height, taken)| restarted.advance(*height, &[], taken));
-            let dated =
-                |pages: &Pages| Vec::from_iter(pages.get(page).0.iter().map(|it| (it.event, it.height)));
-            assert_eq!(dated(&restarted), dated(&pages));
+            assert_eq!(exact(&restarted, page), exact(&pages, page));
             for _ in 0..50 {
                 let (since, asked, from) = (height.minus(below(66).into()), below(3), below(60));
                 let to = from + 1 + below(8);
@@ -364,7 +471,13 @@ mod tests {
             for (pages, blocks) in [(&parent.0, &parent.1), (&pages, &blocks)] {
                 for page in &all {
                     let own = blocks.iter().flat_map(|(_, taken)| taken).filter(|each| each.page == *page);
-                    assert!(own.map(|each| each.event).eq(pages.get(*page).0.iter().map(|each| each.event)));
+                    let mut found = Vec::from_iter(pages.get(*page).events(
+                        Height(0),
+                        Event::Taken { lane: 0, end: 0, start: 0 },
+                        |_| true,
+                    ));
+                    found.sort();
+                    assert!(own.map(|each| each.event).eq(found));
                 }
             }
         }
