@@ -65,7 +65,7 @@ impl Liar {
     }
 
     pub(super) fn send_early_proofs(&mut self, fork: usize, out: &mut Effects) -> Option<()> {
-        let root = self.forks[fork].state.header().nonces?.root;
+        let root = self.forks[fork].step.leaf.header.nonces?.root;
         let proof = |(client, id, nonce): &(PeerKey, AskId, Hash)| {
             Some((*client, *id, self.proofs.paths(*nonce).find(|path| path.root(*nonce) == Ok(root))?))
         };

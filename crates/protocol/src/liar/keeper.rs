@@ -139,7 +139,7 @@ impl Liar {
             }
             (Lie::StaleFork, Answer::Read(proof)) => {
                 let fork = self.forks.iter().rposition(|fork| fork.notarized.is_some())?;
-                let table = &self.forks[fork].state.table;
+                let table = &self.forks[fork].table;
                 *proof = forge(proof, |((entry, ..), ..): &mut Read| {
                     table.prove(entry.shard).map(|new| *entry = new)
                 })?;

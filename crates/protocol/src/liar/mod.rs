@@ -26,7 +26,7 @@ use proofs::{
 
 use crate::consensus::BLOCK_GAP;
 use crate::keeper::{Input as KeeperInput, Keeper};
-use crate::ledger::{Block, FoldCertificate, State, StateDelta};
+use crate::ledger::{Block, FoldCertificate, StateDelta};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
 use crate::runtime::{Disk, Now, Tick, ms};
 use crate::storage::Record;
@@ -200,7 +200,8 @@ pub struct NotForTests;
 
 /// A block that this peer decided, and that is not known to be in the log.
 struct Fork {
-    state: Arc<State>,
+    /// Not the whole state, which would keep an old window in memory.
+    table: Table,
     step: Arc<StateDelta>,
     notarized: Option<Aggregate>,
 }
@@ -343,7 +344,7 @@ impl Liar {
                 }
                 Effect::Keeper(KeeperInput::Pool(pool)) => self.pool = pool.clone(),
                 Effect::Keeper(KeeperInput::Certified(header)) => {
-                    self.forks.retain(|fork| fork.state.id != header.id());
+                    self.forks.retain(|fork| fork.step.leaf.id() != header.id());
                     self.tip = Some(header.sealed().clone());
                     self.replay(out);
                 }
@@ -358,7 +359,7 @@ impl Liar {
 
     fn note_fork(&mut self, Block { state, step, .. }: &Block) {
         self.table = Some(state.table.clone());
-        remember(&mut self.forks, Fork { state: state.clone(), step: step.clone(), notarized: None });
+        remember(&mut self.forks, Fork { table: state.table.clone(), step: step.clone(), notarized: None });
     }
 
     /// Stands in for [`Keeper::handle`].
@@ -381,7 +382,7 @@ impl Liar {
 
     fn note_certificates(&mut self, all: &[Aggregate], out: &mut Effects) {
         for votes in all {
-            let is_its = |fork: &Fork| VoteKind::Notarize(fork.state.id) == votes.statement.vote_kind;
+            let is_its = |fork: &Fork| VoteKind::Notarize(fork.step.leaf.id()) == votes.statement.vote_kind;
             if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
                 self.forks[place].notarized = Some(*votes);
                 self.send_early_receipts(place, out);
@@ -398,8 +399,8 @@ impl Liar {
     fn seal(&mut self, fork: usize) -> Option<Box<Advance>> {
         let borrowed = self.tip.as_ref().map(|tip| tip.votes).filter(|_| self.below(2) == 0);
         let descendant = borrowed.map(|votes| Box::new(Descendant { votes, extends: Default::default() }));
-        let Fork { state, notarized, .. } = &self.forks[fork];
-        let header = SealedHeader { leaf: state.leaf.clone(), votes: (*notarized)?, descendant };
+        let Fork { step, notarized, .. } = &self.forks[fork];
+        let header = SealedHeader { leaf: step.leaf.clone(), votes: (*notarized)?, descendant };
         Some(Box::new(Advance { header, consistency: None }))
     }
 

@@ -215,7 +215,7 @@ impl Liar {
     }
 
     fn altered(&self, block: BlockId, alter: impl FnOnce(&mut Leaf)) -> Option<BlockId> {
-        let mut leaf = self.forks.iter().rfind(|fork| fork.state.id == block)?.state.leaf.clone();
+        let mut leaf = self.forks.iter().rfind(|fork| fork.step.leaf.id() == block)?.step.leaf.clone();
         alter(&mut leaf);
         Some(leaf.id())
     }
