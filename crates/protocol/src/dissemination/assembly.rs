@@ -10,12 +10,12 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 use proofs::{Hash, Round};
 
-use super::shred::{self, Routes, WAVES};
+use super::shred::{self, Routes, Sealed, WAVES};
 use super::{Host, Rebuilt};
 use crate::consensus::Pacemaker;
 use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
 use crate::runtime::{Context, Tick, Urgency};
-use crate::wire::{PayloadId, SeatMessage, Shred};
+use crate::wire::{Forecast, PayloadId, SeatMessage, Shred};
 
 /// How far a seat has got with a payload.
 #[derive(Clone, Debug)]
@@ -29,6 +29,14 @@ pub enum Supply {
     Invalid,
 }
 
+pub struct Unproposed<'a> {
+    pub committee: &'a Committee,
+    pub leader: MemberId,
+    pub id: PayloadId,
+    pub forecast: Forecast,
+    pub payload: &'a Arc<Payload>,
+}
+
 pub struct Assembly {
     pub seats: Seats,
     pub supply: Supply,
@@ -37,8 +45,11 @@ pub struct Assembly {
     leader: MemberId,
     /// The payload that the proposal names or, until then, the first that the leader was shown to have sealed.
     payload: Option<(PayloadId, Code)>,
+    forecast: Option<Forecast>,
     shreds: BTreeMap<usize, Bytes>,
-    first_shred_at: Option<Tick>,
+    pub first_shred_at: Option<Tick>,
+    pub complete_at: Option<Tick>,
+    pub checked_at: Option<Tick>,
     /// The shreds that we have passed on to every member, and those that we have passed on to our groups.
     relayed: Seats,
     relayed_to_groups: Seats,
@@ -57,8 +68,11 @@ impl Assembly {
             me,
             leader,
             payload: None,
+            forecast: None,
             shreds: BTreeMap::new(),
             first_shred_at: None,
+            complete_at: None,
+            checked_at: None,
             relayed: Seats::default(),
             relayed_to_groups: Seats::default(),
             forgers: BTreeSet::new(),
@@ -69,6 +83,12 @@ impl Assembly {
 
     pub fn has_nothing(&self) -> bool {
         matches!(self.supply, Supply::Short) && self.shreds.is_empty()
+    }
+
+    pub fn unproposed(&self) -> Option<Unproposed<'_>> {
+        let (Supply::Ready(payload), None) = (&self.supply, self.proposed_at) else { return None };
+        let ((id, _), forecast) = self.payload.zip(self.forecast)?;
+        Some(Unproposed { committee: &self.committee, leader: self.leader, id, forecast, payload })
     }
 
     fn is_of(&self, id: PayloadId) -> bool {
@@ -101,8 +121,10 @@ impl Assembly {
     }
 
     /// Takes the payload that we sealed ourselves, whose signatures we checked before it was sealed.
-    pub fn take_own(&mut self, cx: &mut Context<impl Host>, id: PayloadId, bytes: Bytes) {
+    pub fn take_own(&mut self, cx: &mut Context<impl Host>, sealed: &Sealed) {
+        let (id, bytes) = (sealed.id(), sealed.bytes());
         self.start_on(id);
+        self.forecast = sealed.forecast();
         if id.len > 0 {
             self.check(cx, id, Seats::default(), move || Some(bytes));
         }
@@ -127,6 +149,7 @@ impl Assembly {
                 return;
             }
             self.start_on(shred.id());
+            self.forecast = shred.seal.forecast;
         }
         let Some((id, code)) = self.payload.filter(|(id, code)| *id == shred.id() && index < code.count)
         else {
@@ -191,7 +214,7 @@ impl Assembly {
         bytes: impl FnOnce() -> Option<Bytes> + Send + 'static,
     ) {
         let committee = self.committee.clone();
-        self.supply = Supply::Checking;
+        (self.supply, self.complete_at) = (Supply::Checking, Some(cx.now.tick));
         // Work on the present round comes before the next payload.
         let urgency = if self.proposed_at.is_some() { Urgency::Now } else { Urgency::Soon };
         cx.out.work(urgency, move || {
@@ -203,6 +226,7 @@ impl Assembly {
     pub fn rebuilt(&mut self, now: Tick, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
         if self.is_of(rebuilt.id) {
             self.supply = rebuilt.payload.map_or(Supply::Invalid, Supply::Ready);
+            self.checked_at = Some(now);
             if let Some(first) = self.first_shred_at {
                 pacemaker.spreading.note(now.since(first));
             }

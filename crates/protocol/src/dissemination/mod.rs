@@ -23,21 +23,21 @@ use proofs::pool::MemberId;
 use proofs::seats::Seats;
 
 use self::assembly::Assembly;
-pub use self::assembly::Supply;
+pub use self::assembly::{Supply, Unproposed};
 pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
 pub use self::shred::Sealed;
 use self::spread::Spread;
 use crate::consensus::{Pacemaker, Schedule};
 use crate::ledger::Payload;
-use crate::runtime::{Context, RoleHost};
-use crate::wire::{PayloadId, Shred};
+use crate::runtime::{Context, RoleHost, Tick};
+use crate::wire::{Forecast, PayloadId, Shred};
 
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
 /// Where many relays fail, some group is short in nearly every round, and the quorum needs them all. So a leader whose
-/// relays have failed gives all seats the same ones for this long, which is its next twelve payloads.
-const UNGROUPED_ROUNDS: u32 = 108;
+/// relays have failed gives all seats the same ones, and every spare shred, for this long, which is its next twelve payloads.
+const WARY_ROUNDS: u32 = 108;
 
 /// A host that takes the results of dissemination's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Rebuilt> + From<CheckedFold>> {}
@@ -83,20 +83,21 @@ impl Payloads {
 
     /// Sends out a payload that we have sealed.
     pub fn sealed(&mut self, cx: &mut Context<impl Host>, schedule: &Schedule, sealed: Sealed) {
-        let (round, id) = (sealed.round(), sealed.id());
+        let round = sealed.round();
         if round >= schedule.round() {
             if let Some(assembly) = self.assembly(schedule, round) {
-                assembly.take_own(cx, id, sealed.bytes());
+                assembly.take_own(cx, &sealed);
             }
-            let is_grouped = self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
+            let are_relays_sound =
+                self.relays_failed_in.is_none_or(|failed| failed.plus(WARY_ROUNDS) < round);
             self.spreads
-                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, is_grouped));
+                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, are_relays_sound));
         }
     }
 
     /// The payload that we have sealed for `round`.
-    pub fn own(&self, round: Round) -> Option<PayloadId> {
-        self.spreads.get(&round).map(Spread::id)
+    pub fn own(&self, round: Round) -> Option<(PayloadId, Option<Forecast>)> {
+        self.spreads.get(&round).map(|spread| (spread.id(), spread.sealed.forecast()))
     }
 
     pub fn handle_shred(
@@ -163,6 +164,16 @@ impl Payloads {
             Supply::Ready(payload) => Some(&**payload),
             _ => None,
         })
+    }
+
+    /// The payloads from round `first` on that are checked and have a forecast, and whose proposals have yet to come.
+    pub fn unproposed(&self, first: Round) -> impl Iterator<Item = Unproposed<'_>> {
+        self.assemblies.range(first..).filter_map(|(_, assembly)| assembly.unproposed())
+    }
+
+    /// When that round's first shred came, when there were enough, and when the payload had been checked.
+    pub fn times(&self, round: Round) -> [Option<Tick>; 3] {
+        self.assemblies.get(&round).map_or([None; 3], |it| [it.first_shred_at, it.complete_at, it.checked_at])
     }
 
     /// Whether not one shred has come of the payload that was proposed for `round`.

@@ -26,9 +26,10 @@ use proofs::{
 
 use crate::consensus::BLOCK_GAP;
 use crate::keeper::{Input as KeeperInput, Keeper};
-use crate::ledger::{FoldCertificate, State, StateDelta};
+use crate::ledger::{Block, FoldCertificate, StateDelta};
 use crate::node::{Done, Effect, Effects, Finished, Input, Node};
-use crate::runtime::{Now, Tick, ms};
+use crate::runtime::{Disk, Now, Tick, ms};
+use crate::storage::Record;
 use crate::wire::{Advance, Message, Query, SeatMessage};
 
 /// How many blocks, transactions and delayed answers it remembers.
@@ -199,7 +200,8 @@ pub struct NotForTests;
 
 /// A block that this peer decided, and that is not known to be in the log.
 struct Fork {
-    state: Arc<State>,
+    /// Not the whole state, which would keep an old window in memory.
+    table: Table,
     step: Arc<StateDelta>,
     notarized: Option<Aggregate>,
 }
@@ -223,6 +225,8 @@ pub struct Liar {
     /// The shard table after the last block that this peer decided.
     table: Option<Table>,
     forks: VecDeque<Fork>,
+    /// Blocks that were decided ahead of their proposals, and so lack their nonces.
+    unproposed: VecDeque<Block>,
     submitted: VecDeque<(PeerKey, Transaction)>,
     /// The fold certificates that it was lately sent, with their epochs.
     fold_certificates: VecDeque<(Epoch, FoldCertificate)>,
@@ -250,6 +254,7 @@ impl Liar {
             tip: None,
             table: None,
             forks: VecDeque::new(),
+            unproposed: VecDeque::new(),
             submitted: VecDeque::new(),
             fold_certificates: VecDeque::new(),
             led: VecDeque::new(),
@@ -309,11 +314,10 @@ impl Liar {
                 input = Input::Woke
             }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
-                if let Some((block, _)) = &decided.block {
-                    let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
-                    self.table = Some(block.state.table.clone());
-                    remember(&mut self.forks, fork);
-                }
+                decided.block.iter().for_each(|(block, _)| self.note_fork(block))
+            }
+            Input::Done(Done(Finished::Seat(crate::seat::Done::DecidedEarly(decided)))) => {
+                decided.block.iter().for_each(|(block, _)| remember(&mut self.unproposed, block.clone()))
             }
             _ => {}
         }
@@ -329,9 +333,18 @@ impl Liar {
         }
         for effect in honest.drain() {
             match &effect {
+                Effect::Disk(Disk::Append(Record::StateDelta(step))) => {
+                    let header = &step.leaf.header;
+                    let mut guesses =
+                        self.unproposed.iter().map(|block| block.clone().with_nonces(header.nonces));
+                    if let Some(block) = guesses.find(|block| block.state.leaf == step.leaf) {
+                        self.note_fork(&block);
+                    }
+                    self.unproposed.retain(|block| block.state.id.height > header.height);
+                }
                 Effect::Keeper(KeeperInput::Pool(pool)) => self.pool = pool.clone(),
                 Effect::Keeper(KeeperInput::Certified(header)) => {
-                    self.forks.retain(|fork| fork.state.id != header.id());
+                    self.forks.retain(|fork| fork.step.leaf.id() != header.id());
                     self.tip = Some(header.sealed().clone());
                     self.replay(out);
                 }
@@ -342,6 +355,11 @@ impl Liar {
                 effect => out.push(effect),
             }
         }
+    }
+
+    fn note_fork(&mut self, Block { state, step, .. }: &Block) {
+        self.table = Some(state.table.clone());
+        remember(&mut self.forks, Fork { table: state.table.clone(), step: step.clone(), notarized: None });
     }
 
     /// Stands in for [`Keeper::handle`].
@@ -364,7 +382,7 @@ impl Liar {
 
     fn note_certificates(&mut self, all: &[Aggregate], out: &mut Effects) {
         for votes in all {
-            let is_its = |fork: &Fork| VoteKind::Notarize(fork.state.id) == votes.statement.vote_kind;
+            let is_its = |fork: &Fork| VoteKind::Notarize(fork.step.leaf.id()) == votes.statement.vote_kind;
             if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
                 self.forks[place].notarized = Some(*votes);
                 self.send_early_receipts(place, out);
@@ -381,8 +399,8 @@ impl Liar {
     fn seal(&mut self, fork: usize) -> Option<Box<Advance>> {
         let borrowed = self.tip.as_ref().map(|tip| tip.votes).filter(|_| self.below(2) == 0);
         let descendant = borrowed.map(|votes| Box::new(Descendant { votes, extends: Default::default() }));
-        let Fork { state, notarized, .. } = &self.forks[fork];
-        let header = SealedHeader { leaf: state.leaf.clone(), votes: (*notarized)?, descendant };
+        let Fork { step, notarized, .. } = &self.forks[fork];
+        let header = SealedHeader { leaf: step.leaf.clone(), votes: (*notarized)?, descendant };
         Some(Box::new(Advance { header, consistency: None }))
     }
 

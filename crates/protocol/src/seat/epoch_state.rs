@@ -13,9 +13,11 @@ use proofs::{BlockId, PeerKey, Round};
 
 use super::blocks::send_delta;
 use super::collector::{Collector, Counted};
+use super::decision::Decided;
 use super::deferred::{self, Deferred};
-use super::proposal::{Decided, Proposed, Stage};
+use super::proposal::{Proposed, Stage};
 use super::route::{self, COLLECTORS};
+use super::speculation::Speculation;
 use super::{Held, Host, timings};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
@@ -43,6 +45,7 @@ pub struct EpochState {
     pub builder: Builder,
     pub payloads: Payloads,
     pub deferred: Deferred,
+    pub speculation: Speculation,
     turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
     nonces: Gathered,
@@ -60,6 +63,7 @@ struct Turn {
     /// The block whose state the schedule has as the parent, and since when.
     parent: Option<(Notarized, Tick)>,
     own_proposal: Option<Arc<Proposal>>,
+    voted_at: Option<Tick>,
     /// The earlier round that we have last thought of certifying.
     certified: Option<Round>,
     /// When to say again what we have said in this round, and how often we have.
@@ -95,6 +99,7 @@ impl EpochState {
             builder: Builder::default(),
             payloads: Payloads::default(),
             deferred: Deferred::default(),
+            speculation: Speculation::default(),
             sent: Vec::new(),
             gave_up: Round(0),
             forgers: BTreeSet::new(),
@@ -186,8 +191,7 @@ impl EpochState {
             if let Some(content) = &proposal.content {
                 self.payloads.expect(cx, self.me, &committee, from, content.payload);
             }
-            let seats = committee.seats_of(self.me);
-            self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, seats));
+            self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, self.me));
         }
     }
 
@@ -361,6 +365,7 @@ impl EpochState {
             SeatMessage::Vote { vote, is_resent: false },
         );
         if statement.round == self.schedule.round() {
+            self.turn.voted_at.get_or_insert(cx.now.tick);
             self.turn.resend_at = cx.now.tick + held.pacemaker.resend_gap(1);
         }
     }
@@ -398,8 +403,19 @@ impl EpochState {
     /// Does whatever has become possible.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, held: &mut Held) {
         for (round, proposed) in &mut self.proposals {
-            proposed.advance(cx, &held.blocks, &self.payloads, self.agreement.may_fill(*round));
+            proposed.advance(
+                cx,
+                &held.blocks,
+                &self.payloads,
+                &mut self.speculation,
+                self.agreement.may_fill(*round),
+            );
         }
+        while let Some(decided) = self.speculation.poll_decided() {
+            self.decided(cx, held, decided);
+            cx.wake_by(cx.now.tick);
+        }
+        self.speculation.advance(cx, &self.schedule, &held.blocks, &self.payloads);
         self.certify(cx, held);
         // Transactions that are notarized but not certified are saved only by another block.
         let is_awaited = self.agreement.parent() != Some(self.agreement.certified())
@@ -433,6 +449,9 @@ impl EpochState {
         } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
             // A round that waited for its seats to start says nothing of how long rounds take.
             self.note_block(cx, &mut held.pacemaker);
+            if self.schedule.is_on_duty() {
+                self.note_duty(cx.now.tick, held);
+            }
             // The next leader hears of both ends of the round as soon as its seats do, and may never hold a seat.
             let is_timed =
                 self.schedule.is_on_duty() || self.schedule.leader_of(left.next()) == Some(self.me);
@@ -443,6 +462,7 @@ impl EpochState {
         self.log_end(cx, was_skipped);
         (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);
         self.payloads.enter_round(round);
+        self.speculation.enter_round(round);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
@@ -489,6 +509,20 @@ impl EpochState {
         let since =
             since.filter(|_| self.schedule.is_on_duty() || !self.deferred.has_delayed(self.schedule.round()));
         pacemaker.notarized(since.map(|since| cx.now.tick.since(since)), had_given_up);
+    }
+
+    fn note_duty(&self, now: Tick, held: &mut Held) {
+        let (round, start) = (self.schedule.round(), self.schedule.timing.entered_at);
+        let proposed = self.proposals.get(&round);
+        let decided = proposed.filter(|it| matches!(it.stage, Stage::Valid(_))).map(|it| it.decided_at);
+        let stages =
+            [self.turn.parent.map(|(_, at)| at), proposed.map(|it| it.heard_at), decided, self.turn.voted_at];
+        held.duty_times.note(
+            (start, now),
+            self.payloads.times(round),
+            stages,
+            proposed.is_some_and(|it| it.was_foreseen),
+        );
     }
 
     fn log_end(&self, cx: &Context<impl Host>, was_skipped: bool) {
@@ -539,11 +573,14 @@ impl EpochState {
         let content = if self.agreement.is_closing(parent.1) {
             cx.is_time(Pacemaker::propose_again_at(timing)).then_some(None)?
         } else {
-            let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
+            let (state, (payload, forecast)) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
             cx.is_time(timing.due).then_some(())?;
-            let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.vrf_digest());
+            let voting = cx.me.voting.as_ref()?;
+            let lot =
+                forecast.map_or_else(|| voting.sign(&self.schedule.committee.vrf_digest()), |it| it.lot);
+            let time = held.pacemaker.date(cx.now, state.header(), forecast.map(|it| it.earliest));
             let nonces = self.nonces.seal(cx, &self.schedule);
-            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload, nonces })
+            Some(Content { time, lot, payload, nonces })
         };
         let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
         // A seat that has missed the last round to be certified might think that the payload should be empty.
