@@ -246,7 +246,12 @@ impl Fetcher {
     ) -> Option<Vec<Gathered>> {
         let (key, now) = ((catalog.bundle(), items.start), cx.now.tick);
         let new = || {
-            let mut sources = view.sources(catalog, items, is_filed, cx.random() as usize);
+            // Every archivist reads all of a new snapshot. Each keeps to the same sources, and so needs a third of the links.
+            let start = match view.maker(key.0) {
+                Some(_) => Hash::of("snapshot's sources", &(cx.me.key, key.0)).number(),
+                None => cx.random(),
+            };
+            let mut sources = view.sources(catalog, items, is_filed, start as usize);
             // What this peer has as a seat costs nothing to fetch, and in a small federation is all that it needs.
             sources.sort_by_key(|(peer, _)| is_filed || peer.key != cx.me.key);
             Gathering::new(catalog, items, sources)

@@ -20,6 +20,7 @@ use proofs::{Hash, Key, PeerId};
 
 use super::disk::check_room;
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
+use super::pace::Inspection;
 use super::parcels::Packed;
 use super::read::table_at;
 use super::snapshot::{inspect, recode};
@@ -52,6 +53,8 @@ pub struct Filling {
     /// The first item of each stripe that one of them lacks, and that assignment's volume.
     lacking: BTreeSet<(u32, Volume)>,
     stage: Stage,
+    /// When the next stripe of a new snapshot may be inspected.
+    inspect_at: Tick,
 }
 
 enum Stage {
@@ -103,7 +106,7 @@ fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
 
 impl Filling {
     pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Assignment>) -> Self {
-        Self { view, catalog, own, lacking: BTreeSet::new(), stage: Stage::Surveying(0) }
+        Self { view, catalog, own, lacking: BTreeSet::new(), stage: Stage::Surveying(0), inspect_at: Tick::default() }
     }
 
     pub fn bundle(&self) -> Bundle {
@@ -156,7 +159,16 @@ impl Filling {
             Stage::Inspecting { stripe, after, is_begun } => {
                 let items = catalog.stripes()[*stripe].clone();
                 let table = table_at(cx, &mut tools.fetcher, None, catalog.entry()?.height)?;
-                *is_begun = *is_begun || tools.take_turn(cx, is_safe, stripe_bytes(&catalog, &items));
+                let bytes = stripe_bytes(&catalog, &items);
+                if !*is_begun && cx.is_time(self.inspect_at) && tools.take_turn(cx, is_safe, bytes) {
+                    let inspection = Inspection {
+                        archivists: self.view.contacts.len(),
+                        age: cx.chain.tip().height.since(self.view.vault.renewal?.since),
+                        stripes_left: catalog.stripes().len() - *stripe,
+                    };
+                    self.inspect_at = cx.now.tick + inspection.gap(cx.federation().settings, bytes);
+                    *is_begun = true;
+                }
                 let gathered =
                     is_begun.then(|| tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true))??;
                 tools.fetcher.forget_stripe(catalog.bundle(), &items);

@@ -13,6 +13,7 @@ mod gather;
 mod handover;
 mod job;
 mod leftovers;
+mod pace;
 mod parcels;
 mod partial_repair;
 mod pre_recovery;
