@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use harborline_proofs::claims::{Kind, Name, Resource};
 use harborline_proofs::codec::{decode, encode, encoded_len};
+use harborline_proofs::compressed_fold::CompressedFold;
 use harborline_proofs::fold::Fold;
 use harborline_proofs::read::{KeyRange, ReadProof, Scan, ScanProof, View};
 use harborline_proofs::row::{Kept, Past, Row};
@@ -93,11 +94,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     );
     for runs in [32, 64, 128].map(|blocks| &runs[..blocks]) {
         let (count, sent) = (runs.len() as u64 * APPOINTMENTS, encode(&runs));
-        let prove = || Fold::prove(SHARD, Link::default(), runs, tree, rows);
+        let prove = || Fold::prove(SHARD, Link::default(), runs, tree, rows).map(CompressedFold::from);
         let fold = encode(&prove()?);
         let times = [
             timed(count, || prove().map(|fold| encode(&fold))),
-            timed(count, || decode::<Fold>(&fold).map(|fold| fold.check().expect("it is true"))),
+            timed(count, || decode::<CompressedFold>(&fold).map(|fold| fold.check().expect("it is true"))),
             timed(count, || decode::<Vec<Run>>(&sent)),
             timed(count, || tree.fold(runs, rows)),
         ];

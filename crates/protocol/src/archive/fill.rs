@@ -106,7 +106,14 @@ fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
 
 impl Filling {
     pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Assignment>) -> Self {
-        Self { view, catalog, own, lacking: BTreeSet::new(), stage: Stage::Surveying(0), inspect_at: Tick::default() }
+        Self {
+            view,
+            catalog,
+            own,
+            lacking: BTreeSet::new(),
+            stage: Stage::Surveying(0),
+            inspect_at: Tick::default(),
+        }
     }
 
     pub fn bundle(&self) -> Bundle {

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use proofs::codec::{List, encoded_len};
 use proofs::committee::Committee;
-use proofs::fold::{Fold, FoldResult};
+use proofs::compressed_fold::CompressedFold;
+use proofs::fold::FoldResult;
 use proofs::identity::{Signature, all_signed};
 use proofs::pool::MemberId;
 use proofs::seats::{ONE_HONEST, SEATS, Seats};
@@ -25,9 +26,9 @@ use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
 use crate::runtime::{Context, Tick, ms};
 use crate::wire::SeatMessage;
 
-/// With a tenth of them faulty, this many seats give 67 signatures 49 times in 50.
-const FIRST_SEATS: usize = 80;
-/// How many more are asked each time that [`PATIENCE_ROUNDS`] pass with too few signatures.
+/// Each seat that is asked costs a copy of the witness and a check, so only three are spare at first.
+const FIRST_SEATS: usize = ONE_HONEST + 3;
+/// At most this many more are asked each time that [`PATIENCE_ROUNDS`] pass with too few signatures.
 const MORE_SEATS: usize = 40;
 const PATIENCE_ROUNDS: u32 = 3;
 /// All at once, a fold's copies are megabytes, and this machine's votes and shreds would wait behind them.
@@ -42,8 +43,20 @@ const DOUBLINGS_MAX: u32 = 4;
 /// A carrier that holds this much takes no more folds.
 const BYTES_MAX: usize = 64 << 20;
 
+/// How many seats to have asked in all, once `asked` have given too few signatures.
+///
+/// Only the second try is fitted to what is lacking, or a row of faulty seats could take up a try for every few.
+fn seats_to_ask(asked: usize, signed: usize) -> usize {
+    let more = match asked {
+        0 => FIRST_SEATS,
+        FIRST_SEATS => MORE_SEATS.min(ONE_HONEST.saturating_sub(signed) * 5 / 4 + 3),
+        _ => MORE_SEATS,
+    };
+    SEATS.min(asked + more)
+}
+
 struct Carried {
-    fold: Arc<Fold>,
+    fold: Arc<CompressedFold>,
     bytes: usize,
     result: FoldResult,
     /// Whose signatures are sought.
@@ -82,8 +95,10 @@ impl Carrier {
     }
 
     /// Takes on a fold that we have checked ourselves.
-    pub fn carry(&mut self, schedule: &Schedule, fold: Arc<Fold>, result: FoldResult) {
-        if !self.has(fold.shard) && self.carried.values().map(|each| each.bytes).sum::<usize>() < BYTES_MAX {
+    pub fn carry(&mut self, schedule: &Schedule, fold: Arc<CompressedFold>, result: FoldResult) {
+        if !self.has(fold.shard)
+            && self.carried.values().map(|each| each.fold.memory_bytes()).sum::<usize>() < BYTES_MAX
+        {
             self.carried.insert(fold.shard, Carried::new(schedule, fold, result));
             self.looked_in = None;
         }
@@ -134,7 +149,7 @@ impl Carrier {
 }
 
 impl Carried {
-    fn new(schedule: &Schedule, fold: Arc<Fold>, result: FoldResult) -> Self {
+    fn new(schedule: &Schedule, fold: Arc<CompressedFold>, result: FoldResult) -> Self {
         Self {
             bytes: encoded_len(&fold),
             fold,
@@ -220,7 +235,7 @@ impl Carried {
         let (pool, own) = (self.committee.pool().clone(), self.committee.seats_of(me).iter().next());
         let digest = FoldCertificate::digest(&pool, self.committee.round(), &self.result);
         let first = own.unwrap_or(digest.number() as usize % SEATS);
-        let asked = SEATS.min(if self.asked == 0 { FIRST_SEATS } else { self.asked + MORE_SEATS });
+        let asked = seats_to_ask(self.asked, self.signed_seats());
         let holders = |count| self.committee.holders_of((first..first + count).map(|seat| seat % SEATS));
         let before = holders(self.asked);
         self.unsent =

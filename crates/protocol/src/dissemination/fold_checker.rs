@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use proofs::codec::encoded_len;
+use proofs::compressed_fold::CompressedFold;
 use proofs::fold::{Fold, FoldResult};
 use proofs::{Height, PeerKey, Round, Shard};
 
@@ -37,13 +37,13 @@ pub enum Purpose {
 pub struct CheckedFold {
     pub from: PeerKey,
     pub purpose: Purpose,
-    pub fold: Arc<Fold>,
+    pub fold: Arc<CompressedFold>,
     pub result: Option<FoldResult>,
 }
 
 struct Waiting {
     purpose: Purpose,
-    fold: Arc<Fold>,
+    fold: Arc<CompressedFold>,
     bytes: usize,
     heard_at: Height,
 }
@@ -68,7 +68,7 @@ fn is_pending(tip: &State, fold: &Fold) -> bool {
 }
 
 impl FoldChecker {
-    pub fn receive(&mut self, tip: &State, from: PeerKey, purpose: Purpose, fold: Arc<Fold>) {
+    pub fn receive(&mut self, tip: &State, from: PeerKey, purpose: Purpose, fold: Arc<CompressedFold>) {
         let bytes_of = |own: bool| {
             self.waiting
                 .iter()
@@ -76,7 +76,7 @@ impl FoldChecker {
                 .map(|(_, each)| each.bytes)
                 .sum()
         };
-        let (own, all, bytes): (usize, usize, _) = (bytes_of(true), bytes_of(false), encoded_len(&fold));
+        let (own, all, bytes): (usize, usize, _) = (bytes_of(true), bytes_of(false), fold.memory_bytes());
         let has_room = own < SENDER_BYTES_MAX && (all < BYTES_MAX || own + bytes <= SENDER_BYTES_ASSURED);
         if has_room && !self.shunned.contains(&from) && tip.table.entry(fold.shard).is_some() {
             self.waiting
@@ -155,7 +155,7 @@ mod tests {
 
     /// Offers a witness from `sender`, and says whether it was let in.
     fn is_heard(checker: &mut FoldChecker, log: &Log, sender: u8) -> bool {
-        let (from, fold) = (PeerKey([sender; 32]), Arc::new(log.fold("dock/1", 7)));
+        let (from, fold) = (PeerKey([sender; 32]), Arc::new(CompressedFold::from(log.fold("dock/1", 7))));
         checker.receive(&State::genesis(&log.genesis), from, Purpose::Carry, fold.clone());
         checker.waiting.contains_key(&(from, fold.shard))
     }
@@ -164,7 +164,7 @@ mod tests {
     fn senders_who_fill_the_queue_of_witnesses_keep_out_only_themselves() {
         let (log, mut checker) = (Log::busy(7), FoldChecker::default());
         for (sender, bytes) in [(1, SENDER_BYTES_MAX), (2, SENDER_BYTES_ASSURED), (3, BYTES_MAX)] {
-            let (fold, heard_at) = (Arc::new(log.fold("dock/1", 7)), Height(0));
+            let (fold, heard_at) = (Arc::new(CompressedFold::from(log.fold("dock/1", 7))), Height(0));
             let waiting = Waiting { purpose: Purpose::Carry, fold, bytes, heard_at };
             checker.waiting.insert((PeerKey([sender; 32]), Shard(u16::MAX)), waiting);
             assert!(!is_heard(&mut checker, &log, 1));
@@ -176,7 +176,7 @@ mod tests {
     fn a_false_witness_is_the_last_that_its_sender_has_checked_in_that_epoch() {
         let (log, mut checker, from) = (Log::busy(7), FoldChecker::default(), PeerKey([1; 32]));
         assert!(is_heard(&mut checker, &log, 1));
-        let fold = Arc::new(log.fold("dock/1", 7));
+        let fold = Arc::new(CompressedFold::from(log.fold("dock/1", 7)));
         checker.checked(&CheckedFold { from, purpose: Purpose::Carry, fold, result: None });
         assert_eq!([1, 2].map(|sender| is_heard(&mut checker, &log, sender)), [false, true]);
         checker.enter_epoch(true);

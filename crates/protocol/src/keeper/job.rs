@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use proofs::codec::encoded_len;
+use proofs::compressed_fold::CompressedFold;
 use proofs::fold::Fold;
 use proofs::row::{Kept, Packed, Path};
 use proofs::run::{Link, Run};
@@ -15,7 +16,7 @@ use super::disk::{Change, Disk, Mark, Save};
 use super::snapshot::Commission;
 use super::versions::{Layer, Layered, Version};
 
-/// A fold takes in more than one cut only while it stays this small, since its carrier sends it 80 times.
+/// A fold takes in more than one cut only while it stays this small, since its carrier sends it 70 times.
 const LONG_FOLD_BYTES_MAX: usize = 2 << 20;
 
 /// Jobs may run on any threads, in any order, and at the same time.
@@ -47,7 +48,7 @@ pub enum Finding {
     Saved(Height),
     Loaded(Link, Tree),
     Folded(Link, Tree, Layer),
-    Proved(Arc<Fold>),
+    Proved(Arc<CompressedFold>),
 }
 
 /// One shard's part in a write.
@@ -213,7 +214,7 @@ impl Job {
                 let runs = &runs[..runs.partition_point(|run| Some(&run.height()) <= cuts.last())];
                 let fold = Fold::prove(spell.shard, from, runs, tree, rows)?;
                 if cuts.len() <= 1 || encoded_len(&fold) <= LONG_FOLD_BYTES_MAX {
-                    return Ok(Finding::Proved(Arc::new(fold)));
+                    return Ok(Finding::Proved(Arc::new(fold.into())));
                 }
                 cuts.truncate(cuts.len() / 2);
             }

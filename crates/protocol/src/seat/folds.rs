@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use proofs::fold::{Fold, FoldResult};
+use proofs::compressed_fold::CompressedFold;
+use proofs::fold::FoldResult;
 use proofs::{Height, PeerKey, Round, Shard};
 
 use super::Host;
@@ -41,7 +42,13 @@ fn attest(
 impl Folds {
     /// Takes a fold from one of its shard's keepers, unless we carry one for that shard already. A keeper has only a
     /// few carriers, since each sends its witness on many times.
-    pub fn handle_keeper(&mut self, schedule: &Schedule, tip: &State, from: PeerKey, fold: Arc<Fold>) {
+    pub fn handle_keeper(
+        &mut self,
+        schedule: &Schedule,
+        tip: &State,
+        from: PeerKey,
+        fold: Arc<CompressedFold>,
+    ) {
         let (pool, me) = (schedule.pool(), schedule.me);
         let is_ours = |id| {
             pool.key(me) == from
@@ -59,7 +66,7 @@ impl Folds {
         tip: &State,
         from: PeerKey,
         round: Round,
-        fold: Arc<Fold>,
+        fold: Arc<CompressedFold>,
     ) {
         // One that has taken too long for its round is checked all the same, since its carrier will ask again.
         if has_seat(schedule, round) {

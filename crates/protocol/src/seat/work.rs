@@ -1,7 +1,5 @@
 //! What a finished job of the seat's worked through. A simulation prices the job by it.
 
-use proofs::codec::encoded_len;
-
 use super::Done;
 
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +28,7 @@ impl Done {
             Self::Parts(parts) => Work::Checked(parts.transaction_count()),
             Self::Sealed(sealed) => Work::Sealed(sealed.bytes().len()),
             Self::Rebuilt(rebuilt) => Work::Rebuilt(rebuilt.transaction_count()),
-            Self::Fold(checked) => Work::Folded(encoded_len(&checked.fold)),
+            Self::Fold(checked) => Work::Folded(checked.fold.plain_len()),
             Self::Decided(decided) => {
                 Work::Decided(decided.block.iter().map(|(block, _)| count(block)).sum())
             }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, Vote};
 use proofs::codec::List;
-use proofs::fold::Fold;
+use proofs::compressed_fold::CompressedFold;
 use proofs::identity::Signature;
 use proofs::seats::Seats;
 use proofs::{BlockId, Epoch, Height, Nonces, Round, Shard, Time};
@@ -22,12 +22,12 @@ use crate::storage::AbstainReason;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum SeatMessage {
     /// From a keeper, to the member that is to carry the fold.
-    Fold(Arc<Fold>),
+    Fold(Arc<CompressedFold>),
     /// From a carrier to a seat of `round`: a fold to check and sign.
     Witness {
         epoch: Epoch,
         round: Round,
-        fold: Arc<Fold>,
+        fold: Arc<CompressedFold>,
     },
     /// The seat's answer: its signature for a fold certificate.
     Attestation {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use client::{Booked, Booking};
 use futures::future::{Either, select};
 use proofs::codec::{List, decode, encode};
+use proofs::compressed_fold::CompressedFold;
 use proofs::fold::Fold;
 use proofs::registry::Action;
 use proofs::run::Link;
@@ -68,10 +69,10 @@ pub fn run(plan: Plan, attack: Attack, seconds: u64) -> Seen {
 }
 
 /// About 60 bytes: a fold of no runs, from a link that no table has.
-fn junk(number: &mut u64) -> Arc<Fold> {
+fn junk(number: &mut u64) -> Arc<CompressedFold> {
     *number += 1;
     let from = Link { height: Height(u64::MAX - *number), hash: Hash::ZERO };
-    decode(&encode(&(Shard(0), from, 0u8, 0u32))).unwrap()
+    Arc::new(decode::<Fold>(&encode(&(Shard(0), from, 0u8, 0u32))).unwrap().into())
 }
 
 /// Parts that a leader must check and may seal, though no block takes what was read at a height to come. Their weight

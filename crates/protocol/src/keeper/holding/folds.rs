@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use proofs::Height;
 use proofs::codec::encoded_len;
-use proofs::fold::Fold;
+use proofs::compressed_fold::CompressedFold;
 use proofs::run::Link;
 
 use super::{Holding, Stage};
@@ -18,7 +18,7 @@ use crate::keeper::{CARRIER_CREWS, Context, Effect};
 use crate::wire::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
-/// sent twice costs 80 seats its bytes twice, and the keeper whose turn it is may see the cut 16 blocks late, so
+/// sent twice costs 70 seats its bytes twice, and the keeper whose turn it is may see the cut 16 blocks late, so
 /// keepers wait a period if that is longer.
 const STEP_IN_BLOCKS_MIN: u64 = 8;
 const STEP_IN_BLOCKS_MAX: u64 = 24;
@@ -76,7 +76,7 @@ impl Holding {
         }
     }
 
-    pub fn send_fold(&mut self, fold: Arc<Fold>, context: &mut Context) {
+    pub fn send_fold(&mut self, fold: Arc<CompressedFold>, context: &mut Context) {
         if let Some(turn) = &mut self.turn {
             // A large one gets the time that a slow link needs, so that copies do not pile up.
             let slowly_ms = encoded_len(&fold) / (SLOW_BYTES_A_SECOND / 1000);
