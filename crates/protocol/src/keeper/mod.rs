@@ -40,7 +40,7 @@ use crate::gate::{Gate, Wait};
 use crate::recent::Recent;
 use crate::runtime::{Now, Origin, Tick, ms};
 use crate::wire;
-use crate::wire::keeper::{Feed, Query, Segment};
+use crate::wire::keeper::{At, Feed, Query, Segment};
 use crate::wire::{Cannot, Message};
 
 /// How far below the tip a read may be.
@@ -235,7 +235,11 @@ impl Keeper {
 
     fn receive(&mut self, request: Request) {
         let is_read = !matches!(request.query, Query::Chunk { .. } | Query::Runs { .. });
-        let is_behind = if self.context.feeds.is_resting { is_read } else { self.has_early_feed() };
+        let is_behind = if self.context.feeds.is_resting {
+            is_read
+        } else {
+            self.has_early_feed() && !self.holds_height_of(&request.query)
+        };
         if !is_behind || self.put_off.len() >= PUT_OFF_MAX {
             if is_read {
                 self.context.stay_fed();
@@ -246,6 +250,13 @@ impl Keeper {
             self.context.open();
         }
         self.put_off.push(request);
+    }
+
+    /// Whether `query` names a height that can be served already. No newer header, and so no pairing, is then needed.
+    fn holds_height_of(&self, query: &Query) -> bool {
+        let Some(At::Exactly(height) | At::Preferably(height)) = query.at() else { return false };
+        let holding = query.shard(self.context.shards).and_then(|shard| self.holdings.as_ref()?.get(&shard));
+        holding.is_some_and(|holding| holding.holds(height) && holding.served(self.context.tip()).is_some())
     }
 
     fn has_early_feed(&self) -> bool {

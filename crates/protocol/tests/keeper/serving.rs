@@ -283,3 +283,22 @@ fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
     late.model = world.model;
     assert_eq!(late.read(0, &key("dock/0/0"), At::AtLeast(Height(0))), Ok(height));
 }
+
+#[test]
+fn a_read_at_a_height_that_is_held_has_no_newer_certificate_checked() {
+    let mut world = World::new(1, Vec::new());
+    world.traffic(4);
+    world.machines[0].is_put_off = true;
+    world.traffic(1);
+    let (header, table, runs) = world.blocks[5].clone();
+    let (height, feed) = (header.height, Feed::new(&table, &runs, &[Shard(0), Shard(1)]));
+    world.give(0, Input::Fed { from: SEAT, height, feed });
+    let held = height.previous();
+    for (at, openings) in [(At::Preferably(held), 0), (At::Exactly(held), 0), (At::AtLeast(held), 1)] {
+        world.machines[0].openings = 0;
+        assert_eq!(world.read(0, &key("dock/0/0"), at), Ok(held));
+        assert_eq!(world.machines[0].openings, openings, "{at:?}");
+    }
+    world.ask(0, wire::keeper::Query::History { key: key("dock/0/0"), at: At::Preferably(height) });
+    assert_eq!(world.machines[0].openings, 2);
+}

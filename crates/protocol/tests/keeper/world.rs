@@ -104,6 +104,8 @@ pub struct Machine {
     pub is_unfed: bool,
     /// Its node keeps the blocks from it, until [`World::open`].
     pub is_put_off: bool,
+    /// How often it has had its node check the newest header.
+    pub openings: usize,
     /// Changes or drops all that it sends.
     pub lie: Option<Lie>,
     /// How many steps each job takes.
@@ -229,7 +231,10 @@ impl World {
         match effect {
             Effect::Learn(_) => {}
             Effect::Work(job) => machine.jobs.push((self.steps + machine.job_steps, job)),
-            Effect::Open => self.inputs.push_back((index, Input::Opened)),
+            Effect::Open => {
+                machine.openings += 1;
+                self.inputs.push_back((index, Input::Opened))
+            }
             Effect::Rebuild(height) => {
                 self.counts.rebuilds += 1;
                 self.inputs.push_back((

@@ -83,6 +83,10 @@ impl Holding {
         })
     }
 
+    pub fn holds(&self, height: Height) -> bool {
+        self.entries.get(&height).and_then(|entry| self.snapshot(entry)).is_some()
+    }
+
     /// The newest height that the shard can be read at, unless it has not caught up.
     pub fn served(&self, tip: Height) -> Option<Height> {
         let mut recent = self.entries.iter().rev().take_while(|(height, _)| **height >= tip.minus(LAG_MAX));
@@ -172,11 +176,7 @@ impl Holding {
         let unserved = if self.is_about_to_serve(context) { Unanswered::NotYet } else { Unanswered::NotHeld };
         let served = self.served(context.tip()).ok_or(unserved)?;
         let height = match at {
-            At::Preferably(height)
-                if self.entries.get(&height).and_then(|it| self.snapshot(it)).is_some() =>
-            {
-                height
-            }
+            At::Preferably(height) if self.holds(height) => height,
             At::AtLeast(least) | At::Preferably(least) => served.max(least),
             At::Exactly(height) => height,
         };
