@@ -11,6 +11,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -43,13 +44,17 @@ pub struct Stored {
     /// The last height that a write was tried for, and how that went.
     tried: Mutex<(Height, Result<(), Error>)>,
     changed: Notify,
+    /// The greatest height that a caller has wanted to report. A tip that is only read at costs no write.
+    wanted: AtomicU64,
+    is_wanted: Notify,
 }
 
 impl Stored {
     pub fn open(path: PathBuf, genesis: &Arc<Genesis>) -> Result<(Self, Option<CertifiedHeader>), Error> {
         let newest = highest(in_use(&path), genesis)?;
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
-        let stored = Self { path, genesis: genesis.clone(), tried, changed: Notify::new() };
+        let (changed, wanted, is_wanted) = Default::default();
+        let stored = Self { path, genesis: genesis.clone(), tried, changed, wanted, is_wanted };
         // It can be reported at once, and a write may have been cut short between the slots.
         newest.iter().try_for_each(|header| stored.write(header))?;
         Ok((stored, newest))
@@ -145,7 +150,7 @@ impl Shared {
     }
 
     fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(2 * SLOT_BYTES as usize);
         self.file.rewind()?;
         (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
         let slots = [0, SLOT_BYTES as usize].map(|start| {
@@ -227,7 +232,10 @@ impl Client {
 impl Core {
     /// Gives `header` back once a restart could no longer take this client below it.
     pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
-        if let Some(Stored { path, tried, changed, .. }) = &self.stored {
+        if let Some(Stored { path, tried, changed, wanted, is_wanted, .. }) = &self.stored {
+            if wanted.fetch_max(header.height.0, Relaxed) < header.height.0 {
+                is_wanted.notify_waiters();
+            }
             let is_tried = || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height);
             let written = timeout(self.config.patience, until(changed, is_tried)).await;
             written.map_err(|_| failed(path, "the disk does not answer"))?.1?;
@@ -239,6 +247,7 @@ impl Core {
         let Some(stored) = &self.stored else { return };
         loop {
             let last = stored.tried.lock().0;
+            until(&stored.is_wanted, || (stored.wanted.load(Relaxed) > last.0).then_some(())).await;
             let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > last)).await;
             let (core, height) = (self.clone(), tip.height);
             let write = move || core.stored.iter().try_for_each(|stored| stored.write(&tip));

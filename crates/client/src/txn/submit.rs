@@ -11,7 +11,7 @@ use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
 use protocol::wire::{Advance, AskId, MESSAGE_TRANSACTIONS_MAX, Message, Query, Service, Submission};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::client::Core;
 use crate::flow::budget::Retry;
@@ -122,11 +122,15 @@ impl Core {
     }
 
     pub async fn keep_sending(self: Arc<Self>) {
+        let mut due = Instant::now();
         loop {
             self.outbox.filled.notified().await;
+            if Instant::now() < due {
+                sleep_until(due).await;
+            }
             let parcels = std::mem::take(&mut *self.outbox.parcels.lock());
             parcels.into_values().for_each(|parcel| self.send_parcel(parcel));
-            sleep(SEND_GAP).await;
+            due = Instant::now() + SEND_GAP;
         }
     }
 

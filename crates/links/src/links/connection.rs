@@ -109,11 +109,13 @@ impl Connection {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<(), Fault> {
         let mut outgoing = Outgoing::default();
         let mut charges: [Vec<Charge>; LANES] = Default::default();
-        let mut written_bytes = 0;
+        let (mut written_bytes, mut rested_at) = (0, Instant::now());
         // A peer that dials attaches on hearing the callee's greeting, so the callee has always attached first.
         let mut greeting =
             (!self.line.dialled || !self.line.is_greeted()).then(|| self.shared.greeting.bytes());
         loop {
+            // The refill takes all that an earlier wake-up was about.
+            std::pin::pin!(self.line.wake.notified()).enable();
             let current = self.refill(&mut outgoing, &mut charges, written_bytes);
             let mut write = outgoing.next_write();
             if self.line.doubted.swap(false, Ordering::Relaxed) {
@@ -125,6 +127,10 @@ impl Connection {
             }
             if write.is_empty() && current {
                 self.line.wake.notified().await;
+                // Only a message that comes during a rest sets a timer, so a quiet link never wakes just to end its rest.
+                if Instant::now() < rested_at {
+                    sleep_until(rested_at).await;
+                }
                 continue;
             }
             if let Some(limit) = &self.shared.limit {
@@ -140,8 +146,8 @@ impl Connection {
             if write.is_empty() {
                 return Ok(());
             }
-            if write.len() < SHORT_WRITE_BYTES && !self.shared.rest.is_zero() {
-                sleep_until(now + self.shared.rest).await;
+            if write.len() < SHORT_WRITE_BYTES {
+                rested_at = now + self.shared.rest;
             }
         }
     }
