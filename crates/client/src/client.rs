@@ -25,6 +25,7 @@ use crate::light::registry::Known;
 use crate::light::stored::Stored;
 use crate::light::tip::Canvass;
 use crate::light::trust::Trust;
+use crate::read::bulk::BulkReads;
 use crate::read::coalesce::Coalesced;
 use crate::read::forward::Forwarding;
 use crate::read::keepers::Keepers;
@@ -91,6 +92,7 @@ pub struct Core {
     pub rooms: Rooms,
     pub keepers: Keepers,
     pub forwarding: Forwarding,
+    pub bulk_reads: BulkReads,
     pub scans: ScanCache,
     pub shared_rows: Coalesced<Vec<Key>, Vec<ProvenRow>>,
     pub key_material: KeyMaterial,
@@ -182,6 +184,7 @@ impl Client {
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             forwarding: Forwarding::default(),
+            bulk_reads: BulkReads::default(),
             scans: ScanCache::default(),
             shared_rows: Coalesced::default(),
             key_material: KeyMaterial::default(),

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::flow::budget::{Retry, RetryBudget};
+use crate::read::bulk::{BulkReads, is_bulk};
 use crate::rpc::ask::next_by;
 use crate::rpc::remote::Remote;
 use crate::rpc::score::Blame;
@@ -34,6 +35,8 @@ const HEDGE_GAP_MIN: Duration = Duration::from_millis(100);
 const HEDGE_GAP_MAX: Duration = Duration::from_secs(1);
 /// Members that are only slow get this long, so that an overload does not set every client dialling keepers.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// A member renews its budget for forwarded reads each second.
+const BUSY_PAUSE: Duration = Duration::from_millis(600);
 
 struct Rate {
     gap: Duration,
@@ -63,31 +66,34 @@ impl Forwarding {
         self.winner.lock().take()
     }
 
-    /// Counts a read of `shard`, and says whether there are enough to pay for a link.
+    /// Counts a read of `shard`, and says whether there are enough to pay for a link. A bulk read is soon over, and would
+    /// use most links once.
     fn is_busy(&self, shard: Shard) -> bool {
         let (buckets, now) = (&mut *self.buckets.lock(), Instant::now());
         ONE_SHARD.is_exceeded(buckets.entry(Some(shard)).or_insert(now), now)
-            || ALL_SHARDS.is_exceeded(buckets.entry(None).or_insert(now), now)
+            || !is_bulk() && ALL_SHARDS.is_exceeded(buckets.entry(None).or_insert(now), now)
     }
 
     /// Has each of `members` in turn `ask` a keeper of another rank. If none has succeeded within `patience`, or all have
-    /// failed, it reads `directly` as well.
+    /// failed, it reads `directly` as well. Until then, a `bulk` read asks again if most members are busy.
     pub async fn read<T, F: Future<Output = Result<T, Trouble>>>(
         &self,
         mut members: Vec<Arc<Remote>>,
-        (patience, retries): (Duration, &Mutex<RetryBudget>),
+        (patience, retries, bulk): (Duration, &Mutex<RetryBudget>, Option<&BulkReads>),
         ask: impl Fn(Arc<Remote>, u8) -> F,
         directly: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let preferred = *self.preferred.lock();
         members.sort_by_key(|member| Some(member.key) != preferred);
         let first = members.first().map(|member| member.key);
-        let (mut untried, mut running) = (members.into_iter().zip(0..RANKS as u8), FuturesUnordered::new());
+        let mut untried = Vec::from_iter(members.into_iter().zip(0..RANKS as u8)).into_iter();
+        let (mut running, mut busy, most) = (FuturesUnordered::new(), Vec::new(), untried.len() / 2 + 1);
         let give_up_at = Instant::now() + patience.min(SILENCE_MAX);
         // A hedge over a warm link, though unearned, costs far less than the new links that would follow.
         let held_until = Instant::now() + SILENCE_MAX / 2;
         while Instant::now() < give_up_at {
             let asked = Instant::now();
+            let bulk_to_pause = bulk.filter(|_| untried.len() == 0 && busy.len() >= most);
             let is_hedge = !running.is_empty() && untried.len() > 0;
             let is_held = is_hedge && asked < held_until && !retries.lock().spend(asked, Retry::Query);
             let wake = match if is_held { None } else { untried.next() } {
@@ -97,6 +103,10 @@ impl Forwarding {
                     let answer = ask(member.clone(), rank);
                     running.push(async move { (member, asked, answer.await) });
                     give_up_at.min(asked + gap)
+                }
+                None if let Some(bulk) = bulk_to_pause => {
+                    bulk.note_busy_members();
+                    give_up_at.min(asked + BUSY_PAUSE)
                 }
                 None if running.is_empty() => break,
                 None => give_up_at,
@@ -114,6 +124,10 @@ impl Forwarding {
                 Some((_, _, Err(Trouble::Cannot(Cannot::TooLarge)))) => break,
                 Some((member, asked, Err(trouble @ Trouble::Link(_)))) => {
                     member.standing.blame(Blame::of(&trouble), asked);
+                }
+                Some((member, _, Err(Trouble::Cannot(Cannot::Busy)))) => busy.push(member),
+                None if bulk_to_pause.is_some() => {
+                    untried = Vec::from_iter(busy.drain(..).zip(0..)).into_iter()
                 }
                 Some((_, _, Err(_))) | None => {}
             }

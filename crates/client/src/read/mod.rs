@@ -1,6 +1,7 @@
 //! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
 //! names no height, or a `min_height` of 0, is also proved fresh.
 
+pub mod bulk;
 pub mod census;
 pub mod coalesce;
 pub mod filter;
@@ -16,6 +17,7 @@ pub mod snapshot;
 pub mod watch;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -109,6 +111,15 @@ impl Client {
         Ok(Listing { header: self.core.report(page.header).await?, ..page })
     }
 
+    /// Runs `reads`, which may be of hundreds of shards, at a pace that leaves room for bookings. In an overload it is refused
+    /// with [`Error::Overloaded`] before anything has been read, and never later. Prove freshness first, and do not nest calls.
+    pub async fn bulk_read<T, E: From<Error>>(
+        &self,
+        reads: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        self.core.bulk_reads.admit(reads).await?
+    }
+
     pub(crate) async fn admit<T, F>(
         &self,
         folder: Hash,
@@ -119,7 +130,10 @@ impl Client {
         F: Future<Output = Result<T, Error>>,
     {
         let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
-        let _permit = self.core.admit_read(&folder, ReadKind::Plain, Default::default()).await?;
+        let _permit = match bulk::note_query_of_admitted() {
+            true => None,
+            false => Some(self.core.admit_read(&folder, ReadKind::Plain, Default::default()).await?),
+        };
         let deadline = self.core.deadline();
         Box::pin(persist(deadline, || read(at, deadline))).await
     }
@@ -275,7 +289,19 @@ impl Core {
         query: impl Fn(At) -> Query,
         check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
     ) -> Result<(CertifiedHeader, T), Error> {
-        let (query, check) = (&query, &check);
+        let ask = pin!(self.ask_keepers_now(shard, at, pace, deadline, &query, &check));
+        if bulk::is_bulk() { self.bulk_reads.in_turn(ask).await } else { ask.await }
+    }
+
+    async fn ask_keepers_now<T>(
+        &self,
+        shard: Shard,
+        at: At,
+        pace: Pace,
+        deadline: Instant,
+        query: &impl Fn(At) -> Query,
+        check: &impl Fn(Answer, Hash) -> Result<T, Trouble>,
+    ) -> Result<(CertifiedHeader, T), Error> {
         let grace = match (pace, at) {
             // A watch has another way.
             (Pace::Parked(_), _) => GRACE,
@@ -319,11 +345,11 @@ impl Core {
             } else {
                 let patience = deadline.saturating_duration_since(Instant::now()) / 2;
                 let ask = |member, rank| ask(member, Some(rank));
-                let answer =
-                    Box::pin(self.forwarding.read(members, (patience, &self.retries), ask, directly)).await?;
+                let pacing = (patience, &self.retries, bulk::is_bulk().then_some(&self.bulk_reads));
+                let answer = Box::pin(self.forwarding.read(members, pacing, ask, directly)).await?;
                 self.unhalted().map(|()| answer)?
             };
-            if pace == Pace::Prompt {
+            if pace == Pace::Prompt && !bulk::is_bulk() {
                 self.allowances.read_lag.lock().note(Instant::now(), began.elapsed());
             }
             if !matches!(at, At::AtLeast(_)) || is_second_try || !Box::pin(self.is_outdated(&header)).await {

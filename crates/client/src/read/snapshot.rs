@@ -61,6 +61,13 @@ fn as_of(range: &KeyRange, rows: &Scanned, height: Height) -> Option<Scanned> {
     is_known.then(|| rows.iter().filter(is_shown).cloned().collect())
 }
 
+/// Puts each of `answers` back in its question's place.
+fn unsort<T>(places: impl IntoIterator<Item = usize>, answers: Vec<T>) -> Vec<T> {
+    let mut placed = Vec::from_iter(places.into_iter().zip(answers));
+    placed.sort_unstable_by_key(|(place, _)| *place);
+    placed.into_iter().map(|(_, answer)| answer).collect()
+}
+
 fn with_value(proven: &ProvenRow) -> Option<Row> {
     proven.value().and(proven.row().cloned())
 }
@@ -85,10 +92,14 @@ impl Snapshot {
             tx.fetch(keys.iter()).await?;
             return Ok(keys.iter().map(|key| tx.peek(key)).collect());
         }
-        // A rival may decide how many keys there are and how large their values, so no one deadline covers them all.
+        // A rival may decide how many keys there are and how large their values, so no one deadline covers them all. In order
+        // of shard, few shards are asked by more than one part.
+        let mut places = Vec::from_iter(0..keys.len());
+        places.sort_by_cached_key(|place| self.core().shard(&keys[*place].folder_hash()));
+        let keys = Vec::from_iter(places.iter().map(|place| keys[*place].clone()));
         let parts =
             Vec::from_iter(keys.chunks(ReadProof::KEYS_MAX / 2).map(|keys| Box::pin(self.read(keys))));
-        stream::iter(parts).buffered(PROOFS_AT_ONCE / 4).try_concat().await
+        Ok(unsort(places, stream::iter(parts).buffered(PROOFS_AT_ONCE / 4).try_concat().await?))
     }
 
     /// The rows of each of `ranges` that hold a value, in order of key.
@@ -109,9 +120,7 @@ impl Snapshot {
         let note =
             |all: &Vec<Scanned>| note_fetched(all.iter().map(|rows| rows.len() * PARSED_ROW_BYTES).sum());
         let scanned = stream::iter(scans).buffered(PROOFS_AT_ONCE).try_concat().await.inspect(note)?;
-        let mut placed = Vec::from_iter(sorted.iter().map(|(_, place)| *place).zip(scanned));
-        placed.sort_unstable_by_key(|(place, _)| *place);
-        Ok(placed.into_iter().map(|(_, rows)| rows).collect())
+        Ok(unsort(sorted.iter().map(|(_, place)| *place), scanned))
     }
 
     /// The deed of `name`, if it has one. The same proof brings the `ranges` of the owner's resource, so a scan of those that
@@ -233,6 +242,8 @@ impl Snapshot {
                 Reader::Alone { client, floor, header: fixed } => {
                     let ask = &ask;
                     let exactly_or_later = |later, deadline| async move {
+                        // Reads at one height never move the client's tip.
+                        client.core.follow_host();
                         let is_recent =
                             |height: &Height| client.core.height().since(*height) < EXACT_BLOCKS_MAX;
                         match fixed.get().map(|header| header.height).filter(is_recent) {

@@ -171,8 +171,13 @@ impl Federation {
 
     /// Each shard is kept by only two of the peers.
     pub async fn with_few_keepers() -> Self {
+        Self::with_few_keepers_of(Shards::new(4).unwrap()).await
+    }
+
+    pub async fn with_few_keepers_of(shards: Shards) -> Self {
         let founding = genesis(1000, &freight::NAMESPACES, 0).founding().clone();
-        let (old, settings) = (&founding.registry, Settings { keepers_per_shard: 2, ..founding.settings });
+        let (old, settings) =
+            (&founding.registry, Settings { shards, keepers_per_shard: 2, ..founding.settings });
         let brokers = old.brokers().map(|(_, broker)| broker.clone()).collect();
         let peers = old.peers().map(|(_, peer)| peer.clone()).collect();
         let registry =

@@ -12,6 +12,7 @@ mod hosted;
 mod joining;
 mod lagging;
 mod lateness;
+mod lists;
 mod reads;
 mod referrals;
 mod request_keys;

@@ -1,34 +1,80 @@
 //! This broker's appointments on some days. One range of its copies of its claims names them all, and loads are opened
 //! only for those that are listed.
+//!
+//! Each facility then costs one proof. Only its page shows that a claim is queued, and only its plan shows a stranding that
+//! the owner has not told of, or which day a claim is on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use client::Snapshot;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::claims::{Copies, Entry, Kind, Page, Sheet, State};
+use proofs::Time;
+use proofs::claims::{Copies, Entry, Kind, Label, Page, Sheet, State};
+use proofs::read::Sieve;
+use proofs::row::Row;
 
 use crate::error::require;
 use crate::model::convert::page_of;
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
-use crate::model::time::{Minute, parse_day};
+use crate::model::time::{Minute, Span, parse_day};
 use crate::ops::frozen::{self, Era, Recorded};
-use crate::ops::lookup::unsieved;
+use crate::ops::lookup::{Records, unsieved};
 use crate::ops::owner::Title;
-use crate::ops::site::no_facility;
+use crate::ops::site::{Site, no_facility};
 use crate::ops::story::Placed;
-use crate::ops::survey::header_of;
+use crate::ops::survey::{counted, header_of};
 use crate::{Appointment, Appointments, Error, Freight};
 
 const OLD_DAYS_AHEAD: i32 = 92;
+/// So many of one facility's pages are read with its plan, which is enough for a calendar.
+const PAGES_AHEAD_MAX: usize = 128;
+const DEEDS_AT_ONCE: usize = 16;
+
+/// Some of this broker's claims at each facility.
+type ByFacility = BTreeMap<Label, Vec<(Id, Span)>>;
 
 /// Each of `days`, and so many before and after it.
 fn around(days: &BTreeSet<Date>, reach: i32) -> BTreeSet<Date> {
     let near =
         |day: &Date| Vec::from_iter((-reach..=reach).filter_map(|more| day.checked_add(more.days()).ok()));
     days.iter().flat_map(near).collect()
+}
+
+/// Whether `span` touches any of `days` in `zone` or, with none, in some time zone.
+fn touches(days: &BTreeSet<Date>, span: Span, zone: Option<&TimeZone>) -> bool {
+    let [first, last] = match zone {
+        Some(zone) => [span.start, span.end].map(|at| at.wall_clock(zone).date()),
+        None => {
+            [span.start.minus(12 * 60), span.end.plus(14 * 60)].map(|at| at.wall_clock(&TimeZone::UTC).date())
+        }
+    };
+    days.range(first.min(last)..=last.max(first)).next().is_some()
+}
+
+/// The claims among a broker's `copies` that it has not released, or all if the list `has_cancelled` ones.
+fn live_claims(copies: &[Arc<[Row]>], time: Time, has_cancelled: bool) -> ByFacility {
+    let (mut pages, mut found) = (BTreeMap::<_, Vec<_>>::new(), ByFacility::new());
+    for (resource, entry) in copies.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy) {
+        if resource.name.kind == Kind::Facility {
+            pages.entry((resource, entry.page)).or_default().push(entry);
+        }
+    }
+    for ((resource, page), entries) in pages {
+        // An owner evicts its own appointment by a release and a ruling that it signs as the holder.
+        let evicts = |it| matches!(Remark::in_entry(it), Some(Remark::Ruling(crate::State::Evicted, _)));
+        let has_released = has_cancelled || entries.iter().any(evicts);
+        // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
+        let view = Sheet::new(resource.owner, page, entries, []).at(time);
+        let claims = view.claims().iter().filter(|it| has_released || it.state != State::Released);
+        let claims = claims.filter_map(|it| Some((Id::in_tag(it.tag)?, Span::of_claim(it.area.span))));
+        found.entry(resource.name.label).or_default().extend(claims);
+    }
+    found
 }
 
 impl Freight {
@@ -83,11 +129,14 @@ impl Freight {
         has_cancelled: bool,
         is_wanted: impl Fn(&Placed) -> bool,
     ) -> Result<Appointments, Error> {
-        let ids = Vec::from_iter(self.candidates(snapshot, at, days, has_cancelled).await?);
-        let stories = self.stories(snapshot, &ids).await?.into_iter();
-        let mut found = Vec::from_iter(stories.map(|story| story.newest()));
-        found.retain(|it| (has_cancelled || it.is_listed()) && days.contains(&it.day()) && is_wanted(it));
-        self.listing(snapshot, found, days.first(), false).await
+        let list = async {
+            let ids = Vec::from_iter(self.candidates(snapshot, at, days, has_cancelled).await?);
+            let stories = self.stories_by(snapshot, &ids, Records::KeptIfAny).await?.into_iter();
+            let mut found = Vec::from_iter(stories.map(|story| story.newest()));
+            found.retain(|it| (has_cancelled || it.is_listed()) && days.contains(&it.day()) && is_wanted(it));
+            self.listing(snapshot, found, days.first(), false).await
+        };
+        self.client().bulk_read(Box::pin(list)).await
     }
 
     /// The newest revisions `found`, opened and in order.
@@ -137,32 +186,21 @@ impl Freight {
             ranges.extend(around(days, 2).into_iter().map(|day| frozen::records_on(self.broker_name(), day)));
         }
         let rows = snapshot.scan(&ranges).await?;
-        let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
-        for (resource, entry) in
-            rows[..of_claims].iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy)
-        {
-            if resource.name.kind == Kind::Facility {
-                groups
-                    .entry(resource.name.label)
-                    .or_default()
-                    .entry((resource.owner, entry.page))
-                    .or_default()
-                    .push(entry);
-            }
-        }
+        let mut near = live_claims(&rows[..of_claims], header_of(snapshot).time, has_cancelled);
+        near.retain(|_, claims| {
+            claims.retain(|(_, span)| touches(days, *span, None));
+            !claims.is_empty()
+        });
         let old = rows[of_claims..].iter().flat_map(|rows| rows.iter()).filter_map(Recorded::parse);
         let old = Vec::from_iter(old.filter(|old| at.is_none_or(|title| title.id == old.facility)));
 
-        let labels =
-            BTreeSet::from_iter(groups.keys().cloned().chain(old.iter().map(|old| old.facility.label())));
-        let names = Vec::from_iter(labels.iter().filter_map(Name::of_label));
-        let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
+        old.iter().for_each(|old| _ = near.entry(old.facility.label()).or_default());
         let mut zones = BTreeMap::new();
-        for site in self.sites(snapshot, &titles).await? {
+        for site in self.sites_with_pages(snapshot, &near, days).await? {
             zones.extend(site.published.as_ref().map(|it| (site.id().label(), it.schedule.zone.clone())));
         }
 
-        let (mut ids, time) = (BTreeSet::new(), header_of(snapshot).time);
+        let mut ids = BTreeSet::new();
         for old in old {
             let day = zones
                 .get(&old.facility.label())
@@ -172,24 +210,47 @@ impl Freight {
                 zones.get(&old.facility.label()).map_or(day, |zone| old.span.end.wall_clock(zone).date());
             ids.extend((days.contains(&day) || days.contains(&end)).then_some(old.id));
         }
-        for (label, pages) in groups {
+        for (label, claims) in near {
             let zone = zones.get(&label).cloned().unwrap_or(TimeZone::UTC);
-            let date = |minute| Minute::of_claim(minute).wall_clock(&zone).date();
-            for ((owner, page), entries) in pages {
-                // An owner evicts its own appointment by a release and a ruling that it signs as the holder.
-                let evicts =
-                    |it| matches!(Remark::in_entry(it), Some(Remark::Ruling(crate::State::Evicted, _)));
-                let has_released = has_cancelled || entries.iter().any(evicts);
-                // These rows lack the owner's, so a request that was approved looks as if it had lapsed.
-                let view = Sheet::new(owner, page, entries, []).at(time);
-                for claim in view.claims().iter().filter(|it| has_released || it.state != State::Released) {
-                    let [first, last] = [claim.area.span.start(), claim.area.span.end()].map(date);
-                    ids.extend(
-                        days.range(first.min(last)..=last.max(first)).next().and(Id::in_tag(claim.tag)),
-                    );
-                }
-            }
+            ids.extend(
+                claims.iter().filter(|(_, span)| touches(days, *span, Some(&zone))).map(|(id, _)| *id),
+            );
         }
         Ok(ids)
+    }
+
+    /// The facilities of the claims that are `near` to `days`. Each one's proof also brings the pages that the list is likely
+    /// to need, by the time zone that was last seen there. A wrong guess costs a second proof.
+    async fn sites_with_pages(
+        &self,
+        snapshot: &Snapshot,
+        near: &ByFacility,
+        days: &BTreeSet<Date>,
+    ) -> Result<Vec<Arc<Site>>, Error> {
+        let likely_pages = |id: &Name| {
+            let site = self.known().sites.get(&id.of_kind(Kind::Facility));
+            let zone = site.as_ref().and_then(|site| Some(&site.published.as_ref()?.schedule.zone));
+            let likely = near[&id.label()].iter().filter(|(_, span)| touches(days, *span, zone));
+            let pages = BTreeSet::from_iter(likely.map(|(_, span)| [span.start.page(); 2]));
+            Vec::from_iter(pages.into_iter().take(PAGES_AHEAD_MAX))
+        };
+        let names = Vec::from_iter(near.keys().filter_map(Name::of_label));
+        let unknown = Vec::from_iter(names.iter().filter(|id| self.known_title(id, None).is_none()));
+        // A proof follows only one deed, so beyond this it is cheaper to ask each shard twice.
+        if unknown.len() <= self.client().genesis().federation().settings.shards.count() {
+            let reads =
+                unknown.into_iter().map(|id| self.read_title_with(snapshot, id, likely_pages(id)).boxed());
+            stream::iter(Vec::from_iter(reads))
+                .buffer_unordered(DEEDS_AT_ONCE)
+                .try_collect::<Vec<_>>()
+                .await?;
+        }
+        let titles = Vec::from_iter(self.titles(snapshot, &names, None).await?.into_iter().flatten());
+        let mut ranges = Vec::new();
+        for Title { id, resource, .. } in &titles {
+            ranges
+                .extend(likely_pages(id).into_iter().map(|page| counted(resource, page, 0, Sieve::counted)));
+        }
+        Ok(self.sites_and(snapshot, &titles, ranges).await?.0)
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use client::Tx;
 use futures::FutureExt;
 use futures::future::try_join;
+use parking_lot::Mutex;
 use proofs::claims::{Against, Claim, Guard, Hold, Party};
 use proofs::{Hash, Time};
 use serde::{Deserialize, Serialize};
@@ -145,9 +146,15 @@ impl Freight {
 
     pub(crate) async fn book_order(&self, ask: &Ask<'_>, order: &Order) -> Result<Saved<Appointment>, Error> {
         let Order { wanted, load, .. } = order;
-        let body = |tx: Tx| async move { self.decide_booking(&tx, ask, order, &[]).await }.boxed();
+        let record = &Mutex::new(None);
+        let note = move |decision: &Decision<_>| *record.lock() = Booked::from_result(&decision.stored);
+        let body =
+            |tx: Tx| async move { self.decide_booking(&tx, ask, order, &[]).await.inspect(note) }.boxed();
         match self.write(ask, &PLACED, body).await? {
             Written::Now(Booking::New(placing), receipt) => {
+                if let Some((receipt, booked)) = receipt.as_ref().zip(record.lock().take()) {
+                    self.known().keep_record(receipt.position(), booked);
+                }
                 placing.saved(receipt.as_deref(), 0, Some(load.clone()))
             }
             Written::Now(Booking::Found(found), _) => Ok(*found),

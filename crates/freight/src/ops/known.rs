@@ -9,6 +9,7 @@ use proofs::claims::{self, Page};
 
 use crate::SealingKey;
 use crate::model::pair::PairKeys;
+use crate::ops::booked::Booked;
 use crate::ops::frozen::Cells;
 use crate::ops::maker::Maker;
 use crate::ops::owner::Title;
@@ -48,12 +49,22 @@ pub struct Known {
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
     /// A hash of the load that each of this broker's appointments was booked with.
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
+    /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
+    pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
 }
 
 /// An appointment, with its sequence and the height of its facility's plan.
 pub type Occasion = (claims::Tag, u32, Option<proofs::Height>);
 
 impl Known {
+    /// Keeps the record that the transaction at `position` booked an appointment with, if that is small.
+    pub fn keep_record(&self, position: proofs::Position, booked: Booked) {
+        const SEALED_BYTES_MAX: usize = 1024;
+        if booked.sealed.as_bytes().len() <= SEALED_BYTES_MAX {
+            self.records.put(booked.tag, Arc::new((position, booked)));
+        }
+    }
+
     /// The lock that is held while notes are written at `resource`.
     pub fn turn_to_note(&self, resource: &claims::Resource) -> Arc<tokio::sync::Mutex<()>> {
         let noting = &mut *self.noting.lock();

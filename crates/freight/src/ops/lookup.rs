@@ -9,9 +9,9 @@ use client::{KeyRange, Snapshot};
 use proofs::claims::{
     self, Area, Claim, Copies, Entry, Fact, Kind, Lane, Limits, Old, Page, Resource, Sheet, Tag,
 };
-use proofs::read::{ProvenRow, Sieve};
+use proofs::read::Sieve;
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key};
+use proofs::{BrokerId, Height, Position};
 
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
@@ -38,11 +38,48 @@ struct Filed {
     old: Option<Recorded>,
 }
 
+/// A broker's own rows about one of its appointments.
+struct OwnRows {
+    record: Record,
+    /// The pages that it was moved to.
+    moved: Option<Row>,
+    /// Its record of version 1.
+    old: Option<Recorded>,
+}
+
+enum Record {
+    /// The newest write to its key.
+    Read(Option<Row>),
+    Kept(Arc<(Position, Booked)>),
+}
+
+/// Whether to read even the records that this handle has kept. Each is in a shard of its own.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Records {
+    Read,
+    KeptIfAny,
+}
+
+impl Record {
+    fn position(&self) -> Option<Position> {
+        match self {
+            Self::Read(row) => row.as_ref().map(|row| row.position),
+            Self::Kept(kept) => Some(kept.0),
+        }
+    }
+
+    fn booked(&self) -> Option<Booked> {
+        match self {
+            Self::Read(row) => Booked::parse(row.as_ref()?),
+            Self::Kept(kept) => Some(kept.1.clone()),
+        }
+    }
+}
+
 impl Filed {
-    /// `rows` are an appointment's record, the pages that it was moved to, and perhaps its record of version 1.
-    fn new(rows: &[ProvenRow]) -> Option<Self> {
-        let (booked, moved) = (rows[0].row().and_then(Booked::parse), rows[1].row());
-        let (facility, pages, booked, old) = match old_record(rows) {
+    fn new(rows: &OwnRows) -> Option<Self> {
+        let (booked, moved) = (rows.record.booked(), rows.moved.as_ref());
+        let (facility, pages, booked, old) = match rows.old.clone() {
             Some(old) => (old.facility.clone(), old.span.pages().to_vec(), None, Some(old)),
             None => {
                 let booked = booked.filter(|booked| booked.name.kind == Kind::Facility)?;
@@ -62,16 +99,16 @@ impl Filed {
     }
 }
 
-fn old_record(rows: &[ProvenRow]) -> Option<Recorded> {
-    Recorded::parse(rows.get(2)?.row()?)
+fn is_at(moment: claims::Moment, position: Position) -> bool {
+    moment.position.is_some_and(|at| (at.height, at.index) == (position.height, position.index))
 }
 
 /// Whether each of an appointment's own `rows` was last written by a transaction in the `story` that they lead to.
-fn is_borne_out(rows: &[ProvenRow], story: Option<&Story>) -> bool {
-    rows.iter().filter_map(ProvenRow::row).all(|Row { position, .. }| {
-        let wrote_it = |at: claims::Position| (at.height, at.index) == (position.height, position.index);
-        let tells = |story: &Story| story.moments().filter_map(|moment| moment.position).any(wrote_it);
-        story.is_some_and(|story| position.height == Height(0) || tells(story))
+fn is_borne_out(rows: &OwnRows, story: Option<&Story>) -> bool {
+    rows.moved.iter().map(|row| row.position).chain(rows.record.position()).all(|position| {
+        story.is_some_and(|story| {
+            position.height == Height(0) || story.moments().any(|it| is_at(it, position))
+        })
     })
 }
 
@@ -103,17 +140,34 @@ impl Freight {
 
     /// Those of `ids` that are this broker's appointments.
     pub(crate) async fn stories(&self, snapshot: &Snapshot, ids: &[Id]) -> Result<Vec<Story>, Error> {
+        self.stories_by(snapshot, ids, Records::Read).await
+    }
+
+    pub(crate) async fn stories_by(
+        &self,
+        snapshot: &Snapshot,
+        ids: &[Id],
+        records: Records,
+    ) -> Result<Vec<Story>, Error> {
         let own = self.broker_id();
-        let rows = self.filing(snapshot, Vec::from_iter(ids.iter().map(|id| (own, *id)))).await?;
-        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows.iter().map(Vec::as_slice)));
+        let rows = self.filing(snapshot, Vec::from_iter(ids.iter().map(|id| (own, *id))), records).await?;
+        let rows = BTreeMap::from_iter(ids.iter().copied().zip(rows));
         let filed = rows.iter().filter_map(|(id, rows)| Some(((own, *id), Filed::new(rows)?)));
         let mut stories = self.replay(snapshot, Vec::from_iter(filed)).await?;
+        for ((_, id), story) in &stories {
+            if let Record::Read(Some(row)) = &rows[id].record
+                && story.moments().next().is_some_and(|first| is_at(first, row.position))
+                && let Some(booked) = Booked::parse(row).filter(|booked| booked.tag == id.tag())
+            {
+                self.known().keep_record(row.position, booked);
+            }
+        }
         let mut spoilt = rows;
         // An import keeps no deleted row, and no row's position.
         let first = self.client().genesis().founding().v2.first_generation.0;
         let lacks_pages =
             |id: &Id| stories.get(&(own, *id)).is_some_and(|story| story.lacks_rows_before(first));
-        spoilt.retain(|id, rows| !is_borne_out(&rows[..2], stories.get(&(own, *id))) || lacks_pages(id));
+        spoilt.retain(|id, rows| !is_borne_out(rows, stories.get(&(own, *id))) || lacks_pages(id));
         if !spoilt.is_empty() {
             let filed = Box::pin(self.refile(snapshot, &spoilt)).await?;
             stories.extend(Box::pin(self.replay(snapshot, filed)).await?);
@@ -128,8 +182,8 @@ impl Freight {
         facility: &Name,
         sighted: Sighted,
     ) -> Result<Vec<Story>, Error> {
-        let rows = self.filing(snapshot, sighted.keys().copied().collect()).await?;
-        let file = |((whose, mut pages), rows): ((_, BTreeSet<_>), Vec<_>)| {
+        let rows = self.filing(snapshot, sighted.keys().copied().collect(), Records::Read).await?;
+        let file = |((whose, mut pages), rows): ((_, BTreeSet<_>), _)| {
             let filed = Filed::new(&rows).filter(|filed| filed.facility == *facility);
             pages.extend(filed.iter().flat_map(|filed| &filed.pages));
             let (booked, old) = filed.map(|filed| (filed.booked, filed.old)).unwrap_or_default();
@@ -139,28 +193,38 @@ impl Freight {
         Ok(self.replay(snapshot, filed).await?.into_values().collect())
     }
 
-    /// For each of `appointments`, the rows that [`Filed::new`] takes.
+    /// The holder's rows about each of `appointments`.
     async fn filing(
         &self,
         snapshot: &Snapshot,
         appointments: Vec<(BrokerId, Id)>,
-    ) -> Result<Vec<Vec<ProvenRow>>, Error> {
-        let each = if self.era(snapshot) == Era::OnlyClaims { 2 } else { 3 };
-        let places: [fn(&str, Id) -> Key; 3] = [keys::record, keys::pages, frozen::record_key];
-        let mut keys = Vec::new();
-        for (holder, id) in &appointments {
-            let holder = self.client().broker_name(*holder).await?;
-            keys.extend(places[..each].iter().map(|place| place(&holder, *id)));
+        records: Records,
+    ) -> Result<Vec<OwnRows>, Error> {
+        let (has_old, mut keys, mut kept) = (self.era(snapshot) != Era::OnlyClaims, Vec::new(), Vec::new());
+        for (holder, id) in appointments {
+            let may_be_kept = records == Records::KeptIfAny && holder == self.broker_id();
+            let record = may_be_kept.then(|| self.known().records.get(&id.tag())).flatten();
+            let holder = self.client().broker_name(holder).await?;
+            keys.extend(record.is_none().then(|| keys::record(&holder, id)));
+            keys.push(keys::pages(&holder, id));
+            keys.extend(has_old.then(|| frozen::record_key(&holder, id)));
+            kept.push(record);
         }
         let mut rows = snapshot.get(&keys).await?.into_iter();
-        Ok(appointments.iter().map(|_| rows.by_ref().take(each).collect()).collect())
+        let mut next = || rows.next().expect("one for each key").row().cloned();
+        let own_rows = |kept: Option<_>| OwnRows {
+            record: kept.map_or_else(|| Record::Read(next()), Record::Kept),
+            moved: next(),
+            old: has_old.then(&mut next).flatten().as_ref().and_then(Recorded::parse),
+        };
+        Ok(kept.into_iter().map(own_rows).collect())
     }
 
     /// Finds the appointments whose own rows are `spoilt` among all of this broker's copies of its claims.
     async fn refile(
         &self,
         snapshot: &Snapshot,
-        spoilt: &BTreeMap<Id, &[ProvenRow]>,
+        spoilt: &BTreeMap<Id, OwnRows>,
     ) -> Result<Vec<((BrokerId, Id), Filed)>, Error> {
         let all = Copies(self.broker_id()).own(Page::of(claims::Minute(0))..=Page::LAST);
         let (mut taken, mut filed) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
@@ -177,11 +241,13 @@ impl Freight {
         }
         for (id, claims) in taken {
             // An import keeps no first value, and the appointment then has no load.
-            let booked = match spoilt[&id][0].row() {
-                Some(newest) => self.client().first_row(newest).await.ok().flatten(),
-                None => None,
+            let booked = match &spoilt[&id].record {
+                Record::Read(Some(newest)) => {
+                    self.client().first_row(newest).await.ok().flatten().as_ref().and_then(Booked::parse)
+                }
+                record => record.booked(),
             };
-            let (booked, old) = (booked.as_ref().and_then(Booked::parse), old_record(spoilt[&id]));
+            let old = spoilt[&id].old.clone();
             let (first, _) = claims.values().next().expect("it has a claim");
             let facility = old.as_ref().map_or(first, |old| &old.facility).clone();
             let pages = claims.values().filter(|(at, _)| *at == facility).map(|(_, page)| *page);

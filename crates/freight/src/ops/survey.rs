@@ -153,19 +153,19 @@ impl Freight {
         if let Some(title) = self.known_title(id, None) {
             return Ok(title);
         }
-        self.read_title_to_survey(snapshot, id, span).boxed().await?.ok_or_else(|| no_facility(id))
+        self.read_title_with(snapshot, id, page_ranges(span)).boxed().await?.ok_or_else(|| no_facility(id))
     }
 
-    async fn read_title_to_survey(
+    /// Reads who owns the facility `id`. The same proof brings its plan, its lanes and these ranges of `pages`.
+    pub(crate) async fn read_title_with(
         &self,
         snapshot: &Snapshot,
         id: &Name,
-        span: Span,
+        pages: Vec<[Page; 2]>,
     ) -> Result<Option<Title>, Error> {
         let ([_, old_keys @ ..], name) = (Title::keys(id, None), id.of_kind(Kind::Facility));
         let ranges = |resource: &Resource| {
-            let pages =
-                page_ranges(span).into_iter().map(|pages| counted(resource, pages, 0, Sieve::counted));
+            let pages = pages.iter().map(|pages| counted(resource, *pages, 0, Sieve::counted));
             pages.chain(Site::ranges(resource)).collect()
         };
         let rows = match self.era(snapshot) {

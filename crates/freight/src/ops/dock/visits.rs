@@ -82,11 +82,12 @@ impl Dock {
 
     async fn list(&self, days: Option<[Date; 2]>, search: &Search) -> Result<Appointments, Error> {
         let (snapshot, since) = (&self.freight.snapshot().await?, self.freight.now().minus(DAY_MINUTES));
-        let (_, sightings) =
-            self.sightings(snapshot, vec![days.map_or([since.page(), Page::LAST], pages_of)]).await?;
-        let mut found = Vec::from_iter(
-            self.stories(snapshot, by_appointment(sightings)).await?.iter().map(Story::newest),
-        );
+        let stories = async {
+            let pages = days.map_or([since.page(), Page::LAST], pages_of);
+            self.stories(snapshot, by_appointment(self.sightings(snapshot, vec![pages]).await?.1)).await
+        };
+        let stories = self.freight.client().bulk_read(Box::pin(stories));
+        let mut found = Vec::from_iter(stories.await?.iter().map(Story::newest));
         found.retain(|it| {
             days.map_or(it.span.end > since, |[first, last]| (first..=last).contains(&it.day()))
         });
