@@ -19,13 +19,16 @@ use proofs::row::Row;
 
 use crate::error::require;
 use crate::model::convert::page_of;
+use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
+use crate::model::old_keys;
 use crate::model::remark::Remark;
-use crate::model::time::{Minute, Span, parse_day};
-use crate::ops::frozen::{self, Era, Recorded};
+use crate::model::site::Site;
+use crate::model::time::{Minute, Span};
+use crate::model::title::Title;
+use crate::ops::frozen::{Era, Recorded};
 use crate::ops::lookup::{Records, unsieved};
-use crate::ops::owner::Title;
-use crate::ops::site::{Site, no_facility};
+use crate::ops::site::no_facility;
 use crate::ops::story::Placed;
 use crate::ops::survey::{counted, header_of};
 use crate::{Appointment, Appointments, Error, Freight};
@@ -183,7 +186,8 @@ impl Freight {
         let of_claims = ranges.len();
         if self.era(snapshot) != Era::OnlyClaims && at.is_none_or(|title| title.is_old) {
             // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
-            ranges.extend(around(days, 2).into_iter().map(|day| frozen::records_on(self.broker_name(), day)));
+            ranges
+                .extend(around(days, 2).into_iter().map(|day| old_keys::records_on(self.broker_name(), day)));
         }
         let rows = snapshot.scan(&ranges).await?;
         let mut near = live_claims(&rows[..of_claims], header_of(snapshot).time, has_cancelled);

@@ -13,12 +13,12 @@ use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Position};
 
+use crate::model::booked::{Booked, MovedTo};
 use crate::model::name::{Id, Name};
 use crate::model::remark::Remark;
-use crate::ops::booked::{Booked, MovedTo};
-use crate::ops::frozen::{self, Era, Recorded};
-use crate::ops::keys;
-use crate::ops::owner::Title;
+use crate::model::title::Title;
+use crate::model::{keys, old_keys};
+use crate::ops::frozen::{Era, Recorded};
 use crate::ops::story::{Claimed, Placed, Story};
 use crate::ops::survey::{Doors, Survey};
 use crate::{Error, Freight, State};
@@ -207,7 +207,7 @@ impl Freight {
             let holder = self.client().broker_name(holder).await?;
             keys.extend(record.is_none().then(|| keys::record(&holder, id)));
             keys.push(keys::pages(&holder, id));
-            keys.extend(has_old.then(|| frozen::record_key(&holder, id)));
+            keys.extend(has_old.then(|| old_keys::record_key(&holder, id)));
             kept.push(record);
         }
         let mut rows = snapshot.get(&keys).await?.into_iter();

@@ -13,13 +13,12 @@ use proofs::codec::List;
 use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, CertifiedHeader, Key, Value};
 
+use crate::model::booked::Booked;
 use crate::model::name::Id;
-use crate::model::time;
-use crate::ops::booked::Booked;
+use crate::model::title::Title;
+use crate::model::{keys, time};
 use crate::ops::holding::page_of;
-use crate::ops::keys;
 use crate::ops::load::Load;
-use crate::ops::owner::Title;
 use crate::ops::write::Ask;
 use crate::{Error, Freight, SealingKey, Taken};
 
