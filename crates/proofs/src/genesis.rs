@@ -289,6 +289,7 @@ impl Genesis {
             protocol_since: self.registry().protocol_since(),
             nonces: None,
             keys_changed: Height(0),
+            expelled: None,
         }
     }
 }

@@ -51,6 +51,9 @@ pub struct Header {
     /// The last block, up to this one, that wrote any broker's [key material](crate::Key::is_key_material). Version 1 does
     /// not count those, and a recovery counts afresh, so readers go by [`crate::Genesis::keys_unchanged_since`].
     pub keys_changed: Height,
+    /// How many brokers have been expelled. An expulsion is for good, so a client that knows of that many knows of all.
+    /// Version 1 and a genesis header do not say.
+    pub expelled: Option<u32>,
 }
 
 /// The nonces that a block's leader had gathered for [proofs of freshness](crate::fresh). Seats take it on its word.
@@ -65,7 +68,7 @@ extended! {
     Header {
         height, epoch, round, time, lot, table, outcomes, window, delta, registry, brokers, draw, next_pool, body,
         transactions, load, weight, quiet,
-    } + { protocol, protocol_since, nonces, keys_changed }
+    } + { protocol, protocol_since, nonces, keys_changed, expelled }
 }
 
 /// A header with the log before it, which together give the log's root.

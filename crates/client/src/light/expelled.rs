@@ -11,6 +11,13 @@ impl Client {
     /// Whether a resolution has removed `broker`, as of `header` or later.
     pub async fn is_expelled(&self, broker: BrokerId, header: &Header) -> Result<bool, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
+        if let Some(count) = header.expelled {
+            if core.known.expelled.read().len() < count as usize {
+                let registry = Box::pin(self.known_registry(Topic::Expelled)).await?;
+                core.known.expelled.write().extend(registry.expelled());
+            }
+            return Ok(core.known.expelled.read().contains(&broker));
+        }
         let known = core.memberships.0.lock().get(&broker).and_then(|known| known.is_expelled_at(header));
         if let Some(is_expelled) = known {
             return Ok(is_expelled);

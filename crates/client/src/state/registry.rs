@@ -1,12 +1,12 @@
 //! What has been proved of the registry: names, signers, and which brokers have been expelled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{Mutex, RwLock};
 use proofs::registry::{Name, Namespace, Registry};
 use proofs::{BrokerId, CertifiedHeader, Genesis, Hash, Header, Height, PeerKey, Writer};
 
-/// What the registry last said of each broker that was asked about.
+/// What the registry last said of each broker that was asked about. It serves for headers that do not count expulsions.
 pub struct Memberships(pub Mutex<BTreeMap<BrokerId, Membership>>);
 
 #[derive(Clone, Copy)]
@@ -23,6 +23,8 @@ pub struct Known {
     pub namespaces: RwLock<Vec<Namespace>>,
     /// Each broker's name and first sealing key.
     pub brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
+    /// Every broker that had been expelled by some height.
+    pub expelled: RwLock<BTreeSet<BrokerId>>,
     /// Only this client's own signers are looked up.
     pub signers: RwLock<BTreeMap<PeerKey, Writer>>,
 }
@@ -65,6 +67,7 @@ impl Memberships {
 impl Known {
     pub fn new(genesis: &Genesis) -> Self {
         let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
-        Self { namespaces, brokers: RwLock::default(), signers: RwLock::default() }
+        let (brokers, expelled, signers) = Default::default();
+        Self { namespaces, brokers, expelled, signers }
     }
 }

@@ -96,8 +96,7 @@ async fn a_list_takes_one_proof_for_each_facility_and_reads_each_record_at_most_
         let listed = desk.appointments(DAY).await.unwrap().appointments;
         assert_eq!(listed.iter().filter(|it| it.load.as_ref() == Some(&it.facility)).count(), FACILITIES);
         let Reads { forwarded, direct, .. } = *reads.lock();
-        println!("{forwarded} reads were forwarded, and {direct} direct");
-        assert!(forwarded <= 2 + each * FACILITIES && direct == 0);
+        assert!(forwarded <= 2 + each * FACILITIES && direct == 0, "{forwarded} forwarded, {direct} direct");
     }
 }
 

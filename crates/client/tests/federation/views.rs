@@ -7,10 +7,10 @@ use freight::{ChangeKind, ClaimReceipt, DoorHeld, Error, MoveRequest, Receipt, S
 use proofs::claims::{AMENDMENTS_MAX, Change, Edit, Limits, Tag};
 use proofs::codec::{self, List};
 use proofs::provenance::Witnesses;
-use proofs::registry::{Action, GovernanceOp, Resolution};
-use proofs::{BadProof, BrokerId, Height};
+use proofs::registry::{Action, GovernanceOp, Resolution, Topic};
+use proofs::{BadProof, BrokerId, Header, Height};
 use protocol::Message;
-use protocol::wire::Answer;
+use protocol::wire::{Answer, Query};
 
 use crate::doors::{DAY, Dock, area, desk_of, place, time};
 use crate::harness::{put, root_of};
@@ -20,6 +20,15 @@ impl Dock {
         let dock = Self::open().await;
         dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
         dock
+    }
+
+    async fn expel(&self, sequence: u64, broker: u32) {
+        let resolution =
+            Resolution { sequence, governance_ops: List::first_of([GovernanceOp::Remove(BrokerId(broker))]) };
+        let approve =
+            |number| resolution.approve(self.federation.genesis.id(), BrokerId(number), &root_of(number));
+        let action = Action::Resolve(resolution.clone(), List::first_of([0, 1, 3].map(approve)));
+        self.federation.client().0.broker(root_of(1)).act(action).await.unwrap();
     }
 
     async fn move_to(&self, id: &str, start: u32) -> Height {
@@ -228,22 +237,36 @@ async fn at_its_start_only_an_unapproved_request_lapses_and_what_is_over_is_not_
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_question_tells_of_all_expulsions_and_no_proof_can_leave_one_out() {
+    let dock = Dock::open().await;
+    let (client, wire) = dock.federation.client();
+    let (queries, mut expected) = (wire.queries(), Vec::new());
+    for (sequence, gone) in [(0, 9), (1, 2)] {
+        dock.expel(sequence, gone).await;
+        expected.push(gone);
+        client.fresh_height().await.unwrap();
+        let header = client.tip();
+        queries.lock().clear();
+        for broker in 0..16 {
+            assert_eq!(client.is_expelled(BrokerId(broker), &header).await, Ok(expected.contains(&broker)));
+        }
+        assert_eq!(queries.lock().iter().filter(|query| matches!(query, Query::Registry(_))).count(), 1);
+    }
+    let all = client.known_registry(Topic::Accounts).await.unwrap();
+    let header = Header { registry: all.root(), ..client.tip().header().clone() };
+    let passes = |shown| all.registry_proof(shown).check(&header, Topic::Expelled).is_ok();
+    assert!(passes(Topic::Expelled) && !passes(Topic::Account(BrokerId(2))) && !passes(Topic::Brokers));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_expelled_brokers_doors_are_free_and_its_facility_offers_none() {
     let dock = Dock::with_two_doors().await;
     dock.book(2, ("A".into(), 30, 60)).await.unwrap();
-    let expel = async |sequence, broker| {
-        let resolution =
-            Resolution { sequence, governance_ops: List::first_of([GovernanceOp::Remove(BrokerId(broker))]) };
-        let approve =
-            |number| resolution.approve(dock.federation.genesis.id(), BrokerId(number), &root_of(number));
-        let action = Action::Resolve(resolution.clone(), List::first_of([0, 1, 3].map(approve)));
-        dock.federation.client().0.broker(root_of(1)).act(action).await.unwrap();
-    };
     let free = async || dock.desks[1].free("F", DAY, None).await.map(|doors| doors.free.len());
     assert_eq!(free().await.unwrap(), 2 * 47 - 2);
-    expel(0, 2).await;
+    dock.expel(0, 2).await;
     assert_eq!((free().await.unwrap(), dock.shown().await), (2 * 47, Vec::new()));
-    expel(1, 0).await;
+    dock.expel(1, 0).await;
     assert!(free().await.unwrap_err().to_string().contains("expelled"));
 }
 

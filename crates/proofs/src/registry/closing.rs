@@ -39,6 +39,17 @@ impl Registry {
         self.account(broker).is_some_and(|account| account.is_removed)
     }
 
+    /// The removed brokers whose accounts are shown.
+    pub fn expelled(&self) -> impl Iterator<Item = BrokerId> {
+        self.rows.accounts.iter().filter(|(_, account)| account.is_removed).map(|(id, _)| BrokerId(id))
+    }
+
+    /// How many brokers have been removed. Most blocks change no account, and keep the `count` of the registry `before`.
+    pub fn count_expelled(&self, before: &Self, count: Option<u32>) -> u32 {
+        let is_same = self.rows.accounts.root() == before.rows.accounts.root();
+        count.filter(|_| is_same).unwrap_or_else(|| self.expelled().count() as u32)
+    }
+
     /// Gives a first registry what the accounts of `old` say of brokers, such as who is expelled or barred, and removes
     /// those that are `left_out`. Brokers must have the same numbers in both. The terms of budgets carry over too.
     pub fn inherit(&mut self, old: &Self, left_out: &[BrokerId]) {

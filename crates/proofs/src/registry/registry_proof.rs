@@ -30,6 +30,8 @@ pub enum Topic {
     Governance {
         before: u32,
     },
+    /// The account of every broker that has been expelled. It is proved only against a header that counts those.
+    Expelled,
 }
 
 impl Topic {
@@ -74,6 +76,7 @@ impl Registry {
                 wanted.peers.extend(self.peers_of(broker).map(|(id, _)| id));
             }
             Topic::Account(broker) => (wanted.brokers, wanted.accounts) = (vec![broker.0], vec![broker.0]),
+            Topic::Expelled => wanted.accounts.extend(self.expelled().map(|broker| broker.0)),
             Topic::Vault(vault) => wanted.vault = Some(vault.0.into()),
             Topic::Archivists(vault) => {
                 wanted.vault = Some(vault.0.into());
@@ -128,11 +131,12 @@ impl RegistryProof {
         let (wanted, rows) = (registry.wanted(topic), &registry.rows);
         let has_all_peers = |id: &u32| {
             let count = registry.account(BrokerId(*id)).map_or(0, |account| account.peers);
-            matches!(topic, Topic::Accounts | Topic::Account(_))
+            matches!(topic, Topic::Accounts | Topic::Account(_) | Topic::Expelled)
                 || registry.peers_of(BrokerId(*id)).count() == count as usize
         };
         let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))
+            && (topic != Topic::Expelled || header.expelled == Some(wanted.accounts.len() as u32))
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
             && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
             && wanted.readiness.is_none_or(|row| !rows.governance.readiness.hides(row))

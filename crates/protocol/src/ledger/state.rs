@@ -240,6 +240,8 @@ impl State {
                 true => height,
                 false => parent.keys_changed,
             },
+            expelled: (pool.protocol() >= proofs::Protocol::V2)
+                .then(|| registry.count_expelled(&self.registry, parent.expelled)),
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(StateDelta { leaf: leaf.clone(), changes });
