@@ -22,6 +22,7 @@ use crate::rpc::ranking::Remotes;
 use crate::rpc::reader::Reader;
 use crate::rpc::remote::Rooms;
 use crate::state::archive::Archive;
+use crate::state::bulk::BulkReads;
 use crate::state::canvass::Canvass;
 use crate::state::coalesce::Coalesced;
 use crate::state::demand::Freshness;
@@ -90,6 +91,7 @@ pub struct Core {
     pub rooms: Rooms,
     pub keepers: Keepers,
     pub forwarding: Forwarding,
+    pub bulk_reads: BulkReads,
     pub scans: ScanCache,
     pub shared_rows: Coalesced<Vec<Key>, Vec<ProvenRow>>,
     pub key_material: KeyMaterial,

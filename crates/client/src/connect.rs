@@ -92,6 +92,7 @@ impl Client {
             rooms: Rooms::default(),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             forwarding: Forwarding::default(),
+            bulk_reads: Default::default(),
             scans: ScanCache::default(),
             shared_rows: Coalesced::default(),
             key_material: KeyMaterial::default(),

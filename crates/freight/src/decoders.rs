@@ -3,6 +3,7 @@
 use proofs::row::Row;
 use serde_json::from_slice;
 
+use crate::model::booked::{Booked, MovedTo};
 use crate::model::day::parse_day;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
@@ -10,7 +11,6 @@ use crate::model::plan::Schedule;
 use crate::model::site::Published;
 use crate::model::time::{Minute, Span};
 use crate::model::{old_keys, sealing};
-use crate::ops::booked::{Booked, MovedTo};
 use crate::ops::frozen::{self, Recorded};
 use crate::ops::load::Load;
 use crate::ops::owner;

@@ -1,6 +1,7 @@
 //! What a client remembers between calls. `Core` holds one of each, and none of them knows of `Core`.
 
 pub mod archive;
+pub mod bulk;
 pub mod canvass;
 pub mod coalesce;
 pub mod demand;

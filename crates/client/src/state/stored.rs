@@ -11,6 +11,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -41,13 +42,17 @@ pub struct Stored {
     /// The last height that a write was tried for, and how that went.
     pub tried: Mutex<(Height, Result<(), Error>)>,
     pub changed: Notify,
+    /// The greatest height that a caller has wanted to report. A tip that is only read at costs no write.
+    pub wanted: AtomicU64,
+    pub is_wanted: Notify,
 }
 
 impl Stored {
     pub fn open(path: PathBuf, genesis: &Arc<Genesis>) -> Result<(Self, Option<CertifiedHeader>), Error> {
         let newest = highest(in_use(&path), genesis)?;
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
-        let stored = Self { path, genesis: genesis.clone(), tried, changed: Notify::new() };
+        let (changed, wanted, is_wanted) = Default::default();
+        let stored = Self { path, genesis: genesis.clone(), tried, changed, wanted, is_wanted };
         // It can be reported at once, and a write may have been cut short between the slots.
         newest.iter().try_for_each(|header| stored.write(header))?;
         Ok((stored, newest))
@@ -143,7 +148,7 @@ impl Shared {
     }
 
     pub fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(2 * SLOT_BYTES as usize);
         self.file.rewind()?;
         (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
         let slots = [0, SLOT_BYTES as usize].map(|start| {

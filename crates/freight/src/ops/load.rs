@@ -10,10 +10,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::require;
 use crate::holding::Details;
+use crate::model::booked::Booked;
 use crate::model::keys;
 use crate::model::name::{Id, Name};
 use crate::model::pair::PairKeys;
-use crate::ops::booked::Booked;
 use crate::{Error, Freight, Keyring, SealingKey};
 
 const LOAD_BYTES_MAX: usize = 200;

@@ -7,7 +7,6 @@ pub mod bars;
 pub mod batch;
 mod batch_row;
 pub mod board;
-pub mod booked;
 pub mod booking;
 pub mod breaches;
 pub mod changes;

@@ -7,9 +7,9 @@ use proofs::codec::List;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::model::booked::MovedTo;
 use crate::model::name::Id;
 use crate::model::{keys, old_keys};
-use crate::ops::booked::MovedTo;
 use crate::ops::doors::{Placing, Wanted};
 use crate::ops::holding::page_of;
 use crate::ops::load::Load;

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::State;
+use crate::model::booked::Booked;
 use crate::model::name::{Id, Name};
 use crate::model::notice::Notice;
 use crate::model::remark::Remark;
 use crate::model::site::Site;
 use crate::model::time::Span;
-use crate::ops::booked::Booked;
 use crate::ops::frozen::Recorded;
 use crate::ops::holding::{is_confirmation, is_holders, left_after, page_of};
 use crate::ops::survey::Survey;

@@ -13,10 +13,10 @@ use proofs::codec::List;
 use proofs::transaction::BadTransaction;
 use proofs::{BrokerId, CertifiedHeader, Key, Value};
 
+use crate::model::booked::Booked;
 use crate::model::name::Id;
 use crate::model::title::Title;
 use crate::model::{keys, time};
-use crate::ops::booked::Booked;
 use crate::ops::holding::page_of;
 use crate::ops::load::Load;
 use crate::ops::write::Ask;

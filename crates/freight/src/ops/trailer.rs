@@ -14,11 +14,11 @@ use utoipa::ToSchema;
 
 use crate::error::{quoted, require};
 use crate::freight::to_value;
+use crate::model::booked::Booked;
 use crate::model::name::Id;
 use crate::model::time::{Minute, Span};
 use crate::model::title::Title;
 use crate::model::{keys, old_keys};
-use crate::ops::booked::Booked;
 use crate::ops::load::Load;
 use crate::ops::repeat::Dated;
 use crate::ops::run::{PALLETS_MAX, Run, RunSurvey, StoredRun, Which, sold};

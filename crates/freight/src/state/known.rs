@@ -10,6 +10,7 @@ use proofs::{BrokerId, Shard};
 use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
+use crate::model::booked::Booked;
 use crate::model::cells::Cells;
 use crate::model::pair::PairKeys;
 use crate::model::site::Site;
@@ -50,6 +51,8 @@ pub struct Known {
     pub loads: Cache<proofs::Hash, Arc<[u8]>, 32_768>,
     /// A hash of the load that each of this broker's appointments was booked with.
     pub load_fingerprints: Cache<claims::Tag, u64, 262_144>,
+    /// The record that each of this broker's appointments was booked with, and where. Only a record's first value counts.
+    pub records: Cache<claims::Tag, Arc<(proofs::Position, Booked)>, 16_384>,
 }
 
 /// An appointment, with its sequence and the height of its facility's plan.
@@ -77,6 +80,14 @@ pub struct Search {
 }
 
 impl Known {
+    /// Keeps the record that the transaction at `position` booked an appointment with, if that is small.
+    pub fn keep_record(&self, position: proofs::Position, booked: Booked) {
+        const SEALED_BYTES_MAX: usize = 1024;
+        if booked.sealed.as_bytes().len() <= SEALED_BYTES_MAX {
+            self.records.put(booked.tag, Arc::new((position, booked)));
+        }
+    }
+
     /// The lock that is held while notes are written at `resource`.
     pub fn turn_to_note(&self, resource: &claims::Resource) -> Arc<tokio::sync::Mutex<()>> {
         let noting = &mut *self.noting.lock();

@@ -265,6 +265,8 @@ impl State {
                 true => height,
                 false => parent.keys_changed,
             },
+            expelled: (pool.protocol() >= proofs::Protocol::V2)
+                .then(|| registry.count_expelled(&self.registry, parent.expelled)),
         };
         add_nonces(&mut header, opening.nonces);
         let leaf = Leaf { header, before: self.leaf.after() };
