@@ -53,7 +53,7 @@ pub use read::history::Written;
 pub use read::snapshot::Snapshot;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
-pub use rpc::meter::{count_fetched, with_retry_after};
+pub use rpc::meter::{count_fetched, with_has_sent, with_retry_after};
 pub use rpc::transport::{Inbox, Transport};
 pub use txn::attempt::{Attempt, Outcome};
 pub use txn::booking::{Booked, Booking, Won};

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Extension, Request};
 use axum::http::header::RETRY_AFTER;
-use axum::http::{Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
@@ -14,6 +14,9 @@ use super::once::HEADER;
 use super::refusal::Refusal;
 use super::shapes::Answer;
 use super::{Shared, guard};
+
+/// Speaks of one refused call, and not of its request. Only the caller knows whether it has made others under that key.
+const SENT: &str = "harborline-sent";
 
 /// Stands around all else, so that no route can tell a request that has a key that nothing changed because of some
 /// trouble of this gateway's, or of the caller's token.
@@ -32,13 +35,16 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
     } else {
         StatusCode::OK
     };
-    let (admitted, retry_after) =
-        client::with_retry_after(guard::admit(gateway, caller, request, next)).await;
+    let work = client::with_retry_after(guard::admit(gateway, caller, request, next));
+    let ((admitted, retry_after), has_sent) = client::with_has_sent(work).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
     let mut response = admitted.into_response();
     if let Some(wait) = retry_after {
         response.headers_mut().insert(RETRY_AFTER, (wait.as_secs_f64().round() as u64).into());
+        if !has_sent {
+            response.headers_mut().insert(SENT, HeaderValue::from_static("nothing"));
+        }
     }
     let Some(key) = key else { return response };
     response.headers_mut().insert(HEADER, key);

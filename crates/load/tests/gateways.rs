@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::fs;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use harborline_load::history::Ending;
 use harborline_load::{bench, check};
@@ -42,8 +43,14 @@ async fn answer(heard: Received, request: Request<Incoming>) -> Result<Response<
     Ok(Response::builder().status(status).body(body.to_string()).unwrap())
 }
 
-#[test]
-fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways() {
+/// Runs one appointment against gateways that `answer`, and checks that it was read back.
+fn book_through<F>(
+    answer: impl Fn(Received, Request<Incoming>) -> F + Clone + Send + 'static,
+    patience_seconds: u64,
+) -> (bench::Report, Received)
+where
+    F: Future<Output = Result<Response<String>, Infallible>> + Send + 'static,
+{
     let (runtime, heard) = (tokio::runtime::Runtime::new().unwrap(), Received::default());
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), heard.clone());
@@ -67,7 +74,59 @@ fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways(
     });
     fs::write(&trace, format!("{facility}\n{appoint}\n")).unwrap();
 
-    let report = bench::run(&bench::Args::new(dir.path().into(), trace.clone(), history.clone())).unwrap();
+    let args = bench::Args {
+        patience_seconds,
+        ..bench::Args::new(dir.path().into(), trace.clone(), history.clone())
+    };
+    let report = bench::run(&args).unwrap();
+    let verdict = check::run(&check::Args::new(trace, vec![history])).unwrap();
+    assert!(verdict.passed() && verdict.reads == 1, "{verdict}");
+    (report, heard)
+}
+
+#[test]
+fn the_read_back_outlasts_a_list_that_gets_no_answer_and_comes_back_when_it_is_told_to() {
+    let lists = Arc::new(Mutex::new(Vec::new()));
+    let asked = lists.clone();
+    let overloaded = move |heard, request: Request<Incoming>| {
+        let mut asked = asked.lock();
+        asked.extend((request.method() == Method::GET).then(Instant::now));
+        let count = asked.len();
+        async move {
+            match count {
+                1 => std::future::pending().await,
+                2 => {
+                    Ok(Response::builder().status(503).header("retry-after", 3).body(String::new()).unwrap())
+                }
+                _ => answer(heard, request).await,
+            }
+        }
+    };
+    book_through(overloaded, 2);
+    let lists = lists.lock();
+    assert!(lists[2] - lists[1] >= Duration::from_secs(3));
+}
+
+#[test]
+fn a_request_has_failed_only_if_every_call_of_it_sent_nothing() {
+    for (first_in_doubt, ending) in [(false, Ending::Failed), (true, Ending::Unknown)] {
+        let in_doubt = Arc::new(Mutex::new(first_in_doubt));
+        let refuse = move |_, request: Request<Incoming>| {
+            let mut head = Response::builder().header("retry-after", 2);
+            if request.method() == Method::POST && !std::mem::take(&mut *in_doubt.lock()) {
+                head = head.header("harborline-sent", "nothing");
+            }
+            std::future::ready(Ok(head
+                .body(json!({"result": "unknown", "appointments": []}).to_string())
+                .unwrap()))
+        };
+        assert_eq!(book_through(refuse, 3).0.results, [(ending, 1)].into());
+    }
+}
+
+#[test]
+fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways() {
+    let (report, heard) = book_through(answer, 60);
     assert_eq!((report.results, report.retries), ([(Ending::Booked, 1)].into(), 2));
     assert!(report.p50_ms >= 300.0, "the wait includes both pauses");
     let heard = heard.lock();
@@ -76,6 +135,4 @@ fn an_unknown_is_repeated_under_its_key_through_the_brokers_own_honest_gateways(
     assert!(
         heard[0].2["start"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap() > jiff::Timestamp::now()
     );
-    let verdict = check::run(&check::Args::new(trace, vec![history])).unwrap();
-    assert!(verdict.passed() && verdict.reads == 1, "{verdict}");
 }

@@ -1,14 +1,17 @@
-//! What a server needs to know of each of its own callers' work: the memory that its reads have brought in, and whether it
-//! was refused for overload.
+//! What a server needs to know of each of its own callers' work: the memory that its reads have brought in, whether it
+//! was refused for overload, and whether it has sent anything.
 
 use std::cell::Cell;
 use std::time::Duration;
+
+use futures::FutureExt;
 
 use crate::Error;
 
 tokio::task_local! {
     static FETCHED: Cell<usize>;
     static RETRY_AFTER: Cell<Option<Duration>>;
+    static HAS_SENT: Cell<bool>;
 }
 
 /// Runs `poll`, and counts the bytes that any client hands to the futures which are polled within it.
@@ -23,6 +26,15 @@ pub fn note_fetched(bytes: usize) {
 /// Runs `work`. If that was refused for overload, this also says when to try again, whatever `work` made of the error.
 pub async fn with_retry_after<T>(work: impl Future<Output = T>) -> (T, Option<Duration>) {
     RETRY_AFTER.scope(Cell::new(None), async { (work.await, RETRY_AFTER.with(Cell::get)) }).await
+}
+
+/// Runs `work`, and says whether that has sent any transaction.
+pub fn with_has_sent<T>(work: impl Future<Output = T>) -> impl Future<Output = (T, bool)> {
+    HAS_SENT.scope(Cell::new(false), work.map(|done| (done, HAS_SENT.with(Cell::get))))
+}
+
+pub(crate) fn note_sending() {
+    _ = HAS_SENT.try_with(|noted| noted.set(true));
 }
 
 pub(crate) fn note_refusal(error: &Error) {

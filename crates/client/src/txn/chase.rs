@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use crate::client::{Core, RESPITE};
 use crate::rpc::ask::next_by;
+use crate::rpc::meter::note_sending;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
 use crate::txn::fate::PendingTransaction;
@@ -103,6 +104,7 @@ impl Core {
         insist: bool,
         deadline: Instant,
     ) -> (Fate, Instant) {
+        note_sending();
         let mut chase = Chase {
             core: self,
             signed,

@@ -28,6 +28,7 @@ fn a_refused_call_is_told_when_to_come_back_and_its_saved_request_is_not_disowne
     for (mut answer, result) in answers.into_iter().zip(["unknown", "failed"]) {
         let seconds: u64 = answer.headers()["retry-after"].to_str().unwrap().parse().unwrap();
         assert!((1..=21).contains(&seconds), "{seconds}");
+        assert_eq!(answer.headers()["harborline-sent"], "nothing");
         let body: Value = serde_json::from_str(&answer.body_mut().read_to_string().unwrap()).unwrap();
         has(&body, json!({"result": result}));
     }

@@ -3,18 +3,17 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use hyper::{Method, StatusCode};
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::super::record::Clock;
-use super::gateway::{Broker, Request};
+use super::gateway::{Broker, Reply, Request};
 use crate::freight::{
     Booking, DAY_SECONDS, OPENS_MINUTE, Op, Record, SLOT_MINUTES, SLOTS_A_DAY, Slots, What, Wish, door_name,
     door_number,
@@ -31,7 +30,7 @@ pub struct Caller {
 }
 
 /// Setting up and reading back are not measured, and wait out refusals for this long besides their patience.
-const REFUSALS_OUTLASTED: Duration = Duration::from_secs(600);
+pub const REFUSALS_OUTLASTED: Duration = Duration::from_secs(600);
 
 /// The pauses between the calls of one request.
 struct Backoff {
@@ -97,9 +96,10 @@ impl Caller {
             let start_us = self.clock.us(Instant::now());
             let answer = timeout_at(backoff.deadline, broker.call(&request)).await;
             let end_us = self.clock.us(Instant::now());
+            let sent_nothing = matches!(answer, Ok(Ok(Reply { sent_nothing: true, .. })));
             let heard = answer.context("the gateway did not answer in time").flatten().and_then(
-                |(status, body, asked)| {
-                    (record.status, backoff.asked) = (Some(status.as_u16()), asked);
+                |Reply { status, body, retry_after, .. }| {
+                    (record.status, backoff.asked) = (Some(status.as_u16()), retry_after);
                     self.receive(&op.ask.what, status, &body, &mut record)
                 },
             );
@@ -110,33 +110,17 @@ impl Caller {
             let outcome = match result {
                 _ if is_read => Outcome::Read,
                 Ending::Booked | Ending::Done => Outcome::Committed,
-                Ending::Unknown => Outcome::Unknown,
+                Ending::Unknown if !sent_nothing => Outcome::Unknown,
                 _ => Outcome::Refused,
             };
             record.call.attempts.push(Attempt { start_us, end_us, outcome, height, ..Attempt::default() });
             if result != Ending::Unknown || !backoff.wait().await {
+                // No one else has this request's key.
+                let may_be_saved = record.call.attempts.iter().any(|each| each.outcome == Outcome::Unknown);
                 record.call.result =
-                    if is_read && result == Ending::Unknown { Ending::Failed } else { result };
+                    if !may_be_saved && result == Ending::Unknown { Ending::Failed } else { result };
                 record.call.end_us = end_us;
                 return record;
-            }
-        }
-    }
-
-    /// Reads `path`, again and again until that works or patience runs out.
-    pub async fn read<T: DeserializeOwned>(&self, broker: &Broker, path: String) -> Result<T> {
-        let (request, mut backoff) =
-            (Request::get(path), Backoff::until(Instant::now() + self.patience, false));
-        loop {
-            let read = async {
-                let (status, body, asked) = timeout_at(backoff.deadline, broker.call(&request)).await??;
-                backoff.asked = asked;
-                ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
-                Ok(serde_json::from_slice(&body)?)
-            };
-            let read = read.await;
-            if read.is_ok() || !backoff.wait().await {
-                return read.with_context(|| format!("b{} cannot read {}", broker.number, request.path));
             }
         }
     }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::call::Caller;
 use super::gateway::Brokers;
+use super::reader::{Reader, WINDOW_MAX};
 use crate::Part;
 use crate::freight::{Booking, Op, ReadBack, ReadBackLine, What};
 use crate::history::Ending;
@@ -20,7 +21,6 @@ use crate::lines::{self, Lines};
 const SETUPS_AT_ONCE: usize = 256;
 /// A broker's day can have thousands of appointments, so fewer days than runs are read at once.
 const DAYS_AT_ONCE_A_BROKER: usize = 4;
-const READS_AT_ONCE: usize = 256;
 
 /// What one part of a trace touches.
 #[derive(Default)]
@@ -86,12 +86,14 @@ impl Footprint {
         for (_, day, place) in &self.runs {
             paths.insert(format!("/v1/trailers/{place}/{}", caller.date(*day)?));
         }
+        let reader = Reader::new(caller.patience);
         let reads =
-            paths.into_iter().zip(0..).map(|(path, turn)| caller.read(brokers.acting_for(turn), path));
-        stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_for_each(async |IgnoredAny| Ok(())).await
+            paths.into_iter().zip(0..).map(|(path, turn)| reader.read(brokers.acting_for(turn), path));
+        stream::iter(reads).buffer_unordered(WINDOW_MAX).try_for_each(async |IgnoredAny| Ok(())).await
     }
 
-    /// Writes what each broker holds wherever it asked for anything. Other traces' facilities are left out.
+    /// Writes what each broker holds wherever it asked for anything. Other traces' facilities are left out. A list that
+    /// cannot be read is an error only once all the others have been read.
     pub async fn read_back(
         &self,
         caller: &Caller,
@@ -103,7 +105,8 @@ impl Footprint {
             #[serde(alias = "appointments")]
             bookings: Vec<Booking>,
         }
-        let list = async |holder, path| caller.read::<Listing>(brokers.acting_for(holder), path).await;
+        let (reader, mut unread) = (Reader::new(caller.patience), Vec::new());
+        let list = async |holder, path| reader.read::<Listing>(brokers.acting_for(holder), path).await;
         let mut write = |place: &str, holder, day, bookings| {
             let read_back =
                 ReadBack { place: place.to_owned(), holder, day: caller.first_day + day, bookings };
@@ -119,8 +122,9 @@ impl Footprint {
             anyhow::Ok((holder, day, places, listing))
         });
         let mut days =
-            stream::iter(days).buffer_unordered((holders * DAYS_AT_ONCE_A_BROKER).clamp(1, READS_AT_ONCE));
-        while let Some((holder, day, places, listing)) = days.try_next().await? {
+            stream::iter(days).buffer_unordered((holders * DAYS_AT_ONCE_A_BROKER).clamp(1, WINDOW_MAX));
+        while let Some(read) = days.next().await {
+            let Ok((holder, day, places, listing)) = read.map_err(|why| unread.push(why)) else { continue };
             let mut held = BTreeMap::from_iter(places.iter().map(|place| (place, Vec::new())));
             for booking in listing.bookings {
                 if let Some(place) = booking.facility.as_ref().and_then(|place| self.facilities.get(place)) {
@@ -134,12 +138,20 @@ impl Footprint {
             let listing = list(*holder, format!("/v1/trailers/{place}/{}", caller.date(*day)?)).await?;
             anyhow::Ok((*holder, *day, place, listing))
         });
-        let mut runs = stream::iter(runs).buffer_unordered(READS_AT_ONCE);
-        while let Some((holder, day, place, Listing { mut bookings })) = runs.try_next().await? {
+        let mut runs = stream::iter(runs).buffer_unordered(WINDOW_MAX);
+        while let Some(read) = runs.next().await {
+            let Ok((holder, day, place, Listing { mut bookings })) = read.map_err(|why| unread.push(why))
+            else {
+                continue;
+            };
             let name = Some(format!("b{holder}"));
             bookings.retain(|booking| booking.holder == name);
             write(place, holder, day, bookings)?;
         }
-        Ok(())
+        let count = unread.len();
+        unread
+            .into_iter()
+            .next()
+            .map_or(Ok(()), |first| Err(first.context(format!("{count} lists are unread"))))
     }
 }

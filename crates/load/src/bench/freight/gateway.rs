@@ -44,6 +44,14 @@ impl Request<'_> {
     }
 }
 
+pub struct Reply {
+    pub status: StatusCode,
+    pub body: Bytes,
+    pub retry_after: Option<Duration>,
+    /// Whether the gateway refused this call before it had sent anything.
+    pub sent_nothing: bool,
+}
+
 struct Gateway {
     url: String,
     authorization: HeaderValue,
@@ -58,9 +66,8 @@ pub struct Broker {
 }
 
 impl Broker {
-    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one. Returns the status, the
-    /// body, and any `Retry-After`.
-    pub async fn call(&self, request: &Request<'_>) -> Result<(StatusCode, Bytes, Option<Duration>)> {
+    /// Each call goes to the broker's next gateway, so a repeat tries another if there is one.
+    pub async fn call(&self, request: &Request<'_>) -> Result<Reply> {
         let gateway = &self.gateways[self.calls.fetch_add(1, Relaxed) % self.gateways.len()];
         let _connection = gateway.connections.acquire().await?;
         let mut head = hyper::Request::builder()
@@ -75,7 +82,9 @@ impl Broker {
         let seconds =
             answer.headers().get(RETRY_AFTER).and_then(|text| text.to_str().ok()?.parse::<u32>().ok());
         let retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()));
-        Ok((answer.status(), answer.into_body().collect().await?.to_bytes(), retry_after))
+        let sent_nothing = answer.headers().get("harborline-sent").is_some_and(|sent| sent == "nothing");
+        let (status, body) = (answer.status(), answer.into_body().collect().await?.to_bytes());
+        Ok(Reply { status, body, retry_after, sent_nothing })
     }
 }
 

@@ -4,6 +4,7 @@
 mod call;
 mod footprint;
 mod gateway;
+mod reader;
 
 use std::collections::HashMap;
 use std::fs::File;
