@@ -1,5 +1,5 @@
-//! The retry budget. Whatever a client repeats on a mere suspicion is earned by successes, and slowly by time, so thousands
-//! of clients whose answers are all late add next to nothing to the load.
+//! The retry budget. Whatever a client repeats on a mere suspicion is earned by successes, and slowly by time. Thousands of
+//! quiet clients would earn more by time than they book, so in an overload time earns only what a lost transaction needs.
 
 use std::time::Duration;
 
@@ -23,11 +23,12 @@ pub enum Retry {
 pub struct RetryBudget {
     saved: f64,
     refilled_at: Instant,
+    pub overloaded_until: Option<Instant>,
 }
 
 impl RetryBudget {
     pub fn new(now: Instant) -> Self {
-        Self { saved: IDLE_MAX, refilled_at: now }
+        Self { saved: IDLE_MAX, refilled_at: now, overloaded_until: None }
     }
 
     pub fn note_success(&mut self) {
@@ -37,7 +38,8 @@ impl RetryBudget {
     /// Takes one retry, if there is one. Each kind leaves some for those that matter more.
     pub fn spend(&mut self, now: Instant, retry: Retry) -> bool {
         let earned = (now - std::mem::replace(&mut self.refilled_at, now)).div_duration_f64(REFILL);
-        self.saved = self.saved.max((self.saved + earned).min(IDLE_MAX));
+        let idle_max = if Some(now) < self.overloaded_until { 1.0 } else { IDLE_MAX };
+        self.saved = self.saved.max((self.saved + earned).min(idle_max));
         let needed = match retry {
             Retry::Exploration => IDLE_MAX,
             Retry::Query => 2.0,
@@ -55,6 +57,18 @@ mod tests {
 
     fn drain(budget: &mut RetryBudget, now: Instant, retry: Retry) -> usize {
         (0..).take_while(|_| budget.spend(now, retry)).count()
+    }
+
+    #[test]
+    fn in_an_overload_time_earns_a_resend_and_no_hedge() {
+        let now = Instant::now();
+        let mut budget = RetryBudget { overloaded_until: Some(now + 10 * REFILL), ..RetryBudget::new(now) };
+        drain(&mut budget, now, Retry::Transaction);
+        assert_eq!(
+            [Retry::Query, Retry::Transaction].map(|it| drain(&mut budget, now + 9 * REFILL, it)),
+            [0, 1]
+        );
+        assert_eq!(drain(&mut budget, now + 20 * REFILL, Retry::Query), 3);
     }
 
     #[test]

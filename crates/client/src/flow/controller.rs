@@ -24,6 +24,8 @@ const RETURN_SHARE: f64 = 0.25;
 const RETURN_GAP_MAX: Duration = Duration::from_secs(20);
 pub const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
+/// No caller waits longer than an overload of this age has lasted. An overload twice as old may ask for four times as long.
+const BURST: Duration = Duration::from_secs(2);
 /// An overload is over once nothing has been refused for this long.
 const OVER_AFTER: Duration = Duration::from_secs(10);
 const RATE_SPAN: Duration = Duration::from_secs(4);
@@ -32,7 +34,7 @@ const RATE_SPAN: Duration = Duration::from_secs(4);
 pub struct Limit {
     /// How many operations may be under way. A fraction is room for one more, after a [`REST`].
     pub window: f64,
-    /// Whether the excess is refused, as it always is under servers' limits. A short stall and the client's own bounds only delay.
+    /// Whether the excess is refused. A short stall, the client's own bounds and a server that still has room only delay it.
     pub sheds: bool,
 }
 
@@ -100,8 +102,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         self.now = now;
     }
 
+    /// Once refusals have begun they stay prompt, whatever one server says.
     pub fn sheds(&self) -> bool {
-        self.limit.sheds
+        self.limit.sheds || self.is_refusing()
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -153,8 +156,8 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         Some(waker)
     }
 
-    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it, but
-    /// within as long as the overload has lasted, since a burst is soon over.
+    /// Notes that an operation is refused, and says when its caller should come back: after those refused before it. A
+    /// [`BURST`] is soon over, so its callers come back sooner.
     pub fn refuse(&mut self, lane: L) -> Duration {
         let now = self.now;
         if self.refused_at.replace(now).is_none_or(|at| now - at >= OVER_AFTER) {
@@ -164,8 +167,9 @@ impl<L: Ord + Copy, T> Controller<L, T> {
         // A new client has ended nothing yet, and an operation takes about a second.
         let rate = (self.ended.at(now, RATE_SPAN) / RATE_SPAN.as_secs_f64()).max(self.limit.window / 2.0);
         let gap = Duration::from_secs_f64((RETURN_SHARE * rate).recip().min(RETURN_GAP_MAX.as_secs_f64()));
+        let lasted = (now - self.overloaded_since).min(RETRY_AFTER_MAX);
         let retry_after = (self.returns_until - now)
-            .min(now - self.overloaded_since)
+            .min(lasted.mul_f64(lasted.div_duration_f64(BURST)))
             .clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX);
         self.returns_until = now + retry_after + gap;
         retry_after
@@ -227,7 +231,7 @@ mod tests {
     }
 
     #[test]
-    fn refused_callers_are_asked_back_within_as_long_as_the_overload_has_lasted_and_five_minutes() {
+    fn refused_callers_are_asked_back_soon_after_a_burst_and_always_within_five_minutes() {
         let start = Instant::now();
         let mut controller = limited_to(8.0, start);
         controller.arrive(0);
@@ -235,8 +239,24 @@ mod tests {
             controller.advance(start + Duration::from_secs(second));
             (0..callers).map(|_| controller.refuse(0).as_secs()).max().unwrap()
         };
-        assert!((0..400).all(|second| longest_at(second, 100) == second.clamp(1, 300)));
+        assert!((0..400).all(|second| longest_at(second, 100) == (second * second / 2).clamp(1, 300)));
         assert_eq!(longest_at(420, 100), 1, "a new burst");
         assert!((1..20).all(|nth| longest_at(420 + 3 * nth, 1) == 1), "no one is ahead of these");
+    }
+
+    /// For a minute, 20 operations end in each second and 40 are refused.
+    #[test]
+    fn the_callers_of_a_long_overload_come_back_at_under_a_third_of_capacity() {
+        let start = Instant::now();
+        let (mut controller, mut returns) = (limited_to(20.0, start), [0; 400]);
+        controller.arrive(0);
+        for tick in 0..1200 {
+            let now = Duration::from_millis(50 * tick);
+            controller.advance(start + now);
+            controller.arrive(0);
+            controller.leave(0, true);
+            (0..2).for_each(|_| returns[(now + controller.refuse(0)).as_secs() as usize] += 1);
+        }
+        assert!(returns[60..300].iter().all(|count| *count <= 6), "{returns:?}");
     }
 }

@@ -1,7 +1,7 @@
 //! What each server admits of this client, and what that comes to for the servers that could all do one job.
 //!
 //! An allowance binds only the server that gave it. So windows add up, a minority of those that answer limits nothing, and a working server that
-//! sets no limit counts for more than it has been given.
+//! sets no limit counts for more than it has been given. While there is such a server, the excess waits and is not refused.
 
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ impl Grant {
 
     /// Says whether the server should be asked for its allowance, and takes it that the server then is.
     pub fn take_refresh(&mut self, now: Instant) -> bool {
-        let is_due = self.updated_at().is_none_or(|at| now - at >= REFRESH);
+        let is_due = self.is_old(now);
         self.asked_at = if is_due { Some(now) } else { self.asked_at };
         is_due
     }
@@ -64,8 +64,8 @@ impl Grant {
         self.asked_at.max(self.heard.map(|(_, at)| at))
     }
 
-    pub fn was_asked_lately(&self, now: Instant) -> bool {
-        self.asked_at.is_some_and(|at| now - at < REFRESH)
+    pub fn is_old(&self, now: Instant) -> bool {
+        self.updated_at().is_none_or(|at| now - at >= REFRESH)
     }
 }
 
@@ -79,11 +79,12 @@ pub fn combine(now: Instant, servers: &[(Grant, bool)]) -> Limit {
     if 2 * windows().count() > servers.len() {
         failing = failing.min(windows().fold(0.0, f64::max));
     }
-    let window = |(grant, works): &(Grant, bool)| {
-        let unearned = if *works && grant.is_open(now) { working } else { failing };
+    let has_room = |(grant, works): &(Grant, bool)| *works && grant.is_open(now);
+    let window = |server @ (grant, _): &(Grant, bool)| {
+        let unearned = if has_room(server) { working } else { failing };
         grant.window(now).unwrap_or_else(|| unearned + 2.0 * grant.completed.at(now, REFRESH))
     };
-    Limit { window: servers.iter().map(window).sum(), sheds: true }
+    Limit { window: servers.iter().map(window).sum(), sheds: !servers.iter().any(has_room) }
 }
 
 #[cfg(test)]
@@ -104,7 +105,7 @@ mod tests {
         open.0.receive(now, Allowance::Unlimited);
         assert_eq!(combine(now, &[liar, open, open]), Limit::NONE);
         (0..50).for_each(|_| open.0.note_success(now));
-        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 108.0, sheds: true });
+        assert_eq!(combine(now, &[liar, liar, open]), Limit { window: 108.0, sheds: false });
         assert_eq!(combine(now, &[liar, liar, shedding(now, 7.0)]), Limit { window: 7.0, sheds: true });
     }
 

@@ -127,6 +127,7 @@ impl<'a> Sender<'a> {
             return;
         };
         let patience = match urgency {
+            _ if core.proxies.are_overloaded() => PATIENCE_MAX,
             Urgency::Urgent => PATIENCE_MIN.mul_f64(1.25f64.powi(self.timeouts.min(8))).min(PATIENCE_MAX),
             Urgency::Background => PATIENCE_MAX,
         };

@@ -125,14 +125,14 @@ impl Servers for Group<'_> {
         self.1.map_or(limit, |_| Limit { window: limit.window.min(free as f64), ..limit })
     }
 
-    /// Most allowances come with answers. A question costs about a tenth of a booking, so only the oldest is asked for. But a
-    /// minority's limit holds only until the others are heard from, so then all are asked.
+    /// Most allowances come with answers. A question costs about a tenth of a booking, so the oldest is asked for only if no
+    /// answer has lately brought one. But a minority's limit holds only until the others are heard from, so then all are asked.
     fn refresh(&self) {
         let (servers, service) = (self.worth_asking(), self.service());
         let limiting = servers.iter().filter(|server| server.grant(service).window(Instant::now()).is_some());
         if 2 * limiting.count() <= servers.len() {
             servers.iter().for_each(|server| self.ask(server));
-        } else if !servers.iter().any(|server| server.grant(service).was_asked_lately(Instant::now())) {
+        } else if servers.iter().all(|server| server.grant(service).is_old(Instant::now())) {
             servers
                 .iter()
                 .min_by_key(|server| server.grant(service).updated_at())
@@ -186,6 +186,8 @@ impl Core {
     /// Starts the requests that a change of allowances, or the end of a stall, has made room for.
     pub fn review_writes(&self) {
         self.allowances.writes.set_limit(Group(self, None).limit());
+        let overloaded_until = self.proxies.are_overloaded().then(|| Instant::now() + ALLOWANCE_LIFE);
+        self.retries.lock().overloaded_until = overloaded_until;
     }
 
     pub fn handle_allowance(&self, from: &Remote, service: Service, allowance: Allowance) {

@@ -88,6 +88,8 @@ pub struct PeerRanking {
     remotes: Vec<Arc<Remote>>,
     /// If they are a pool's members, that pool.
     pool: Option<Arc<Pool>>,
+    /// If the first few are the only ones that this client keeps links to, how many those are.
+    warm: Option<usize>,
 }
 
 impl PeerRanking {
@@ -104,9 +106,10 @@ impl PeerRanking {
     }
 
     /// The same peers, each once, behind those that go `first`.
-    pub fn after(&self, first: impl Iterator<Item = Arc<Remote>>) -> Self {
+    pub fn after(&self, first: impl ExactSizeIterator<Item = Arc<Remote>>) -> Self {
         let mut seen = BTreeSet::new();
         Self {
+            warm: Some(first.len()),
             remotes: first.chain(self.remotes.iter().cloned()).filter(|it| seen.insert(it.key)).collect(),
             pool: self.pool.clone(),
         }
@@ -135,6 +138,8 @@ impl PeerRanking {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
+            // When the log is slow every proxy has had a lapse, which is no reason for every client to dial a batcher.
+            let blame = blame.max(self.warm.is_some_and(|warm| place >= warm).into());
             let in_hand = remote.queries.count();
             // More connections mean more and smaller messages, so a busy client still keeps to a few.
             (blame, remote.grant(Service::Reads).excess(now, in_hand), place / 4, in_hand / QUERIES_IN_HAND)
@@ -214,7 +219,7 @@ impl Remotes {
         let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
         let shuffled = shuffled.min(remotes.len());
         remotes[..shuffled].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
-        PeerRanking { remotes, pool: None }
+        PeerRanking { remotes, pool: None, warm: None }
     }
 }
 
@@ -231,6 +236,7 @@ impl Core {
         PeerRanking {
             remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect(),
             pool: None,
+            warm: None,
         }
     }
 
@@ -256,7 +262,7 @@ impl Core {
         }
         let meet = |id| self.remotes.meet(pool.member(id).contact.clone());
         let remotes = batchers_to_ask(pool, self.remotes.salt).into_iter().map(meet).collect();
-        let order = Arc::new(PeerRanking { remotes, pool: Some(pool.clone()) });
+        let order = Arc::new(PeerRanking { remotes, pool: Some(pool.clone()), warm: None });
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());

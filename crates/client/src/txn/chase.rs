@@ -154,11 +154,20 @@ impl Chase<'_> {
         self.signed.action().is_some() || self.core.proxies.has_room()
     }
 
+    /// A quiet client has too few samples to learn in time that an overload has made every receipt late, so it goes by its
+    /// proxies' word.
+    fn is_excused(&self, sent: &Sent) -> bool {
+        sent.at.elapsed() < RESEND_MAX && self.signed.action().is_none() && self.core.proxies.are_overloaded()
+    }
+
     fn handle_timer(&mut self) {
         match &self.stage {
             Stage::Due => self.send(),
             Stage::Awaiting(sent, due) if Instant::now() < *due && !self.core.is_overtaken(sent.at) => {
                 self.timer = (Instant::now() + RESEND_MIN).min(*due);
+            }
+            Stage::Awaiting(sent, _) if self.is_excused(sent) && !self.core.is_overtaken(sent.at) => {
+                self.timer = (Instant::now() + RESEND_MIN).min(sent.at + RESEND_MAX);
             }
             Stage::Awaiting(sent, _) => {
                 self.core.proxies.note_failure(&sent.to.key, Failure::Silent);

@@ -4,6 +4,7 @@
 //!   its clients or gain any by splitting its stake.
 //! - One that fails is tried last at once. It is replaced later, one at a time and at a random moment, so no event that
 //!   all clients see makes them dial together.
+//! - While all of them say that they are overloaded, none is replaced for being late or busy, since any other would be too.
 //! - One that stays in the next pool is kept. The others' successors are greeted ahead of the epoch's edge.
 
 use std::sync::Arc;
@@ -241,6 +242,11 @@ impl Proxies {
         self.0.lock().slots.iter().map(|slot| (slot.remote.clone(), works(slot))).collect()
     }
 
+    /// Whether most proxies set a limit, and the rest are silent or broken. Lateness is then no sign of a fault.
+    pub fn are_overloaded(&self) -> bool {
+        self.0.lock().are_overloaded()
+    }
+
     /// Whether any proxy has fewer of our transactions than it allows.
     pub fn has_room(&self) -> bool {
         self.0.lock().slots.iter().any(|Slot { remote, .. }| {
@@ -251,6 +257,12 @@ impl Proxies {
 }
 
 impl State {
+    fn are_overloaded(&self) -> bool {
+        let limits = |slot: &Slot| slot.remote.grant(Service::Writes).window(Instant::now()).is_some();
+        self.slots.iter().all(|slot| limits(slot) || slot.failure() >= Some(Failure::Silent))
+            && 2 * self.slots.iter().filter(|slot| limits(slot)).count() > self.slots.len()
+    }
+
     fn confirmed_lately(&self) -> f64 {
         let (bytes, at) = self.confirmed_bytes;
         bytes * (1.0 - at.elapsed().div_duration_f64(LATELY)).max(0.0)
@@ -328,7 +340,16 @@ impl State {
     /// takes part in the draw, or one lapse of an honest member with most of the stake would hand its slot to a liar.
     fn replace_worst(&mut self, remotes: &Remotes, may_stay: bool) -> Option<&mut Slot> {
         let failed = self.slots.iter().enumerate().filter_map(|(at, slot)| Some((at, slot.failure?.0)));
-        let (place, _) = failed.min_by_key(|(_, failure)| std::cmp::Reverse(*failure))?;
+        // Proxies that bring no receipt at all may all be lying.
+        let serves = |slot: &Slot| slot.answered_at.is_some_and(|at| at.elapsed() < DIAL_GAP.end);
+        let least = if self.are_overloaded() && self.slots.iter().any(serves) {
+            Failure::Silent
+        } else {
+            Failure::Unhelpful
+        };
+        let (place, _) = failed
+            .filter(|(_, failure)| *failure >= least)
+            .min_by_key(|(_, failure)| std::cmp::Reverse(*failure))?;
         let (old, mut taken) = (self.slots[place].remote.key, self.keys());
         taken.retain(|key| !may_stay || *key != old);
         let contact = self.draw(&self.pool.clone(), None, &taken)?;

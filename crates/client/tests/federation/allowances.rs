@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freight::{AppointmentRequest, BatchRequest, RowResult, Stranding};
+use futures::FutureExt;
 use futures::future::join_all;
-use harborline_client::{Broker, Error, with_retry_after};
+use harborline_client::{Broker, Client, Config, Error, with_retry_after};
 use proofs::Height;
 use protocol::Message;
 use protocol::wire::{Allowance, Answer, Query, Rejection, Service, Window};
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::answers::turn_back;
 use crate::doors::{Dock, desk_of, time};
-use crate::harness::{Federation, Wire, booking, broker_of, key};
+use crate::harness::{Federation, Wire, booking, broker_of, key, peer_key, put};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BUSY: Rejection = Rejection::Busy { retry_after_ms: 250 };
@@ -100,7 +101,6 @@ async fn one_lying_proxy_gets_none_of_an_idle_clients_burst_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "of the burst were refused")]
 async fn two_lying_proxies_get_none_of_an_idle_clients_burst_refused() {
     let refused = count_refusals_of_a_burst(2).await;
     assert!(refused == 0, "{refused} of the burst were refused");
@@ -178,6 +178,34 @@ async fn answers_that_are_all_late_bring_few_more_questions() {
     };
     futures::join!(join_all((0..200).map(read)), busy_log);
     assert!(asked.load(Relaxed) < 240, "{asked:?} questions for 200 reads");
+}
+
+/// The client books once in 3 s, as each of thousands does.
+#[tokio::test(start_paused = true)]
+async fn a_quiet_client_sends_each_transaction_once_while_an_overload_makes_every_receipt_late() {
+    let (federation, copies) = (Federation::start().await, Arc::new(AtomicUsize::new(0)));
+    let (counted, overload_at) = (copies.clone(), Instant::now() + 60 * SECOND);
+    let (_, wire) = federation.client();
+    let (client, inbox) =
+        Client::over(Config::new(federation.genesis.clone()), wire.clone(), [1; 32]).unwrap();
+    wire.tamper(move |peer, message| match &message {
+        _ if Instant::now() < overload_at => vec![message],
+        Message::Submit { .. } | Message::WantAllowance(None) => {
+            counted.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+            vec![Message::Allowance(Service::Writes, Allowance::Shedding(Window::of(0.3))), message]
+        }
+        Message::Receipts { .. } => {
+            let inbox = inbox.clone();
+            tokio::spawn(sleep(SECOND * 3 / 2).map(move |()| inbox.heard(peer_key(peer), message)));
+            Vec::new()
+        }
+        _ => vec![message],
+    });
+    let broker = broker_of(&client, 0);
+    for _ in 0..30 {
+        tokio::join!(put(&broker, "@b0/a", "x"), sleep(3 * SECOND));
+    }
+    assert_eq!(copies.load(Relaxed), 10);
 }
 
 #[tokio::test(start_paused = true)]

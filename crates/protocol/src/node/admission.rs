@@ -47,7 +47,7 @@ impl Admission {
         allowance.into_iter().for_each(|it| cx.out.send(link, Message::Allowance(Service::Writes, it)));
     }
 
-    /// Adds allowances to the answers among the effects from the `first` on.
+    /// Adds allowances to the receipts and rejections among the effects from the `first` on.
     pub fn advance(&mut self, cx: &mut Context<impl Host>, seat: &Seat, first: usize) {
         let (now, moved_at) = (cx.now.tick, cx.chain.moved_at);
         if moved_at != self.moved_at {
@@ -72,7 +72,7 @@ impl Admission {
             if cx.chain.tip().quiet > 0 || seat.may_lag() { STALL / 2 } else { self.usual_gap },
         );
         let allowances = Vec::from_iter(cx.out.pending()[first..].iter().filter_map(|effect| match effect {
-            Effect::Send(to, Message::Answer { .. } | Message::Receipts { .. } | Message::Rejection(_)) => {
+            Effect::Send(to, Message::Receipts { .. } | Message::Rejection(_)) => {
                 Some((to[0], self.gate.with_answer(now, &to[0])?))
             }
             _ => None,

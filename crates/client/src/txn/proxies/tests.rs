@@ -100,6 +100,26 @@ async fn proxies_that_fail_are_tried_last_at_once_and_replaced_one_at_a_time_and
 }
 
 #[tokio::test(start_paused = true)]
+async fn overloaded_proxies_are_not_replaced_for_being_busy_unless_none_brings_receipts() {
+    use protocol::wire::{Allowance, Window};
+    for brings_receipts in [true, false] {
+        let (genesis, remotes) = (found(&[(1, 1); 200]), Remotes::new(Hash::ZERO));
+        let proxies = client(&remotes, genesis.pool(), 0);
+        let first = keys(&proxies);
+        for _ in 0..60 {
+            for (proxy, _) in proxies.all() {
+                proxy.grant(Service::Writes).receive(Instant::now(), Allowance::Shedding(Window::of(0.1)));
+                proxies.note_failure(&proxy.key, Failure::Busy);
+                brings_receipts.then(|| proxies.note_answer(&proxy.key));
+            }
+            proxies.tend(&remotes, genesis.pool(), None);
+            advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(keys(&proxies) == first, brings_receipts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_proxy_that_brings_receipts_keeps_the_work_though_it_was_late_with_an_answer() {
     let (genesis, remotes) = (found(&[(1, 1); 20]), Remotes::new(Hash::ZERO));
     let proxies = client(&remotes, genesis.pool(), 0);
