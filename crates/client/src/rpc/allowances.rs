@@ -23,6 +23,9 @@ use crate::rpc::remote::Remote;
 /// free, and always a few, so that silent shards cannot shut out the others.
 const READS_MAX: usize = 4096;
 const SHARD_READS_MIN: usize = 16;
+/// Slow start, as in TCP: no server can limit a new client's requests before they reach it. So the client begins with room for
+/// this many, and each receipt makes room for two more.
+const FIRST_WINDOW: usize = 256;
 /// A shorter lag is not worth a message.
 const LAG_REPORTED_MIN: Duration = Duration::from_millis(100);
 const STALL_RETRY_AFTER_MAX: Duration = Duration::from_secs(20);
@@ -37,6 +40,7 @@ pub enum ReadKind {
 pub struct Allowances {
     /// Brokers take turns.
     writes: Admission<PeerKey>,
+    start_window: AtomicUsize,
     /// By shard.
     reads: Vec<std::sync::OnceLock<Box<Admission<ReadKind>>>>,
     reading: AtomicUsize,
@@ -57,6 +61,7 @@ impl Allowances {
     pub fn new(shards: Shards) -> Self {
         Self {
             writes: Admission::new(|_| 1),
+            start_window: FIRST_WINDOW.into(),
             reads: shards.all().map(|_| Default::default()).collect(),
             reading: AtomicUsize::new(0),
             read_lag: Mutex::default(),
@@ -122,7 +127,8 @@ impl Servers for Group<'_> {
         let grant = |(server, works): (Arc<Remote>, _)| (*server.grant(self.service()), works);
         let limit = combine(Instant::now(), &Vec::from_iter(self.servers().into_iter().map(grant)));
         let free = READS_MAX.saturating_sub(self.0.allowances.reading.load(Relaxed)).max(SHARD_READS_MIN);
-        self.1.map_or(limit, |_| Limit { window: limit.window.min(free as f64), ..limit })
+        let own = self.1.map_or(self.0.allowances.start_window.load(Relaxed), |_| free);
+        Limit { window: limit.window.min(own as f64), ..limit }
     }
 
     /// Most allowances come with answers. A question costs about a tenth of a booking, so the oldest is asked for only if no
@@ -170,6 +176,15 @@ impl Core {
             admission.enter(kind, waited, Group(self, Some(shard))).await.inspect_err(note_refusal)?;
         reading.fetch_add(1, Relaxed);
         Ok(ReadPermit { _permit, reading })
+    }
+
+    /// See [`FIRST_WINDOW`].
+    pub fn widen_start(&self) {
+        let window = &self.allowances.start_window;
+        if (window.load(Relaxed) as f64) < Limit::NONE.window {
+            window.fetch_add(2, Relaxed);
+            self.review_writes();
+        }
     }
 
     /// Call this just before sending `proxy` anything that its gate counts.

@@ -295,6 +295,8 @@ impl<'a> Request<'a> {
         };
         let think = std::mem::take(&mut self.think);
         if !think.is_zero() {
+            // A request that pauses loads no server.
+            core.widen_start();
             sleep(think).await;
         }
         let (sent, read_height) = (Instant::now(), offer.read_height);

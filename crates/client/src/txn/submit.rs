@@ -59,6 +59,7 @@ impl Core {
         self.receipt_time.lock().note(now, now - sent);
         self.retries.lock().note_success();
         from.grant(Service::Writes).note_success(now);
+        self.widen_start();
         // A further copy may be answered at once, for what an earlier one got into the log.
         let trip = if is_only_copy { now - sent } else { self.receipt_time.lock().timeout() };
         let until = &mut *self.outbox.overtaken_until.lock();

@@ -180,6 +180,21 @@ async fn answers_that_are_all_late_bring_few_more_questions() {
     assert!(asked.load(Relaxed) < 240, "{asked:?} questions for 200 reads");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_new_client_lets_in_no_surge_before_its_first_receipt_and_refuses_none_of_it() {
+    let (federation, sent) = (Federation::start().await, Arc::new(AtomicUsize::new(0)));
+    let ((broker, wire), counted, mut has_receipt) = (federation.broker(0), sent.clone(), false);
+    wire.tamper(move |_, message| {
+        has_receipt |= matches!(message, Message::Receipts { .. });
+        if let (Message::Submit { transactions, .. }, false) = (&message, has_receipt) {
+            counted.fetch_add(transactions.len(), Relaxed);
+        }
+        vec![message]
+    });
+    join_all((0..1000).map(async |nth| put(&broker, &format!("@b0/{nth}"), "x").await)).await;
+    assert_eq!(sent.load(Relaxed), 256);
+}
+
 /// The client books once in 3 s, as each of thousands does.
 #[tokio::test(start_paused = true)]
 async fn a_quiet_client_sends_each_transaction_once_while_an_overload_makes_every_receipt_late() {
