@@ -58,7 +58,7 @@ pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::history::Written;
 pub use read::watch::{Changes, Displaced, Watch, Witness};
 pub use read::{At, Listing, Rows};
-pub use rpc::meter::{count_fetched, with_retry_after};
+pub use rpc::meter::{count_fetched, with_has_sent, with_retry_after};
 pub use rpc::transport::Transport;
 pub use state::host::{Host, HostView};
 pub use state::lease::Lease;

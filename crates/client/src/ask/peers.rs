@@ -23,6 +23,7 @@ impl Core {
         PeerRanking {
             remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect(),
             pool: None,
+            warm: None,
         }
     }
 
@@ -48,7 +49,7 @@ impl Core {
         }
         let meet = |id| self.remotes.meet(pool.member(id).contact.clone());
         let remotes = batchers_to_ask(pool, self.remotes.salt).into_iter().map(meet).collect();
-        let order = Arc::new(PeerRanking { remotes, pool: Some(pool.clone()) });
+        let order = Arc::new(PeerRanking { remotes, pool: Some(pool.clone()), warm: None });
         let known = &mut *self.remotes.batchers.write();
         known.retain(|epoch, _| epoch.next() >= pool.epoch());
         known.insert(pool.epoch(), order.clone());

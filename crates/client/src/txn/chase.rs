@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use crate::ask::stall::{RESEND_MAX, RESEND_MIN};
 use crate::client::Core;
+use crate::rpc::meter::note_sending;
 use crate::rpc::remote::{Remote, Word};
 use crate::rpc::score::Blame;
 use crate::state::proxies::Failure;
@@ -103,6 +104,7 @@ impl Core {
         insist: bool,
         deadline: Instant,
     ) -> (Fate, Instant) {
+        note_sending();
         let mut chase = Chase {
             core: self,
             signed,
@@ -152,11 +154,20 @@ impl Chase<'_> {
         self.signed.action().is_some() || self.core.proxies.has_room()
     }
 
+    /// A quiet client has too few samples to learn in time that an overload has made every receipt late, so it goes by its
+    /// proxies' word.
+    fn is_excused(&self, sent: &Sent) -> bool {
+        sent.at.elapsed() < RESEND_MAX && self.signed.action().is_none() && self.core.proxies.are_overloaded()
+    }
+
     fn handle_timer(&mut self) {
         match &self.stage {
             Stage::Due => self.send(),
             Stage::Awaiting(sent, due) if Instant::now() < *due && !self.core.is_overtaken(sent.at) => {
                 self.timer = (Instant::now() + RESEND_MIN).min(*due);
+            }
+            Stage::Awaiting(sent, _) if self.is_excused(sent) && !self.core.is_overtaken(sent.at) => {
+                self.timer = (Instant::now() + RESEND_MIN).min(sent.at + RESEND_MAX);
             }
             Stage::Awaiting(sent, _) => {
                 self.core.proxies.note_failure(&sent.to.key, Failure::Silent);
