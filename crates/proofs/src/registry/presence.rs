@@ -84,15 +84,16 @@ impl Stake<'_> {
 
 /// A broker with no one present is left out of the draw. But those who went last stay, as many as it takes for
 /// no broker to have over a quarter of the seats, and for the draw to span two-thirds of the stake. Without
-/// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum.
-fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>) -> (Vec<Stake<'a>>, Attendance) {
+/// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum. Stake that has
+/// `resigned` counts as absent for that floor, since no one else has agreed to do without it.
+fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>, resigned: u64) -> (Vec<Stake<'a>>, Attendance) {
     let (mut line, mut absent): (Vec<_>, Vec<_>) = stakes.partition(Stake::is_present);
     absent.sort_by_key(|each| each.last);
     let stakes = line.iter().map(|each| u64::from(each.stake));
     let (mut total, mut largest) = (stakes.clone().sum::<u64>(), stakes.max().unwrap_or(1));
     let absent_stake: u64 = absent.iter().map(|each| u64::from(each.stake)).sum();
     let attendance = Attendance { present: total, total: total + absent_stake };
-    while (total < 4 * largest || 3 * total < 2 * attendance.total)
+    while (total < 4 * largest || 3 * total < 2 * (attendance.total + resigned))
         && let Some(kept) = absent.pop()
     {
         (total, largest) = (total + u64::from(kept.stake), largest.max(kept.stake.into()));
@@ -147,7 +148,7 @@ impl Draft<'_> {
             };
             (last != Presence::Never).then_some(Stake { broker, stake, voters: Vec::new(), last })
         };
-        line_up(stakes.iter().filter_map(after))
+        line_up(stakes.iter().filter_map(after), self.registry.rows.head.v2.resigned_stake)
     }
 
     /// An order of `broker`'s has been obeyed.
@@ -227,7 +228,8 @@ impl Registry {
 
     /// The line is empty if no one on it could vote.
     pub(crate) fn line_and_attendance(&self) -> (Vec<Stake<'_>>, Attendance) {
-        let (line, attendance) = line_up(self.brokers().filter_map(|(broker, _)| self.stake_of(broker)));
+        let stakes = self.brokers().filter_map(|(broker, _)| self.stake_of(broker));
+        let (line, attendance) = line_up(stakes, self.rows.head.v2.resigned_stake);
         (if line.iter().all(|each| each.voters.is_empty()) { Vec::new() } else { line }, attendance)
     }
 

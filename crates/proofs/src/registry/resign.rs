@@ -15,6 +15,7 @@ impl Draft<'_> {
         let mut resigned = self.registry.rows.head.v2.resigned_stake;
         if let Some(own) = self.registry.stake_of(broker) {
             resigned += u64::from(own.stake);
+            self.registry.rows.head.v2.resigned_stake = resigned;
             let (line, attendance) = self.line_with(broker, None);
             let stakes = line.iter().map(|each| u64::from(each.stake));
             let is_spread = stakes.clone().sum::<u64>() >= 4 * stakes.max().unwrap_or(1);

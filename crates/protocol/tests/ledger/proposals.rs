@@ -244,3 +244,22 @@ fn a_stolen_root_key_cannot_resign_its_broker_in_the_block_that_replaces_it() {
         assert_eq!(winners(&log.add(&both)), [0]);
     }
 }
+
+#[test]
+fn the_draw_spans_two_thirds_of_the_stake_however_resigning_and_absence_are_mixed() {
+    for (resigning, are_absent_first) in [(1, false), (2, false), (3, false), (3, true)] {
+        let mut log = equal(9);
+        let go_absent = |log: &mut Log| {
+            log.add(&["b0.0", "b1.0", "b2.0"].map(|peer| log.act(peer, Action::Leave)));
+            log.idle(20);
+        };
+        if are_absent_first {
+            go_absent(&mut log);
+        }
+        let gone = (9 - resigning..9).filter(|broker| give(&mut log, *broker, BrokerOp::Resign) == COMMITTED);
+        // Each that resigns puts an absent broker back in the draw, and two of those in six could stop the log.
+        assert_eq!(gone.count() as u32, if are_absent_first { 1 } else { resigning });
+        go_absent(&mut log);
+        assert_eq!(log.tip.registry.line().len(), 6, "{resigning} resigned");
+    }
+}
