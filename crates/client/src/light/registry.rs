@@ -114,8 +114,17 @@ impl Client {
 impl Broker {
     /// Signs `action` with this key, and sees it into the log.
     pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
+        self.act_after(action, None).await
+    }
+
+    /// The same, for an action that was decided on by what was read at `read_height`. Seats refuse a bar, or its lifting, if
+    /// there has been another since.
+    pub async fn act_after(&self, action: Action, read_height: Option<Height>) -> Result<Receipt, Error> {
         let (core, deadline) = (&self.client.core, self.client.core.deadline());
-        let read_height = core.latest(deadline).await?.height;
+        let read_height = match read_height {
+            Some(height) => height,
+            None => core.latest(deadline).await?.height,
+        };
         let drawn = core.clocks();
         let offer = Offer::to_act(core.nonce(), read_height, action);
         let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;

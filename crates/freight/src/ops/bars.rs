@@ -2,9 +2,12 @@
 //!
 //! A bar is an action on the registry, and a transaction with an action can write no marker. So a request first saves its intent,
 //! with a marker, and then acts. A repeat finishes a request that was cut short, unless a later one has replaced that intent.
+//! The action names the height at which its intent was read, and seats refuse it if another has committed since.
 
 use client::Tx;
-use proofs::registry::{Action, Registry, Topic};
+use futures::TryFutureExt;
+use proofs::outcome::Receipt;
+use proofs::registry::{Action, Refusal, Registry, Topic};
 use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -15,6 +18,9 @@ use crate::ops::keys;
 use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::write::{Ask, Decision, Written, key_of_part};
 use crate::{Error, Freight, Saved};
+
+/// An attempt fails only when another request of the same owner's, about the same broker, succeeds.
+const ATTEMPTS_MAX: usize = 16;
 
 /// The brokers that this one has barred.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -40,31 +46,43 @@ impl Freight {
             tx.put(keys::bar(self.broker_name(), other), to_value(&is_barred)?);
             Ok(Decision::storing((), &()))
         };
-        let is_repeat = matches!(self.write(ask, &BY_CLAIMS, intend).await?, Written::Earlier(..));
-        let act = async {
-            let broker = self.broker_named(broker).await?;
-            if is_repeat && !self.is_bar_due(broker, is_barred).await? {
-                return Ok(None);
-            }
-            Ok(Some(self.broker().act(Action::Bar { broker, is_barred }).await?))
+        let intended = self.write(ask, &BY_CLAIMS, intend).await?.stored(ask)?.0;
+        let act = async { self.enact_bar(self.broker_named(broker).await?, is_barred).await };
+        let act = Box::pin(act).map_err(|trouble| trouble.under_key(ask.key()));
+        let Some(key) = key_of_part(request_key, 1)? else {
+            return Ok(act.await?.map_or(intended, |receipt| Saved::now((), Some(&receipt))));
         };
-        let receipt = Box::pin(act).await.map_err(|trouble: Error| trouble.under_key(ask.key()))?;
         // A second marker gives every answer one height, at which the registry has the change.
-        let Some(key) = key_of_part(request_key, 1)? else { return Ok(Saved::now((), receipt.as_ref())) };
         let (ask, store) =
             (&Ask::of(Some(&key), &request)?, |_: Tx| async { Ok(Decision::storing((), &())) });
-        let written = self.write(ask, &BY_CLAIMS, store).await;
-        Ok(written.map_err(|_| Error::unfinished("its answer has not been stored"))?.stored(ask)?.0)
+        let unfinished = |_| Error::unfinished("its answer has not been stored");
+        if intended.is_repeat
+            && let finished @ Written::Earlier(..) =
+                Box::pin(self.rehearse(ask, store)).await.map_err(unfinished)?
+        {
+            return Ok(finished.stored(ask)?.0);
+        }
+        act.await?;
+        Ok(self.write(ask, &BY_CLAIMS, store).await.map_err(unfinished)?.stored(ask)?.0)
     }
 
-    /// Whether the last request about `broker` was for `is_barred`, and the registry lacks that change.
-    async fn is_bar_due(&self, broker: BrokerId, is_barred: bool) -> Result<bool, Error> {
-        // The registry is read first, since a later request saves its intent before it acts.
-        if self.barred().await?.barred.contains(&self.name_of(broker).await?) == is_barred {
-            return Ok(false);
+    /// Acts, unless the last request about `broker` was for the opposite. It acts even if the registry agrees already, so that
+    /// the seats refuse any earlier action that is still on its way.
+    async fn enact_bar(&self, broker: BrokerId, is_barred: bool) -> Result<Option<Receipt>, Error> {
+        let overtaken = client::Error::Refused(Refusal::OutOfTurn);
+        for _ in 0..ATTEMPTS_MAX {
+            let snapshot = &self.at_tip().snapshot().await?;
+            let intent = snapshot.rows(&[keys::bar(self.broker_name(), broker)]).await?.remove(0);
+            if intent.and_then(|row| from_row(&row)) == Some(!is_barred) {
+                return Ok(None);
+            }
+            let read_height = snapshot.header().map(|header| header.height);
+            match self.broker().act_after(Action::Bar { broker, is_barred }, read_height).await {
+                Err(trouble) if trouble == overtaken => {}
+                acted => return Ok(Some(acted?)),
+            }
         }
-        let intent = self.snapshot().await?.rows(&[keys::bar(self.broker_name(), broker)]).await?.remove(0);
-        Ok(intent.and_then(|row| from_row(&row)) == Some(is_barred))
+        Err(overtaken.into())
     }
 
     /// The brokers that this one has barred.

@@ -56,6 +56,7 @@ impl Registry {
                 spent,
                 stranded,
                 standby,
+                recent_bars,
                 ..
             } = new.clone();
             let is_removed = old.is_removed || new.is_removed || left_out.contains(&BrokerId(id));
@@ -71,6 +72,7 @@ impl Registry {
                 spent,
                 stranded,
                 standby,
+                recent_bars,
                 ..old
             };
             self.rows.accounts.set(id, Some(account));

@@ -189,7 +189,7 @@ impl Draft<'_> {
             Action::Resolve(resolution, approvals) => self.resolve(resolution, approvals),
             Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
-            Action::Bar { broker, is_barred } => self.bar(signer, *broker, *is_barred),
+            Action::Bar { broker, is_barred } => self.bar(signer, *read_height, *broker, *is_barred),
             Action::Ready(protocol) => self.handle_ready(own?.0, *protocol),
             Action::Move(address) => self.move_to(own?.0, address),
             Action::Filled(shards) => self.filled(own?.0, shards),

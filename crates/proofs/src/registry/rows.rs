@@ -98,6 +98,8 @@ pub struct Account {
     pub(super) stranded: List<(Shard, PeerKey), { Shards::COUNT_MAX }>,
     /// The brokers that it has barred from its resources, in order.
     pub barred: List<BrokerId, 4096>,
+    /// The brokers that it has lately barred or lifted a bar from, each with the block that last did so.
+    pub(super) recent_bars: List<(BrokerId, Height), 4096>,
     /// Its standby voters, in order.
     pub(super) standby: List<PeerId, BROKER_PEERS_MAX>,
 }
@@ -113,7 +115,7 @@ extended!(
         witnesses_earned,
         spent,
         stranded
-    } + { barred, standby }
+    } + { barred, standby, recent_bars }
 );
 
 /// A peer, and what the log has made of it.
