@@ -274,6 +274,11 @@ impl Placed {
         format!("{} no longer has a usable plan", self.site.id())
     }
 
+    /// Why no one will keep it, if its facility's owner is no longer a member.
+    pub fn lacks_owner(&self) -> Option<String> {
+        self.is_owner_gone.then(|| self.site.why_abandoned())
+    }
+
     /// Held to the facility's plan, since an owner may strand an appointment and not say so.
     pub fn check(&self, load: Option<Load>, now: Minute) -> Appointment {
         let by_plan = || match &self.site.published {
@@ -291,7 +296,9 @@ impl Placed {
         }
         let is_to_come = self.span.end > now;
         Appointment {
-            stranded: is_to_come.then(|| self.loss.clone().or_else(by_plan)).flatten(),
+            stranded: is_to_come
+                .then(|| self.loss.clone().or_else(|| self.lacks_owner()).or_else(by_plan))
+                .flatten(),
             ..self.show(load)
         }
     }

@@ -156,12 +156,11 @@ impl Freight {
                 State::Cancelled => &mut late_cancellations,
                 _ => &mut holdings,
             };
-            list.push(Holding {
-                load,
-                details,
-                breaks,
-                ..self.holding(&published.terms(), stretch, self.now()).await?
-            });
+            let mut holding = self.holding(&published.terms(), stretch, self.now()).await?;
+            if expelled.contains(&owner) && stretch.state.holds_door() && stretch.span.end > self.now() {
+                holding.stranded = Some(survey.site.why_abandoned());
+            }
+            list.push(Holding { load, details, breaks, ..holding });
         }
         let sheets = whole.pages().into_iter().filter_map(|page| survey.page(page));
         let mut flooders = Vec::new();

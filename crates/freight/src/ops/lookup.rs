@@ -238,6 +238,11 @@ impl Freight {
                 stories.extend(story.map(|story| (id, story)));
             }
         }
+        if let Some(header) = snapshot.header() {
+            let owner = |story: &Story| story.survey.site.resource().owner;
+            let gone = self.expelled(&header, stories.values().map(owner).collect()).await?;
+            stories.values_mut().for_each(|story| story.is_owner_gone = gone.contains(&owner(story)));
+        }
         Ok(stories)
     }
 

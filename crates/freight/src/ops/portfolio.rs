@@ -51,6 +51,8 @@ struct Held {
     pages: BTreeSet<Page>,
     /// The appointments have not been held to a plan that was saved at this height or later.
     unchecked: Height,
+    /// The height at which a poll found that the owner had left the federation. That counts as the facility's last plan.
+    abandoned: Option<Height>,
 }
 
 /// Appointments whose notes a poll may have failed to save, each with the height of its plan.
@@ -199,7 +201,11 @@ impl Portfolio {
     fn hold(&self, resource: Resource, pages: impl IntoIterator<Item = Page>, since: Height) {
         self.owners.lock().known.insert(resource.owner);
         let facilities = &mut *self.facilities.lock();
-        let held = facilities.entry(resource).or_insert(Held { pages: BTreeSet::new(), unchecked: since });
+        let held = facilities.entry(resource).or_insert(Held {
+            pages: BTreeSet::new(),
+            unchecked: since,
+            abandoned: None,
+        });
         held.pages.extend(pages);
         held.unchecked = held.unchecked.min(since);
     }
@@ -261,7 +267,8 @@ impl Portfolio {
         let read = async { Ok::<_, Error>(self.freight.at_tip().snapshot().await?.rows(&keys).await?) };
         let (plans, mut suspects) = (read.await.unwrap_or_default(), Suspects::new());
         for (resource, plan) in resources.iter().zip(plans) {
-            let Some(saved) = plan.map(|row| row.position.height) else { continue };
+            let saved = plan.map(|row| row.position.height).max(self.abandoned(resource).await);
+            let Some(saved) = saved else { continue };
             let Some(pages) = self.begin_check(resource, saved) else { continue };
             let Ok(found) = self.appointments_at(resource, pages).await else {
                 self.doubt(resource.clone());
@@ -275,6 +282,13 @@ impl Portfolio {
             suspects.extend(found.iter().filter(is_suspect).map(|it| (it.id, saved)));
         }
         suspects
+    }
+
+    /// See [`Held::abandoned`].
+    async fn abandoned(&self, resource: &Resource) -> Option<Height> {
+        let client = self.freight.client();
+        client.is_expelled(resource.owner, &client.tip()).await.ok().filter(|is_gone| *is_gone)?;
+        Some(*self.facilities.lock().get_mut(resource)?.abandoned.get_or_insert(client.tip().height))
     }
 
     /// The pages to hold to the plan that was `saved` at that height, unless that has been done.

@@ -172,6 +172,11 @@ impl Site {
         self.published.as_ref().map_or(&self.title.id, |published| &published.schedule.id)
     }
 
+    /// Why its appointments are stranded, once its owner has left or been expelled.
+    pub fn why_abandoned(&self) -> String {
+        format!("the owner of {} is no longer in the federation", self.id())
+    }
+
     /// `door` as the owner spells it, if the plan still has it.
     pub fn spelled(&self, door: Name) -> Name {
         let mut doors = self.published.iter().flat_map(Published::doors_ever);

@@ -47,6 +47,8 @@ pub struct Story {
     steps: Vec<Step>,
     /// The log's present generation.
     generation: u32,
+    /// Whether the facility's owner has left the federation, or been expelled.
+    pub is_owner_gone: bool,
 }
 
 /// Every claim that an appointment has had.
@@ -127,6 +129,8 @@ pub struct Placed {
     pub holder: BrokerId,
     pub id: Id,
     pub site: Arc<Site>,
+    /// See [`Story::is_owner_gone`].
+    pub is_owner_gone: bool,
     /// Where it is, or where it last was if it has ended.
     pub door: Name,
     pub span: Span,
@@ -233,6 +237,7 @@ impl Story {
             releases,
             steps: Vec::new(),
             generation,
+            is_owner_gone: false,
         };
         let says_stranded = |step: &Step| matches!(step.notice, Some(Notice::Stranded(_)));
         for (moment, mut step) in steps {
@@ -446,6 +451,7 @@ impl Story {
             reason: None,
             id: self.id,
             site: self.survey.site.clone(),
+            is_owner_gone: self.is_owner_gone,
             loss: self.old_loss(&door, stretch, &mut claims).or(cut),
             door,
             span,

@@ -1,4 +1,4 @@
-//! Strandings that an owner has not noted, since it lies or its gateway died in the middle of an edit.
+//! Strandings that an owner has not noted, since it lies, it has left the federation, or its gateway died in the middle of an edit.
 //!
 //! Whichever of the holder's programs first sees one writes the note itself, as read repair does in a replicated store. The
 //! stranding is then a revision like any other, with one sequence and one height in every feed.
@@ -34,6 +34,9 @@ impl Placed {
     /// Why the plan in force does not allow this newest revision. The owner's time zone rules decide, so that all of the
     /// holder's programs agree.
     pub fn stranding(&self, now: Minute) -> Option<String> {
+        if self.is_owner_gone {
+            return self.lacks_owner();
+        }
         let Some(published) = &self.site.published else { return Some(self.lacks_plan()) };
         // The passing of time restores nothing.
         let now = if self.notice.is_some() { now.min(self.span.start.minus(1)) } else { now };
@@ -50,7 +53,7 @@ impl Placed {
     pub fn is_subject_to_edits(&self, now: Minute) -> bool {
         let is_edited =
             self.site.plan.as_ref().is_some_and(|row| Some(row) != self.site.title.old_plan.as_ref());
-        is_edited && self.state.holds_door() && self.span.end > now
+        (is_edited || self.is_owner_gone) && self.state.holds_door() && self.span.end > now
     }
 
     /// Whether this newest revision and the plan in force disagree on whether the appointment is stranded.

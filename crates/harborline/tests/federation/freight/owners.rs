@@ -165,3 +165,31 @@ fn an_expelled_brokers_doors_and_pallets_are_free_and_nothing_is_booked_with_it(
     let day = owner.get(&format!("/v1/facilities/F/day?day={DAY}"));
     assert_eq!(columns(&day["holdings"], &["holder", "state"]), json!([["b1", "booked"]]));
 }
+
+#[test]
+fn an_appointment_is_stranded_in_its_holders_lists_feed_and_calendar_when_the_owner_goes() {
+    let federation = Federation::start("--peers 6 --shards 2");
+    let [acme, barred, .., outcast, leaver] = &federation.peers[..] else { panic!() };
+    for (owner, facility) in [(leaver, "Left"), (outcast, "Out")] {
+        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A"]));
+        acme.appoint(wish(facility, "08:00", 60, "L"));
+    }
+    barred.appoint(wish("Left", "10:00", 60, "L"));
+    let before = &leaver.expect(200, "PUT /v1/barred/b1", Value::Null)["height"];
+    federation.out("leave b5 --broker b5");
+    federation.resolve("--remove b4");
+
+    let why = |facility| format!("the owner of {facility} is no longer in the federation");
+    let feed = format!("/v1/appointment-changes?from={before}");
+    let mut told = acme.feeds(&feed, 2, &["change", "sequence", "stranded"]);
+    told.as_array_mut().unwrap().sort_by_key(Value::to_string);
+    assert_eq!(told, json!([["stranded", 1, why("Left")], ["stranded", 1, why("Out")]]));
+    assert_eq!(barred.feeds(&feed, 1, &["stranded"]), json!([[why("Left")]]));
+    for list in [format!("/v1/appointments?day={DAY}").as_str(), "/v1/stranded-appointments"] {
+        assert_eq!(acme.lists(list, &["stranded"]), json!([[why("Left")], [why("Out")]]));
+        assert_eq!(barred.lists(list, &["stranded"]), json!([[why("Left")]]));
+    }
+    assert!(barred.download("/v1/calendar.ics").replace("\r\n ", "").contains(&why("Left")));
+    let day = acme.get(&format!("/v1/facilities/Left/day?day={DAY}"));
+    assert_eq!(columns(&day["holdings"], &["stranded"]), json!([[why("Left")], [why("Left")]]));
+}
