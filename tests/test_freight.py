@@ -140,7 +140,8 @@ def test_an_owner_marks_evicts_bars_and_reports(brokers, dock):
     gate.set_state(gate.visits(load="V1")[0].id, "arrived")
     assert gate.visit(came.id).arrived_at is not None
     owner.bar("b1")
-    assert (owner.barred(), gate.evict_all("b1", reason="No load")) == (["b1"], 1)
+    eviction = gate.evict_all("b1", reason="No load")
+    assert (owner.barred(), eviction.evicted, eviction.remaining) == (["b1"], 1, 0)
     assert acme.appointment(hoarded.id).reason == "No load"
     for denied in [lambda: acme.book(dock, at(8), 60, "V3"), lambda: acme.dock(dock).visits(DAY)]:
         with pytest.raises(harborline.Denied):

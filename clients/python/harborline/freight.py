@@ -184,6 +184,14 @@ class BatchRow:
 
 
 @dataclass(frozen=True)
+class Evicted:
+    """How many appointments an eviction ended, and how many the broker still has that are neither over nor marked."""
+
+    evicted: int
+    remaining: int
+
+
+@dataclass(frozen=True)
 class BrokerReport:
     """How one broker has kept its appointments at a facility."""
 
@@ -503,10 +511,10 @@ class Dock:
         """Approves, marks or evicts an appointment. Its holder is told, and can read the reason."""
         self._core.rule(self._facility, id, _json(state=state, reason=reason, holder=holder), request_key)
 
-    def evict_all(self, broker: str, *, reason: str | None = None, request_key: str | None = None) -> int:
-        """Evicts each of `broker`'s appointments that has not ended or been marked, and returns how many."""
+    def evict_all(self, broker: str, *, reason: str | None = None, request_key: str | None = None) -> Evicted:
+        """Evicts each of `broker`'s appointments that has not ended or been marked. Bar the broker first."""
         evicted = self._core.evict_all(self._facility, _json(broker=broker, reason=reason), request_key)
-        return int(json.loads(evicted)["evicted"])
+        return _make(Evicted, json.loads(evicted))
 
     def changes(self, *, after: str | int) -> ChangeFeed:
         """Follows every appointment here, as `Freight.changes` follows this broker's own."""

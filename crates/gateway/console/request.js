@@ -129,7 +129,8 @@ function conclude(answer, { path, words }) {
     // A door may have been booked since the owner was told whom the edit would strand.
     const strands = stranded?.map(({ holder, door, start }) => `${holder} at ${exactClock(start)} on ${dayOf(start)}, door ${door}`).join("; ");
     const waiting = answer.appointments?.flatMap((stop, at) => (condition(stop) ? [`Stop ${at + 1} is only ${stop.state}. ${condition(stop)}`] : []));
-    const proviso = appointment ? condition(appointment) : waiting?.join(" ");
+    const left = answer.remaining ? `It still has ${count(answer.remaining, "appointment")}. Bar it, and evict again.` : undefined;
+    const proviso = appointment ? condition(appointment) : (left ?? waiting?.join(" "));
     const done = answer.evicted === undefined ? words.done : `${words.done}: ${count(answer.evicted, "appointment")}`;
     say(proviso ? "wary" : "good", [h("b", words[appointment?.state] ?? done), appointment && ` ${appointment.change === "moved" ? "to" : "for"} ${where(appointment)}`, ".", proviso && ` ${proviso}`, height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`, words.warning && h("b", ` ${words.warning}`)]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.

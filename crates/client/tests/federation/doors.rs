@@ -62,7 +62,7 @@ pub fn area(lane: u16, start: u32, minutes: u32) -> Area {
     }
 }
 
-fn resource() -> Resource {
+pub fn resource() -> Resource {
     Resource { name: Name::new(Kind::Facility, "f").unwrap(), owner: BrokerId(0) }
 }
 
@@ -134,7 +134,7 @@ impl Dock {
     }
 
     /// Has `broker` sign `claims` whatever the pages hold, as a modified client would.
-    async fn sign(&self, broker: usize, claims: Claims) -> Result<(), harborline_client::Error> {
+    pub async fn sign(&self, broker: usize, claims: Claims) -> Result<(), harborline_client::Error> {
         self.brokers[broker].client().fresh_height().await?;
         let body = async |tx: harborline_client::Tx| {
             tx.claim(claims.clone());

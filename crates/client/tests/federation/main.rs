@@ -4,6 +4,7 @@ mod allowances;
 mod answers;
 mod batchers;
 mod doors;
+mod evicting;
 mod forwarding;
 mod freshness;
 mod harness;

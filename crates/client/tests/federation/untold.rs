@@ -20,7 +20,7 @@ use crate::harness::root_of;
 
 impl Dock {
     /// Broker 1 has an appointment at door B. Returns its id, and a height after its booking.
-    async fn with_an_appointment() -> (Self, String, Height) {
+    pub async fn with_an_appointment() -> (Self, String, Height) {
         let dock = Self::open().await;
         dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
         let id = dock.book(1, ("B".into(), 600, 60)).await.unwrap().id;

@@ -97,12 +97,20 @@ pub async fn evict_broker(
     let (once, freight) = gateway.freight_for(&headers).await?;
     FreightAnswer::of(
         freight.dock(&id)?.evict_all(&request, once.key.as_deref()).await,
-        |Evicted { evicted }| {
-            let message = match evicted {
-                0 => format!("{} has nothing left to evict", request.broker.trim()),
-                _ => format!("Evicted {evicted} of {}'s appointments", request.broker.trim()),
+        |Evicted { evicted, remaining }| {
+            let broker = request.broker.trim();
+            let message = match (evicted, remaining) {
+                (0, 0) => format!("{broker} has nothing left to evict"),
+                (_, 0) => format!("Evicted {evicted} of {broker}'s appointments"),
+                _ => format!(
+                    "Evicted {evicted} of {broker}'s appointments, and it still has {remaining}. Bar it, and evict again"
+                ),
             };
-            FreightAnswer { evicted: Some(evicted), ..FreightAnswer::new(Ending::Done, message) }
+            FreightAnswer {
+                evicted: Some(evicted),
+                remaining: Some(remaining),
+                ..FreightAnswer::new(Ending::Done, message)
+            }
         },
     )
 }

@@ -51,6 +51,9 @@ pub struct FreightAnswer {
     /// How many of a broker's appointments were evicted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub evicted: Option<usize>,
+    /// How many that broker still has that are neither over nor marked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remaining: Option<usize>,
     /// The trailer space that was booked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub space: Option<Space>,
@@ -177,6 +180,7 @@ impl FreightAnswer {
             current_appointments,
             warnings,
             evicted,
+            remaining: None,
             appointment,
             space,
             current,

@@ -119,6 +119,8 @@ pub enum Against {
     FreeingIfPassedOver {
         until: Option<Time>,
     },
+    /// Any amendment of this holder's claims that the owner has signed. Only the owner can cause that conflict.
+    OwnersRowsOn(BrokerId),
 }
 
 pub type Namings = List<(Lane, Label), NAMINGS_MAX>;

@@ -105,8 +105,16 @@ impl Sheet {
     /// Whether `party` may add rows about `holder`'s claims, sure that they will count. If not, an honest client only
     /// cancels, or evicts in bulk: half of the count is kept for one cancellation of each claim.
     pub fn has_room(&self, holder: BrokerId, party: Party) -> bool {
-        let rows = self.accounts.get(&holder).map_or(0, |account| account.rows[party as usize]);
-        2 * (rows + self.limits.window_rows) <= self.limits.counted_rows
+        2 * (self.rows(holder, party) + self.limits.window_rows) <= self.limits.counted_rows
+    }
+
+    /// How many more of those rows will count, for a transaction that conflicts with any other that adds one.
+    pub fn room(&self, holder: BrokerId, party: Party) -> usize {
+        self.limits.counted_rows.saturating_sub(self.rows(holder, party))
+    }
+
+    fn rows(&self, holder: BrokerId, party: Party) -> usize {
+        self.accounts.get(&holder).map_or(0, |account| account.rows[party as usize])
     }
 
     /// The holders that have signed more rows than count. Their takes can still displace others' wishes.

@@ -291,6 +291,7 @@ impl<'a> Draft<'a> {
             match *against {
                 Against::AnyRow => since.has_rows(BrokerId(0), BrokerId(u16::MAX.into())),
                 Against::RowsOf(holder) => since.has_rows(holder, holder),
+                Against::OwnersRowsOn(holder) => since.count_rows(holder, Section::Signed(Party::Owner)) > 0,
                 Against::Freeing { until } => has_freed(until),
                 Against::FreeingIfPassedOver { until } => {
                     takes

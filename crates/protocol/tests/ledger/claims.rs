@@ -261,6 +261,36 @@ fn a_name_gets_one_deed_for_good() {
 }
 
 #[test]
+fn a_bar_or_a_lifting_that_is_held_up_undoes_no_later_one() {
+    let bar =
+        |log: &Log, broker, is_barred| log.act("b0.0", Action::Bar { broker: BrokerId(broker), is_barred });
+    for (is_barred, wait) in
+        [(true, 0), (false, 0), (true, 61), (true, 62), (true, 63), (true, 64), (true, 65)]
+    {
+        let mut log = Log::default();
+        let (late, other) = (bar(&log, 1, is_barred), bar(&log, 2, true));
+        assert_eq!(log.add(&[bar(&log, 1, !is_barred), other]), [COMMITTED; 2]);
+        log.idle(wait);
+        assert_eq!(log.submit(bar(&log, 3, true)), COMMITTED);
+        assert_ne!(log.submit(late), COMMITTED);
+        assert_eq!(log.tip.registry.account(BrokerId(0)).unwrap().bars(BrokerId(1)), !is_barred);
+    }
+}
+
+#[test]
+fn a_guard_against_the_owners_rows_conflicts_with_nothing_that_the_holder_signs() {
+    for (signer, commits) in [(1, true), (0, false)] {
+        let mut log = Log::default();
+        let claim = book(&mut log, 1, door(0));
+        let guard = Guard { resource: dock(), page: page(0), against: Against::OwnersRowsOn(BrokerId(1)) };
+        let guarded =
+            log.claim(0, Claims { guards: List::first_of([guard]), ..amending([eviction(1)]) }).sign();
+        commit(&mut log, signer, amending([amendment(1, claim, Edit::Note(List::default()))]));
+        assert_eq!(is_claimed(&log.submit(guarded)), commits);
+    }
+}
+
+#[test]
 fn a_bar_denies_takes_and_amendments_at_its_owners_resources_until_it_is_lifted() {
     let mut log = Log::default();
     let claim = book(&mut log, 1, door(0));

@@ -1,40 +1,31 @@
 //! Evicting all that one broker has to come at a facility.
 //!
-//! One row sweeps a whole page. A page that also has the broker's record, such as a visit that is over, gets a release for
-//! each other claim. The first attempts conflict with a mark or a move that races them. Later ones conflict with nothing, so a
-//! hoarder cannot hold the eviction up.
+//! Every transaction reads its pages again, and conflicts with any mark since. The first attempts also conflict with the
+//! holder's own changes. Later ones do not, so a hoarder cannot hold the eviction up. The answer is counted afterwards, from
+//! the rows that were committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use client::{Snapshot, Tx};
-use parking_lot::Mutex;
-use proofs::BrokerId;
-use proofs::claims::{
-    Against, Amendment, Change, Claim, Claims, Edit, Guard, Page, Party, Resource, Tag, Target,
-};
-use proofs::codec::List;
+use proofs::claims::{Against, Claim, Copies, Entry, Old, Page, Sheet};
+use proofs::{Height, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::hoard::{Hoard, around};
 use super::visits::Dock;
 use crate::model::remark::Remark;
-use crate::model::time::{DAY_MINUTES, Minute, Span};
-use crate::ops::holding::mark_of;
+use crate::model::time::DAY_MINUTES;
 use crate::ops::load::Load;
+use crate::ops::lookup::unsieved;
 use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::taking::list;
 use crate::ops::write::{Ask, Decision, Written, key_of_part};
 use crate::{Error, Saved, State};
 
-/// A transaction takes no further page that would give it more amendments than this.
-const AT_ONCE: usize = 512;
-/// A page with more claims to evict is swept, so that it fits in one transaction.
-const RELEASES_MAX: usize = 1000;
-const GUARDED_ATTEMPTS: usize = 5;
-/// A transaction has no time to read pages that have more rows than this.
-const ROWS_REREAD_MAX: usize = 20_000;
+/// So many attempts at each transaction conflict with the holder's changes, and so follow an appointment that moves.
+const FOLLOWING_ATTEMPTS: usize = 5;
 
 /// Whose appointments are to go.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,89 +40,25 @@ pub struct EvictionRequest {
 /// What an eviction came to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Evicted {
-    /// How many appointments it found, and evicted.
+    /// How many appointments it ended.
     pub evicted: usize,
+    /// How many the broker still had afterwards that were neither over nor marked. The broker booked or moved those meanwhile,
+    /// or they are on a day that has no room for more of the owner's rows.
+    pub remaining: usize,
 }
 
-/// What is to be evicted.
-struct Hoard {
-    resource: Resource,
-    holder: BrokerId,
-    pages: BTreeMap<Page, Doomed>,
-    /// How many rows were read to find it.
-    rows: usize,
-}
+/// What a marker keeps of one transaction: the day at which it began, and the one at which the next begins.
+type Progress = (u32, Option<u32>);
 
-/// What is to be evicted in one page.
-struct Doomed {
-    claims: Vec<(Target, Tag)>,
-    is_swept: bool,
-}
-
-/// What a marker keeps of one transaction: how many appointments it evicted, and the day of the next page, if any is left.
-type Progress = (usize, Option<u32>);
-
-impl Hoard {
-    fn new(survey: &Survey, holder: BrokerId, now: Minute) -> Self {
-        let (resource, mut appointments) = (survey.site.resource().clone(), BTreeMap::<_, Vec<Claim>>::new());
-        for claim in survey.views.iter().flat_map(|view| view.live()).filter(|claim| claim.holder == holder) {
-            appointments.entry(claim.tag).or_default().push(claim.clone());
-        }
-        let is_to_come = |claim: &Claim| claim.live.iter().any(|area| Span::of_claim(area.span).end > now);
-        appointments.retain(|_, claims| claims.iter().any(is_to_come));
-        let marks = BTreeMap::from_iter(
-            appointments.iter().map(|(tag, claims)| (tag, mark_of(claims, resource.owner))),
-        );
-        // A modified client can add claims to an appointment that is marked, so a mark spares only the earlier ones.
-        let is_doomed = |claim: &&Claim| {
-            marks
-                .get(&claim.tag)
-                .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
-        };
-        let mut pages = BTreeMap::new();
-        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
-            let own = view.live().filter(|claim| claim.holder == holder);
-            let claims = Vec::from_iter(own.clone().filter(is_doomed).map(|claim| (claim.target, claim.tag)));
-            let has_record = claims.len() < own.count() || view.page() <= now.page();
-            let is_flooded = claims.len() > RELEASES_MAX || !sheet.has_room(holder, Party::Owner);
-            if !claims.is_empty() {
-                pages.insert(view.page(), Doomed { claims, is_swept: is_flooded || !has_record });
-            }
-        }
-        Self { resource, holder, pages, rows: survey.sheets.iter().map(|sheet| sheet.counted().len()).sum() }
-    }
-
-    /// What makes `amendments` conflict with any new row about the holder in their pages, nearest first.
-    fn guards(&self, amendments: &[Amendment]) -> Vec<Guard> {
-        let guard =
-            |page| Guard { resource: self.resource.clone(), page, against: Against::RowsOf(self.holder) };
-        BTreeSet::from_iter(amendments.iter().map(|it| it.page)).into_iter().map(guard).collect()
-    }
-
-    /// One transaction's amendments, from the page of day `from` on.
-    fn amendments(&self, from: u32, ruling: &Edit) -> (Vec<Amendment>, Progress) {
-        let (mut amendments, mut tags) = (Vec::new(), BTreeSet::new());
-        for (page, Doomed { claims, is_swept }) in self.pages.iter().filter(|(page, _)| page.day() >= from) {
-            let releases = claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None)));
-            let mut changes = if *is_swept { vec![Change::Evict] } else { releases.collect() };
-            changes.push(Change::Of(claims[0].0, ruling.clone()));
-            if !amendments.is_empty() && amendments.len() + changes.len() > AT_ONCE {
-                claims.iter().for_each(|(_, tag)| _ = tags.remove(tag));
-                return (amendments, (tags.len(), Some(page.day())));
-            }
-            let (resource, page, holder) = (&self.resource, *page, self.holder);
-            let amend =
-                |change| Amendment { resource: resource.clone(), page, holder, change, is_guarded: false };
-            amendments.extend(changes.into_iter().map(amend));
-            tags.extend(claims.iter().map(|(_, tag)| *tag));
-        }
-        (amendments, (tags.len(), None))
-    }
+/// The transactions of one request so far.
+struct Committed {
+    first: Page,
+    positions: BTreeSet<Position>,
 }
 
 impl Dock {
     /// Evicts each appointment that a broker has here which has not ended or been marked. Bar the broker first, or it can book
-    /// and move meanwhile. Each 256 days take one transaction.
+    /// and move meanwhile. A large hoard takes several transactions.
     pub async fn evict_all(
         &self,
         EvictionRequest { broker, reason }: &EvictionRequest,
@@ -142,64 +69,135 @@ impl Dock {
         key_of_part(request_key, 0)?;
         let hoard = &match Box::pin(self.hoard(broker)).await {
             Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
-            found => found.map(Mutex::new),
+            found => found,
         };
-        let (mut all, mut next, mut nth) = (Saved::now(Evicted { evicted: 0 }, None), Some(0), 0);
+        let mut committed = Committed { first: self.yesterday(), positions: BTreeSet::new() };
+        let (mut last, mut next, mut nth) = (Saved::now((), None), Some(Page::FIRST), 0);
         while let Some(from) = next {
             let key = key_of_part(request_key, nth)?;
             let ask = &Ask::of(key.as_deref(), &request)?.sealing();
-            let attempts = &AtomicUsize::new(0);
-            let body = |tx: Tx| {
-                Box::pin(async move {
-                    let hoard = hoard.as_ref().map_err(Error::clone)?;
-                    let holder = hoard.lock().holder;
-                    let reason = self.seal_reason(&tx, ask, holder, reason.as_ref()).await?;
-                    let is_guarded = attempts.fetch_add(1, Relaxed) < GUARDED_ATTEMPTS
-                        && hoard.lock().rows <= ROWS_REREAD_MAX;
-                    if is_guarded {
-                        let present = Box::pin(self.hoard_at(&tx.snapshot(), holder)).await?;
-                        *hoard.lock() = present;
-                    }
-                    let hoard = hoard.lock();
-                    let (amendments, progress) =
-                        hoard.amendments(from, &Remark::ruling(State::Evicted, reason.as_ref()));
-                    if !amendments.is_empty() {
-                        let guards =
-                            List::first_of(hoard.guards(&amendments).into_iter().filter(|_| is_guarded));
-                        tx.claim(Claims { amendments: list(amendments)?, guards, ..Claims::default() });
-                    }
-                    Ok(Decision::storing(progress, &progress))
-                })
-            };
-            let part: Saved<Progress> = match self.freight.write(ask, &BY_CLAIMS, body).await {
+            let part: Saved<Progress> = match Box::pin(self.evict_some(ask, hoard, from, reason.as_ref()))
+                .await
+            {
                 Err(trouble) if nth > 0 => {
-                    return Err(Error::unfinished(&format!("some days are left: {trouble}")));
+                    let left = match Box::pin(self.count(hoard, &committed)).await {
+                        Ok(it) => {
+                            format!("{} appointments remain, after {} were evicted", it.remaining, it.evicted)
+                        }
+                        Err(_) => "some appointments may remain".into(),
+                    };
+                    return Err(Error::unfinished(&format!("{left}: {trouble}")));
                 }
-                Ok(Written::Now(progress, receipt)) => Saved::now(progress, receipt.as_deref()),
-                written => written?.stored(ask)?.0,
+                Ok(Written::Now(progress, None)) => last.clone().with(progress),
+                written => {
+                    let (part, position) = written?.stored(ask)?;
+                    committed.positions.insert(position);
+                    part
+                }
             };
-            let (evicted, later) = part.value;
-            if later.is_some_and(|later| later <= from) {
-                return Err(ask.planted());
-            }
-            (next, nth) = (later, nth + 1);
-            all = part.with(Evicted { evicted: all.value.evicted.saturating_add(evicted) });
+            let page = |day| Page::new(day).filter(|page| *page >= from).ok_or_else(|| ask.planted());
+            committed.first = committed.first.min(page(part.value.0)?);
+            (next, nth) = (part.value.1.map(page).transpose()?, nth + 1);
+            last = part.with(());
         }
-        Ok(all)
+
+        let counted = &Box::pin(self.count(hoard, &committed)).await;
+        let unfinished =
+            |trouble| Error::unfinished(&format!("what it evicted has not been counted: {trouble}"));
+        let Some(key) = key_of_part(request_key, nth)? else {
+            return counted.clone().map(|count| last.with(count)).map_err(unfinished);
+        };
+        // A last marker gives every repeat the same counts.
+        let ask = &Ask::of(Some(&key), &request)?;
+        let store =
+            |_: Tx| async { counted.clone().map(|it| Decision::storing(it, &it)).map_err(unfinished) };
+        let written = self.freight.write(ask, &BY_CLAIMS, store).await.map_err(unfinished)?;
+        Ok(last.with(written.stored(ask)?.0.value))
     }
 
-    /// A hoarder can fill more pages than a transaction has time to read, so they are read before it.
+    /// One transaction, which begins at the page `from`.
+    async fn evict_some(
+        &self,
+        ask: &Ask<'_>,
+        hoard: &Result<Hoard, Error>,
+        from: Page,
+        reason: Option<&Load>,
+    ) -> Result<Written<Progress>, Error> {
+        let (attempts, from) = (&AtomicUsize::new(0), from.max(self.yesterday()));
+        let body = |tx: Tx| {
+            Box::pin(async move {
+                let hoard = hoard.as_ref().map_err(Error::clone)?;
+                let (holder, horizon) = (hoard.holder, hoard.horizon(from));
+                let reason = self.seal_reason(&tx, ask, holder, reason).await?;
+                // An owner marks its own appointments by rows that it signs as their holder.
+                let follows =
+                    attempts.fetch_add(1, Relaxed) < FOLLOWING_ATTEMPTS || holder == hoard.resource.owner;
+                let against = if follows { Against::RowsOf(holder) } else { Against::OwnersRowsOn(holder) };
+                let pages = [around(from).next().unwrap_or(from), horizon.unwrap_or(Page::LAST)];
+                let survey = Box::pin(self.pages(&tx.snapshot(), pages)).await?;
+                let hoard = Hoard::new(&survey, holder, self.freight.now());
+                let (batch, ruling) =
+                    (hoard.batch(from, horizon), Remark::ruling(State::Evicted, reason.as_ref()));
+                let progress = (from.day(), batch.next.map(Page::day));
+                hoard.claims(batch, &ruling, against)?.into_iter().for_each(|claims| tx.claim(claims));
+                Ok(Decision::storing(progress, &progress))
+            })
+        };
+        self.freight.write(ask, &BY_CLAIMS, body).await
+    }
+
+    /// How many appointments the `committed` transactions ended, and how many are left. A release ends nothing if its claim had
+    /// just lapsed or been given up.
+    async fn count(&self, hoard: &Result<Hoard, Error>, committed: &Committed) -> Result<Evicted, Error> {
+        let &Hoard { ref resource, holder, .. } = hoard.as_ref().map_err(Error::clone)?;
+        if committed.positions.first().is_some_and(|position| position.height == Height(0)) {
+            return Err(Error::Conflict(
+                "the request began before a restore. Send it under a new key".into(),
+            ));
+        }
+        let snapshot = &self.freight.at_tip().snapshot().await?;
+        let survey = self.pages(snapshot, [committed.first, Page::LAST]).await?;
+        // A page is read without the rows that were swept, but the holder's copies have them.
+        let swept = survey.sheets.iter().filter(|sheet| sheet.evicted(holder).is_some());
+        let copies =
+            Vec::from_iter(swept.flat_map(|sheet| Copies(holder).at(resource, sheet.page())).map(unsieved));
+        let copies = snapshot.scan(&copies).await?;
+        let (mut copies, mut ended, mut live) = (copies.chunks(2), BTreeSet::new(), BTreeSet::new());
+        let is_ours = |Entry { position: at, .. }: &Entry| {
+            committed.positions.contains(&Position { height: at.height, index: at.index })
+        };
+        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+            let whole = sheet.evicted(holder).and_then(|_| copies.next()).map(|rows| {
+                let entries = rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy);
+                let old = view.claims().iter().filter(|claim| claim.time.is_none());
+                let old = old.map(|it| Old { holder: it.holder, tag: it.tag, area: it.area.clone() });
+                Sheet::new(resource.owner, sheet.page(), entries.map(|it| it.1), old).at(survey.header.time)
+            });
+            for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
+                live.extend(claim.is_live().then_some(claim.tag));
+                ended.extend(Claim::ending(claim).is_some_and(is_ours).then_some(claim.tag));
+            }
+        }
+        let remaining = Hoard::new(&survey, holder, self.freight.now()).appointments();
+        Ok(Evicted { evicted: ended.difference(&live).count(), remaining })
+    }
+
+    /// A hoarder can fill more pages than a transaction has time to read, so they are all read once beforehand.
     async fn hoard(&self, broker: &str) -> Result<Hoard, Error> {
         let (freight, snapshot) = (&self.freight, &self.freight.snapshot().await?);
         self.owned(snapshot).await?;
         let holder = freight.broker_named(broker).await?;
         self.check_may_evict(snapshot).await?;
-        self.hoard_at(snapshot, holder).await
+        Ok(Hoard::new(&self.pages(snapshot, [self.yesterday(), Page::LAST]).await?, holder, freight.now()))
     }
 
-    async fn hoard_at(&self, snapshot: &Snapshot, holder: BrokerId) -> Result<Hoard, Error> {
-        let (freight, title) = (&self.freight, self.owned(snapshot).await?);
-        let wanted = [(title, vec![[freight.now().minus(DAY_MINUTES).page(), Page::LAST]])];
-        Ok(Hoard::new(&freight.surveys(snapshot, &wanted, Doors::All).await?[0], holder, freight.now()))
+    /// The first page that an appointment which has not ended can be in.
+    fn yesterday(&self) -> Page {
+        self.freight.now().minus(DAY_MINUTES).page()
+    }
+
+    async fn pages(&self, snapshot: &Snapshot, pages: [Page; 2]) -> Result<Survey, Error> {
+        let wanted = [(self.owned(snapshot).await?, vec![pages])];
+        Ok(self.freight.surveys(snapshot, &wanted, Doors::All).await?.remove(0))
     }
 }

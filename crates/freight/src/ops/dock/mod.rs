@@ -2,6 +2,7 @@
 
 mod eviction;
 mod feed;
+mod hoard;
 mod report;
 mod ruling;
 mod visits;

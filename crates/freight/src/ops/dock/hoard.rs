@@ -1,0 +1,157 @@
+//! Which of one broker's claims `evict-all` ends, and how those are split into transactions.
+//!
+//! One row sweeps a whole page. A page that also has a visit which is over or marked is never swept, and gets a release for
+//! each other claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::BrokerId;
+use proofs::claims::{
+    AMENDMENTS_MAX, Against, Amendment, Change, Claim, Claims, Edit, GUARDS_MAX, Guard, Page, Party,
+    Resource, Tag, Target,
+};
+
+use crate::Error;
+use crate::model::time::{Minute, Span};
+use crate::ops::holding::mark_of;
+use crate::ops::survey::Survey;
+use crate::ops::taking::list;
+
+/// The rest of a transaction's room is for its rulings, and for appointments that reach into the next page.
+const AT_ONCE: usize = AMENDMENTS_MAX / 2;
+/// A transaction has time to read about this many rows.
+const ROWS_REREAD_MAX: usize = 20_000;
+
+/// One broker's appointments at a facility that are neither over nor marked.
+pub struct Hoard {
+    pub resource: Resource,
+    pub holder: BrokerId,
+    pages: BTreeMap<Page, Doomed>,
+}
+
+/// What is to be evicted in one page.
+struct Doomed {
+    claims: Vec<(Target, Tag)>,
+    is_swept: bool,
+    /// How many releases readers will still count, besides a ruling.
+    room: usize,
+    /// How many rows the page has, of any broker.
+    rows: usize,
+}
+
+/// One transaction's changes.
+#[derive(Default)]
+pub struct Batch {
+    /// For each page, the claim that gets the ruling too.
+    changes: BTreeMap<Page, (Target, Vec<Change>)>,
+    /// The first page that may have more to evict.
+    pub next: Option<Page>,
+}
+
+/// `page` and its neighbours, where the mark of an appointment across midnight may be.
+pub fn around(page: Page) -> impl Iterator<Item = Page> {
+    (page.day().saturating_sub(1)..=page.day() + 1).filter_map(Page::new)
+}
+
+impl Hoard {
+    pub fn new(survey: &Survey, holder: BrokerId, now: Minute) -> Self {
+        let (resource, mut appointments) = (survey.site.resource().clone(), BTreeMap::<_, Vec<Claim>>::new());
+        for claim in survey.views.iter().flat_map(|view| view.live()).filter(|claim| claim.holder == holder) {
+            appointments.entry(claim.tag).or_default().push(claim.clone());
+        }
+        let is_to_come = |claim: &Claim| claim.live.iter().any(|area| Span::of_claim(area.span).end > now);
+        appointments.retain(|_, claims| claims.iter().any(is_to_come));
+        let marks = BTreeMap::from_iter(
+            appointments.iter().map(|(tag, claims)| (tag, mark_of(claims, resource.owner))),
+        );
+        // A modified client can add claims to an appointment that is marked, so a mark spares only the earlier ones.
+        let is_doomed = |claim: &&Claim| {
+            marks
+                .get(&claim.tag)
+                .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
+        };
+        let party = if holder == resource.owner { Party::Holder } else { Party::Owner };
+        let mut pages = BTreeMap::new();
+        for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
+            let own = view.live().filter(|claim| claim.holder == holder);
+            let claims = Vec::from_iter(own.clone().filter(is_doomed).map(|claim| (claim.target, claim.tag)));
+            // A sweep also hides the late cancellations of a day that has begun, so only a flood is swept there.
+            let is_flooded = claims.len() > AMENDMENTS_MAX || !sheet.has_room(holder, party);
+            let is_swept = claims.len() == own.count() && (is_flooded || view.page() > now.page());
+            let (room, rows) = (sheet.room(holder, party).saturating_sub(1), sheet.counted().len());
+            pages.insert(view.page(), Doomed { claims, is_swept, room, rows });
+        }
+        Self { resource, holder, pages }
+    }
+
+    pub fn appointments(&self) -> usize {
+        BTreeSet::from_iter(self.pages.values().flat_map(|it| &it.claims).map(|(_, tag)| tag)).len()
+    }
+
+    /// The first page that a transaction which begins at `from` has no time to read.
+    pub fn horizon(&self, from: Page) -> Option<Page> {
+        let mut rows = 0;
+        self.pages.range(from..).find_map(|(page, doomed)| {
+            rows += doomed.rows;
+            (*page > from && rows > ROWS_REREAD_MAX).then_some(*page)
+        })
+    }
+
+    /// As much as fits in one transaction, from the page `from` on and before any `horizon`.
+    pub fn batch(&self, from: Page, horizon: Option<Page>) -> Batch {
+        let mut batch = Batch { next: horizon, ..Batch::default() };
+        let (mut rows, mut guarded, mut begun) = (0, BTreeSet::new(), BTreeSet::new());
+        for (page, doomed) in self.pages.range(from..).filter(|(_, doomed)| !doomed.claims.is_empty()) {
+            let mut claims = doomed.claims.clone();
+            guarded.extend(around(*page));
+            let is_full = rows >= AT_ONCE
+                || guarded.len() + around(*page).count() > GUARDS_MAX
+                || horizon.is_some_and(|horizon| *page >= horizon);
+            let mut is_last = is_full;
+            let changes = if doomed.is_swept && !is_full {
+                vec![Change::Evict]
+            } else {
+                // An appointment across midnight goes whole, or it could be marked between its halves.
+                claims.sort_by_key(|(_, tag)| !begun.contains(tag));
+                claims.truncate(doomed.room);
+                let fit = match is_full {
+                    true => claims.partition_point(|(_, tag)| begun.contains(tag)),
+                    false => AT_ONCE,
+                };
+                let fit = fit.min(AMENDMENTS_MAX.saturating_sub(rows + 1));
+                is_last |= claims.len() > fit;
+                claims.truncate(fit);
+                claims.iter().map(|(target, _)| Change::Of(*target, Edit::Release(None))).collect()
+            };
+            if let Some((ruled, _)) = claims.first() {
+                rows += changes.len() + 1;
+                batch.changes.insert(*page, (*ruled, changes));
+            }
+            begun.extend(claims.iter().map(|(_, tag)| *tag));
+            if is_last {
+                batch.next = horizon.into_iter().chain([*page]).min();
+                break;
+            }
+        }
+        batch
+    }
+
+    /// The transaction of `batch`, unless that is empty. It conflicts with what it is `against`, in every page that bears on it.
+    pub fn claims(&self, batch: Batch, ruling: &Edit, against: Against) -> Result<Option<Claims>, Error> {
+        let (resource, holder) = (&self.resource, self.holder);
+        let guarded = BTreeSet::from_iter(batch.changes.keys().copied().flat_map(around));
+        let guards =
+            list(guarded.into_iter().map(|page| Guard { resource: resource.clone(), page, against }))?;
+        let amendments = list(batch.changes.into_iter().flat_map(|(page, (ruled, changes))| {
+            let amend = move |change| Amendment {
+                resource: resource.clone(),
+                page,
+                holder,
+                change,
+                is_guarded: false,
+            };
+            changes.into_iter().chain([Change::Of(ruled, ruling.clone())]).map(amend)
+        }))?;
+        Ok((!amendments.is_empty()).then(|| Claims { amendments, guards, ..Claims::default() }))
+    }
+}
