@@ -42,6 +42,11 @@ pub enum Error {
     LostPlace { height: Height },
     #[error("Nothing changed: the federation is overloaded. Try again in {:.1} s.", retry_after.as_secs_f32())]
     Overloaded { retry_after: Duration },
+    #[error(
+        "Nothing changed: after the upgrade, your broker must once search for the trailer runs of protocol version 1, \
+         and has searched {searched} of {shards} shards. The search goes on while this program runs. Try again shortly."
+    )]
+    Searching { searched: usize, shards: usize },
     /// It is never stored as a request key's answer.
     #[error(
         "Not saved: your broker, or this signing key, has spent its budget of space. Try again in {} s.",

@@ -704,3 +704,23 @@ async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_th
     let day = timeout(Duration::from_secs(10), owner.day("F", DAY)).await.expect("the day is held up");
     assert_eq!(Vec::from_iter(day.unwrap().holdings.iter().map(|it| it.disputed)), [true, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_needs_a_long_search_for_old_runs_is_soon_told_so_and_succeeds_after_it() {
+    let dock = Dock::of(Federation::on_version_1_with_epochs_of(20).await).await;
+    dock.federation.is_ready.store(true, Relaxed);
+    while dock.brokers[0].client().tip().protocol == proofs::Protocol::V1 {
+        put(&dock.brokers[0], "dock/tick", "tock").await;
+    }
+    let (client, wire) = dock.federation.client();
+    wire.tamper(|_, message| match message {
+        Message::Ask { query: Query::Keeper(keeper::Query::Chunk { .. }), .. } => Vec::new(),
+        message => vec![message],
+    });
+    let owner = desk_of(&client, 0).await;
+    let offer = || Box::pin(owner.put_trailer("T", DAY, 4, Replaces::Any, Some("run")));
+    let first = timeout(Duration::from_secs(10), offer()).await.expect("the request is left waiting");
+    assert!(first.as_ref().is_err_and(|why| why.to_string().contains("has searched 0 of")), "{first:?}");
+    wire.tamper(|_, message| vec![message]);
+    offer().await.unwrap();
+}

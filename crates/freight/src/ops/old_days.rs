@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use client::Errand;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -12,10 +13,13 @@ use proofs::claims::Page;
 use proofs::codec::{decode, encode};
 use proofs::{Hash, Key, Shard, Value};
 use tokio::sync::{Mutex, OnceCell};
+use tokio::time::timeout;
 
 use crate::ops::{frozen, keys};
 use crate::{Error, Freight, SealingKey};
 
+/// A request waits this long for the search, and is then told how far that has got.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(8);
 const SHARDS_AT_ONCE: usize = 8;
 /// About what it takes to prove that one day's folder is empty, among many.
 const EMPTY_FOLDER_BYTES: usize = 400;
@@ -41,7 +45,14 @@ impl Freight {
             return Ok(days.into_iter().filter_map(Page::new).collect());
         }
         let search = self.clone().search_old_days(present.cloned()).boxed();
-        self.known().old_days.running.lock().await.finish(search).await
+        let Search { running, found, .. } = &self.known().old_days;
+        timeout(SEARCH_PATIENCE, async { running.lock().await.finish(search).await }).await.unwrap_or_else(
+            |_| {
+                let searched = found.get().into_iter().flatten().filter(|days| days.initialized()).count();
+                let shards = self.client().genesis().federation().settings.shards.count();
+                Err(client::Error::Searching { searched, shards }.into())
+            },
+        )
     }
 
     fn mac_of_days(&self, key: Option<&SealingKey>, days: &[u32]) -> Option<Hash> {
