@@ -139,7 +139,8 @@ impl Evidence {
             let old = Unmeasured::new(&title, old);
             let records = old.in_doubt().into_iter().map(|(holder, id)| self.record_key(genesis, holder, id));
             let old = old.measure(self.rows(&records.collect::<Result<Vec<_>, _>>()?)?.iter().flatten());
-            let sieve = if subject.skips_evicted { Sieve::counted } else { Sieve::first };
+            let skips_evicted = subject.skips_evicted && !old.iter().any(|cells| cells.is_inherited);
+            let sieve = if skips_evicted { Sieve::counted } else { Sieve::first };
             let its = self.ranges([counted(&title.resource, [page; 2], old.len(), sieve)])?.remove(0);
             let is_whole =
                 || Sieve::first(Limits::PROTOCOL.counted_rows).skips_none(its.iter().map(|row| &row.key));

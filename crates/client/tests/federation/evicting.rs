@@ -111,7 +111,7 @@ async fn evicting_a_flooded_day_spares_its_completed_visit() {
         let (tag, wish) = (Tag([1, low, high, 0, 0, 0, 0, 0, 0, 0]), Wish::new(area.span, area.lanes, 1));
         Take { resource: resource(), tag, hold: None, wishes: List::first_of(wish) }
     };
-    let ten = |nth| dock.sign(1, fixtures::claims::taking((10 * nth..10 * nth + 10).map(take)));
+    let ten = |nth: u32| dock.sign(1, fixtures::claims::taking((10 * nth..10 * nth + 10).map(take)));
     for some in Vec::from_iter(0..110).chunks(5) {
         futures::future::try_join_all(some.iter().copied().map(ten)).await.unwrap();
     }

@@ -134,9 +134,10 @@ impl Freight {
         let mut stretches = survey.stretches();
         let is_ours = |stretch: &Stretch| [owner, stretch.holder].contains(&self.broker_id());
         stretches.extend(survey.late_cancellations().into_iter().filter(is_ours));
+        let can_be_swept = |page| survey.page(page).is_none_or(|(_, view)| view.can_be_swept());
         stretches.retain(|it| {
             it.span.overlaps(whole)
-                && !expelled.contains(&it.holder)
+                && !(expelled.contains(&it.holder) && it.span.pages().into_iter().all(can_be_swept))
                 && (it.id.is_some() || schedule.doors.contains(&it.door))
         });
         let place =
@@ -276,7 +277,10 @@ impl Freight {
             )));
         }
         let without = |view: View| {
-            view.without(|it| expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving)
+            let can_be_swept = view.can_be_swept();
+            view.without(|it| {
+                can_be_swept && expelled.contains(&it.holder) || Some((it.holder, it.tag)) == moving
+            })
         };
         let views = Vec::from_iter(survey.views.into_iter().map(without));
         let lanes = Vec::from_iter(

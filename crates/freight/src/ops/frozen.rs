@@ -25,6 +25,8 @@ use crate::ops::site::{Published, Site};
 use crate::{Error, Freight, State};
 
 const PALLETS_MAX: u16 = 1000;
+/// The value of an imported deed whose export could not show who first wrote it.
+pub const DOUBTED: &[u8] = br#"{"doubted":true}"#;
 
 /// What a log may hold of version 1's freight.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +71,8 @@ pub struct Cells {
     pub tag: Tag,
     pub door: Label,
     pub span: Span,
+    /// See [`Old::is_inherited`].
+    pub is_inherited: bool,
 }
 
 /// The cells of some pages of a facility, before their lengths are known.
@@ -83,6 +87,11 @@ type Whose = (Page, BrokerId, Option<Id>, Label);
 
 fn day_of(page: Page) -> Date {
     Span::of_claim(page.span()).start.wall_clock(&TimeZone::UTC).date()
+}
+
+/// Orders frozen rows. A restore keeps such a row's height as its index, and nothing of its order within a block.
+pub fn block(at: Position) -> (Height, u32) {
+    (at.height, if at.height == Height(0) { at.index } else { 0 })
 }
 
 /// Has each facility's line in the list of all facilities.
@@ -263,8 +272,6 @@ impl<'a> Unmeasured<'a> {
     /// import from version 1 keeps no order, and there cells that start off the frozen plan's grid count as such.
     fn is_unplanned(&self, starts: &[Minute], written: Position) -> bool {
         let is_off_grid = || starts.iter().any(|start| start.floor(self.planned_minutes(*start)) != *start);
-        // A restore keeps a frozen row's height as its index, and nothing of its order within a block.
-        let block = |at: Position| (at.height, if at.height == Height(0) { at.index } else { 0 });
         let order = self.plan.as_ref().map(|plan| block(written).cmp(&block(plan.row.position)));
         order.is_some_and(|order| order.is_gt() || order.is_eq() && is_off_grid())
     }
@@ -284,11 +291,12 @@ impl<'a> Unmeasured<'a> {
             let is_unplanned = minutes != planned && self.is_unplanned(starts, *written);
             let starts =
                 Vec::from_iter(starts.iter().copied().filter(|start| start.floor(minutes) == *start));
-            measured.push((whose, starts, minutes, is_unplanned));
+            measured.push((whose, starts, minutes, self.title.has_inherited(*written), is_unplanned));
         }
         let (mut taken, mut all) = (BTreeSet::new(), Vec::new());
         if measured.iter().any(|(.., is_unplanned)| *is_unplanned) {
-            for ((.., door), starts, minutes, _) in measured.iter().filter(|(.., is_unplanned)| !is_unplanned)
+            for ((.., door), starts, minutes, ..) in
+                measured.iter().filter(|(.., is_unplanned)| !is_unplanned)
             {
                 taken.extend(
                     starts
@@ -298,7 +306,7 @@ impl<'a> Unmeasured<'a> {
                 );
             }
         }
-        for ((_, holder, id, door), mut starts, minutes, is_unplanned) in measured {
+        for ((_, holder, id, door), mut starts, minutes, is_inherited, is_unplanned) in measured {
             let is_taken = |start: &Minute| {
                 Span::new(*start, minutes).cells(5).any(|at| taken.contains(&(door.clone(), at)))
             };
@@ -306,7 +314,7 @@ impl<'a> Unmeasured<'a> {
             for some in starts.chunk_by(|cell, next| cell.plus(minutes) == *next) {
                 let (tag, span) =
                     (id.map(Id::tag).unwrap_or_default(), Span::new(some[0], minutes * some.len() as u32));
-                all.push(Cells { holder: *holder, tag, door: door.clone(), span });
+                all.push(Cells { holder: *holder, tag, door: door.clone(), span, is_inherited });
             }
         }
         all
@@ -323,7 +331,7 @@ pub fn claims_of<'a>(
         (Lane::all().rev().filter(|lane| lanes.label(*lane).is_none()), BTreeMap::new());
     let mut last = Lane::all().next_back().expect("there are lanes");
     let mut claims = Vec::new();
-    for Cells { holder, tag, door, span } in cells {
+    for Cells { holder, tag, door, span, is_inherited } in cells {
         let borrow = || {
             last = spare.next().unwrap_or(last);
             last
@@ -333,6 +341,7 @@ pub fn claims_of<'a>(
             holder: *holder,
             tag: *tag,
             area: Area { span, lanes: lane.into() },
+            is_inherited: *is_inherited,
         }));
     }
     (claims, borrowed.into_iter().map(|(door, lane)| (lane, door.clone())).collect())
@@ -381,12 +390,12 @@ impl Freight {
 
     /// The cells of a facility, in the pages from one to another. With `named_by`, other brokers' cells at doors that have
     /// no lane there are left out.
-    pub(crate) async fn cells(
+    pub(crate) async fn cells<'a>(
         &self,
         snapshot: &Snapshot,
         title: &Title,
         pages: [Page; 2],
-        named_by: Option<&Site>,
+        named_by: Option<&'a Site>,
     ) -> Result<Arc<[Cells]>, Error> {
         if !self.may_have_old(snapshot, title, || facility(&title.id)).await? {
             return Ok(Arc::default());
@@ -402,12 +411,21 @@ impl Freight {
             None => At::AtLeast(self.client().tip().height),
         };
         let ([after, before], folder) = (around_cells(&title.id, pages), facility(&title.id));
-        let is_wanted = |((_, holder, _, door), ..): &(Whose, Minute, Position)| {
-            *holder == self.broker_id() || named_by.is_none_or(|site| site.lanes.lane(door).is_some())
+        let sift = |named_by: Option<&'a Site>| {
+            let is_wanted = move |((_, holder, _, door), _, written): &(Whose, Minute, Position)| {
+                *holder == self.broker_id()
+                    || named_by.is_none_or(|site| site.lanes.lane(door).is_some())
+                    || title.has_inherited(*written)
+            };
+            let parse = move |row| parse_cell(&title.id, &row).filter(is_wanted);
+            Box::pin(self.client().sift(&folder, Some((&after, &before)), at, parse))
         };
-        let parse = |row| parse_cell(&title.id, &row).filter(is_wanted);
-        let cells = self.client().sift(&folder, Some((&after, &before)), at, parse);
-        let (cells, mut records) = (Unmeasured::new(title, Box::pin(cells).await?.0), Vec::new());
+        let mut cells = sift(named_by).await?.0;
+        // An inherited cell at any door decides whether bulk evictions count.
+        if named_by.is_some() && cells.iter().any(|(.., written)| title.has_inherited(*written)) {
+            cells = sift(None).await?.0;
+        }
+        let (cells, mut records) = (Unmeasured::new(title, cells), Vec::new());
         for (holder, id) in cells.in_doubt() {
             records.push(record_key(&self.client().broker_name(holder).await?, id));
         }
@@ -451,16 +469,19 @@ impl Freight {
         let pallets = || folder(format!("{}/", run_key(&title.id, page)));
         let is_old = self.may_have_old(snapshot, title, pallets).await?;
         let keys = if is_old { pallet_keys(&title.id, page) } else { Vec::new() };
-        let mut bookings = BTreeMap::<_, Vec<_>>::new();
+        let mut bookings = BTreeMap::<_, (Vec<_>, bool)>::new();
         for (row, lane) in snapshot.rows(&keys).await?.into_iter().zip(Lane::all()) {
             let Some(row) = row else { continue };
             let tag = row.value.as_ref().and_then(Id::held_in).map(Id::tag).unwrap_or_default();
-            bookings.entry((row.writer.broker, tag)).or_default().push(lane);
+            let (lanes, is_inherited) = bookings.entry((row.writer.broker, tag)).or_default();
+            lanes.push(lane);
+            *is_inherited |= title.has_inherited(row.position);
         }
-        let claim = |((holder, tag), lanes): (_, Vec<_>)| Old {
+        let claim = |((holder, tag), (lanes, is_inherited)): (_, (Vec<_>, _))| Old {
             holder,
             tag,
             area: Area { span: page.span(), lanes: lanes.into_iter().collect() },
+            is_inherited,
         };
         Ok(bookings.into_iter().map(claim).collect())
     }

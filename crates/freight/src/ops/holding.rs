@@ -103,7 +103,7 @@ pub fn left_after<'a>(claim: &Claim, amendments: impl IntoIterator<Item = &'a En
     if releases.is_empty() {
         return vec![claim.area.clone()];
     }
-    let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone() };
+    let alone = Old { holder: claim.holder, tag: claim.tag, area: claim.area.clone(), is_inherited: false };
     Sheet::new(claim.holder, page_of(claim), releases, [alone]).at(Time(0)).claims()[0].live.clone()
 }
 

@@ -53,12 +53,18 @@ impl Filed {
         Some(Self { facility, pages: pages.into_iter().chain(added).collect(), booked, old })
     }
 
-    /// The claim that version 1's record stands for, whether or not its cells bear that out.
+    /// The claim that version 1's record stands for, whether or not its cells bear that out. The survey has
+    /// already left out the rows that are void against inherited cells.
     fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
         let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
         let lane =
             survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
-        Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
+        Some(Old {
+            holder,
+            tag: old.id.tag(),
+            area: Area { span: old.span.in_claim()?, lanes: lane.into() },
+            is_inherited: false,
+        })
     }
 }
 

@@ -1,8 +1,8 @@
 //! Who first made a facility or a run under protocol version 1.
 //!
 //! Version 1 let a stolen key delete a plan and its deed, and a rival then write either or both again. The present rows
-//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival. Its
-//! evictions count, since a receipt and an import have no histories, and all readers must agree on who has a door.
+//! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival. A receipt
+//! and an import have no histories, so which old bookings it cannot evict follows from the present rows: see [`Title::has_inherited`].
 
 use client::Snapshot;
 use proofs::claims::Page;
@@ -12,14 +12,12 @@ use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, Value};
 
 use crate::model::name::Name;
-use crate::ops::frozen::Era;
+use crate::ops::frozen::{DOUBTED, Era};
 use crate::ops::owner::Title;
 use crate::{Error, Freight};
 
 /// Any broker could delete a free key. Version 1 made nothing under a name that had been deleted in this many blocks.
 const BLOCKS_SEARCHED_MAX: usize = 32;
-/// The value of an imported deed whose export could not show who first wrote it.
-const DOUBTED: &[u8] = br#"{"doubted":true}"#;
 
 #[derive(Clone, Copy)]
 pub enum Maker {

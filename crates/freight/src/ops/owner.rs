@@ -6,7 +6,7 @@
 use client::Snapshot;
 use proofs::claims::{Deed, Kind, Page, Resource};
 use proofs::row::Row;
-use proofs::{BrokerId, Key, Value};
+use proofs::{BrokerId, Key, Position, Value};
 
 use crate::model::name::Name;
 use crate::ops::frozen::{self, Era};
@@ -24,6 +24,8 @@ pub struct Title {
     /// The writer of version 1's deed, if that is later than this owner's plan or run. Either may be a rival that would read
     /// the loads, so nothing is booked there until the owner has shown that it is the maker, by saving again.
     pub contested_by: Option<BrokerId>,
+    /// Where this owner's earliest row of version 1 was written, and whether an import has doubted the deed.
+    since: Option<(Position, bool)>,
 }
 
 impl Title {
@@ -35,7 +37,7 @@ impl Title {
 
     /// Stands in where no one owns the name yet.
     pub fn unrecorded(id: Name, resource: Resource) -> Self {
-        Self { id, resource, is_old: false, old_plan: None, contested_by: None }
+        Self { id, resource, is_old: false, old_plan: None, contested_by: None, since: None }
     }
 
     /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.
@@ -48,12 +50,24 @@ impl Title {
         let is_old = old_owner == Some(owner);
         let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
         let contested_by = row(2).map(|deed| deed.writer.broker).filter(|writer| is_old && *writer != owner);
+        let is_doubted =
+            row(2).and_then(|deed| deed.value.as_ref()).is_some_and(|it| it.as_bytes() == frozen::DOUBTED);
         Some(Self {
             id: id.clone(),
             resource: Resource { name: name_of(id, run), owner },
             is_old,
             old_plan,
             contested_by,
+            since: earlier.filter(|_| is_old).map(|row| (row.position, is_doubted)),
+        })
+    }
+
+    /// Whether a cell or a pallet that was `written` then may be older than this owner's hold on the name. An import from
+    /// version 1 keeps no order, and doubts the deed instead.
+    pub fn has_inherited(&self, written: Position) -> bool {
+        self.since.is_none_or(|(since, is_doubted)| {
+            let order = frozen::block(written).cmp(&frozen::block(since));
+            order.is_lt() || order.is_eq() && is_doubted
         })
     }
 }

@@ -263,7 +263,8 @@ impl Freight {
             try_join(snapshot.scan(&ranges).err_into(), self.pallets(snapshot, &title, page)).await?;
         let (plan, saved) =
             (rows[0].first().or(title.old_plan.as_ref()).cloned(), rows[0].first().map(|row| row.position));
-        let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), old.len()).await?;
+        let past = (old.len(), old.iter().any(|pallets| pallets.is_inherited));
+        let rows = self.recount(snapshot, resource, [page; 2], rows[1].clone(), past).await?;
         // A restore keeps the order of a trailer's rows.
         let earlier = rows.iter().filter(|row| Some(row.position) <= saved).filter_map(Entry::parse);
         let after = earlier.map(|(_, entry)| entry.position).max();

@@ -382,6 +382,7 @@ impl Story {
             let view = self.survey.page(page_of(claim)).map(|(_, view)| view);
             let cells = Vec::from_iter(view.into_iter().flat_map(|view| view.live()).filter(is_it));
             is_disputed |= cells.iter().any(|cells| cells.state == claims::State::Disputed);
+            claim.is_inherited = cells.iter().any(|cells| cells.is_inherited);
             claim.live = cells.iter().flat_map(|cells| cells.live.iter().cloned()).collect();
         }
         if first_stretch(live.iter().flat_map(|claim| claim.live.iter().cloned()).collect()) != stretch {

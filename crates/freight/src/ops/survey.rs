@@ -9,7 +9,7 @@ use std::sync::Arc;
 use client::{KeyRange, Snapshot};
 use futures::future::{try_join_all, try_join3};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use proofs::claims::{Entry, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
+use proofs::claims::{Entry, Fact, Kind, Label, Lane, Limits, Moment, Old, Page, Resource, Sheet, View};
 use proofs::read::Sieve;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader};
@@ -219,7 +219,8 @@ impl Freight {
             let (mut its_rows, mut its_cells) = (Vec::new(), Vec::new());
             for (pages, rows) in some.iter().zip(&mut rows) {
                 let old = cells.next().unwrap_or_default();
-                its_rows.push(self.recount(snapshot, &title.resource, *pages, rows, old.len()).await?);
+                let past = (old.len(), old.iter().any(|cells| cells.is_inherited));
+                its_rows.push(self.recount(snapshot, &title.resource, *pages, rows, past).await?);
                 its_cells.push(old);
             }
             if some.iter().all(|[first, last]| first == last) && its_cells.iter().all(|old| old.is_empty()) {
@@ -247,20 +248,25 @@ impl Freight {
         Survey { site, sheets, views, header, borrowed: BTreeMap::new() }
     }
 
-    /// Each of a holder's `old` claims lets one more of its rows count. So `rows`, which were read before those were
-    /// known, are read again if the sieve may have cut them short.
+    /// Each of a holder's `old` claims lets one more of its rows count, and an inherited one voids bulk evictions. So
+    /// `rows`, which were read before those were known, are read again if the sieve may have cut them short.
     pub(crate) async fn recount(
         &self,
         snapshot: &Snapshot,
         resource: &Resource,
         pages: [Page; 2],
-        rows: Arc<[Row]>,
-        old: usize,
+        mut rows: Arc<[Row]>,
+        (old, is_any_inherited): (usize, bool),
     ) -> Result<Arc<[Row]>, Error> {
-        if old == 0 || rows.len() <= Limits::PROTOCOL.counted_rows {
-            return Ok(rows);
+        if old > 0 && rows.len() > Limits::PROTOCOL.counted_rows {
+            rows = Box::pin(snapshot.scan(&[counted(resource, pages, old, Sieve::counted)])).await?.remove(0);
         }
-        Ok(Box::pin(snapshot.scan(&[counted(resource, pages, old, Sieve::counted)])).await?.remove(0))
+        if is_any_inherited && rows.iter().filter_map(Entry::parse).any(|(_, it)| it.fact == Fact::Eviction) {
+            let swept =
+                Box::pin(snapshot.scan(&[counted(resource, pages, old, Sieve::first)])).await?.remove(0);
+            rows = [rows, swept].concat().into();
+        }
+        Ok(rows)
     }
 
     /// Those of `brokers` that have been expelled. Their claims count as free, and any booking may evict them. A broker

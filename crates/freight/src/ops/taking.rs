@@ -116,7 +116,8 @@ impl Freight {
         }
         let is_in_the_way =
             |claim: &&Claim| claim.live.iter().any(|area| time::Span::of_claim(area.span).overlaps(span));
-        let in_the_way = views.iter().flat_map(View::live).filter(is_in_the_way);
+        let in_the_way =
+            views.iter().filter(|view| view.can_be_swept()).flat_map(View::live).filter(is_in_the_way);
         let mut evicted = BTreeSet::from_iter(in_the_way.map(|claim| (page_of(claim), claim.holder)));
         let brokers = evicted.iter().map(|(_, holder)| *holder).chain([resource.owner]).collect();
         let expelled = self.expelled(header, brokers).await?;

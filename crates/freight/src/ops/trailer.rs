@@ -381,7 +381,7 @@ impl Freight {
     /// A view of the surveyed run, less the claims of brokers that have been expelled.
     pub(crate) async fn without_expelled(&self, survey: &RunSurvey, view: View) -> Result<View, Error> {
         let expelled = self.expelled(&survey.header, view.live().map(|claim| claim.holder).collect()).await?;
-        Ok(view.without(|claim| expelled.contains(&claim.holder)))
+        Ok(if view.can_be_swept() { view.without(|claim| expelled.contains(&claim.holder)) } else { view })
     }
 
     fn check_to_come(&self, which: &Which) -> Result<(), Error> {

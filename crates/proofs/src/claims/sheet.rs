@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::keys::{Party, Position};
-use super::{Area, Entry, Fact, Page, Tag};
+use super::{Area, Edit, Entry, Fact, Page, Tag, Target};
 use crate::BrokerId;
 
 /// What bounds a flood, for each page, holder and signing party.
@@ -26,6 +26,9 @@ pub struct Old {
     pub holder: BrokerId,
     pub tag: Tag,
     pub area: Area,
+    /// Whether they may have been booked with another broker than the resource's owner, which then cannot release them. No
+    /// bulk eviction counts in their page, since that would also hide their holders' own releases.
+    pub is_inherited: bool,
 }
 
 /// One page of one resource, or one holder's copies of that. Clones share their rows.
@@ -53,7 +56,7 @@ struct Account {
 impl Sheet {
     /// `entries` may come in any order, and whatever is not on `page` is left out. They must be all of the page's rows at
     /// some height, but for any that precede a bulk eviction of their holder, or are past [`Limits::counted_rows`]
-    /// plus the holder's `old` claims.
+    /// plus the holder's `old` claims. Beside an [inherited](Old::is_inherited) claim, the former are needed too.
     pub fn new(
         owner: BrokerId,
         page: Page,
@@ -76,7 +79,17 @@ impl Sheet {
         let mut accounts = BTreeMap::<_, Account>::new();
         old.iter().for_each(|each| accounts.entry(each.holder).or_default().old += 1);
 
-        let mut counted = Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page));
+        let inherited = old.iter().filter(|it| it.is_inherited).map(|it| (it.holder, Target::Old(it.tag)));
+        let inherited = BTreeSet::from_iter(inherited);
+        let is_void = |entry: &Entry| match entry.fact {
+            Fact::Eviction => !inherited.is_empty(),
+            Fact::Amendment { by: Party::Owner, target, edit: Edit::Release(_) } => {
+                inherited.contains(&(entry.holder, target))
+            }
+            _ => false,
+        };
+        let mut counted =
+            Vec::from_iter(entries.into_iter().filter(|entry| entry.page == page && !is_void(entry)));
         counted.sort_by_key(|entry| entry.position);
         counted.dedup_by_key(|entry| entry.position);
         counted.retain(|entry| accounts.entry(entry.holder).or_default().count(entry, limits));

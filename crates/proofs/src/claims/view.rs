@@ -42,6 +42,8 @@ pub struct Claim {
     /// Present until the hold is confirmed.
     pub hold: Option<Hold>,
     pub state: State,
+    /// See [`Old::is_inherited`].
+    pub is_inherited: bool,
     /// Its notes, and the amendments that took effect, by position. That includes a bulk eviction that ended it.
     /// Of a booking of version 1 that has several parts, only the first part has more than each party's last note.
     pub amendments: Vec<Entry>,
@@ -82,8 +84,19 @@ impl Remainder {
 
 impl Claim {
     fn new(holder: BrokerId, target: Target, tag: Tag, area: Area) -> Self {
-        let (live, amendments) = Default::default();
-        Self { holder, target, tag, time: None, area, live, hold: None, state: State::Standing, amendments }
+        let (live, amendments, is_inherited) = Default::default();
+        Self {
+            holder,
+            target,
+            tag,
+            time: None,
+            area,
+            live,
+            hold: None,
+            state: State::Standing,
+            is_inherited,
+            amendments,
+        }
     }
 
     /// The claim that `entry` makes in `page`, before any amendment.
@@ -154,8 +167,10 @@ impl Sheet {
 
     /// The view of the first `rows` that count.
     pub(super) fn view(&self, rows: &[Entry], time: Time) -> View {
-        let old =
-            |Old { holder, tag, area }: &Old| Claim::new(*holder, Target::Old(*tag), *tag, area.clone());
+        let old = |&Old { holder, tag, ref area, is_inherited }| Claim {
+            is_inherited,
+            ..Claim::new(holder, Target::Old(tag), tag, area.clone())
+        };
         let mut claims = Vec::from_iter(self.old.iter().map(old));
         let mut beside = HashMap::<_, Vec<&Entry>>::default();
         for entry in rows {
@@ -236,6 +251,11 @@ impl View {
     /// Whether no live claim has `lane` for any of the part of `span` that lies in this page.
     pub fn is_free(&self, span: Span, lane: Lane) -> bool {
         span.intersection(self.page.span()).is_none_or(|span| !self.busy.has(span, lane))
+    }
+
+    /// Whether a bulk eviction would count in this page.
+    pub fn can_be_swept(&self) -> bool {
+        !self.claims.iter().take_while(|claim| claim.time.is_none()).any(|claim| claim.is_inherited)
     }
 
     /// When the first of the live holds lapses.

@@ -27,7 +27,7 @@ fn release(target: Target) -> Fact {
 }
 
 fn old(number: u8, lane: u16) -> Old {
-    Old { holder: HOLDER, tag: Tag([number; 10]), area: area(0..15, [lane]) }
+    Old { holder: HOLDER, tag: Tag([number; 10]), area: area(0..15, [lane]), is_inherited: false }
 }
 
 /// One row a block, of which two count.

@@ -43,7 +43,7 @@ pub struct Evicted {
     /// How many appointments it ended.
     pub evicted: usize,
     /// How many the broker still had afterwards that were neither over nor marked. The broker booked or moved those meanwhile,
-    /// or they are on a day that has no room for more of the owner's rows.
+    /// or protocol version 1 booked them with an earlier owner, or their day has no room for more of the owner's rows.
     pub remaining: usize,
 }
 
@@ -170,7 +170,12 @@ impl Dock {
             let whole = sheet.evicted(holder).and_then(|_| copies.next()).map(|rows| {
                 let entries = rows.iter().flat_map(|rows| rows.iter()).filter_map(Entry::parse_copy);
                 let old = view.claims().iter().filter(|claim| claim.time.is_none());
-                let old = old.map(|it| Old { holder: it.holder, tag: it.tag, area: it.area.clone() });
+                let old = old.map(|it| Old {
+                    holder: it.holder,
+                    tag: it.tag,
+                    area: it.area.clone(),
+                    is_inherited: false,
+                });
                 Sheet::new(resource.owner, sheet.page(), entries.map(|it| it.1), old).at(survey.header.time)
             });
             for claim in whole.as_ref().unwrap_or(view).claims().iter().filter(|it| it.holder == holder) {
@@ -178,7 +183,7 @@ impl Dock {
                 ended.extend(Claim::ending(claim).is_some_and(is_ours).then_some(claim.tag));
             }
         }
-        let remaining = Hoard::new(&survey, holder, self.freight.now()).appointments();
+        let remaining = Hoard::new(&survey, holder, self.freight.now()).appointments;
         Ok(Evicted { evicted: ended.difference(&live).count(), remaining })
     }
 

@@ -26,6 +26,8 @@ const ROWS_REREAD_MAX: usize = 20_000;
 pub struct Hoard {
     pub resource: Resource,
     pub holder: BrokerId,
+    /// How many there are, with any that cannot be evicted.
+    pub appointments: usize,
     pages: BTreeMap<Page, Doomed>,
 }
 
@@ -71,21 +73,22 @@ impl Hoard {
                 .is_some_and(|mark| mark.is_none_or(|(_, at)| Target::Claim(at) < claim.target))
         };
         let party = if holder == resource.owner { Party::Holder } else { Party::Owner };
-        let mut pages = BTreeMap::new();
+        let (mut pages, mut tags) = (BTreeMap::new(), BTreeSet::new());
         for (sheet, view) in survey.sheets.iter().zip(&survey.views) {
             let own = view.live().filter(|claim| claim.holder == holder);
-            let claims = Vec::from_iter(own.clone().filter(is_doomed).map(|claim| (claim.target, claim.tag)));
+            tags.extend(own.clone().filter(is_doomed).map(|claim| claim.tag));
+            let claims =
+                own.clone().filter(is_doomed).filter(|claim| !claim.is_inherited || party == Party::Holder);
+            let claims = Vec::from_iter(claims.map(|claim| (claim.target, claim.tag)));
             // A sweep also hides the late cancellations of a day that has begun, so only a flood is swept there.
             let is_flooded = claims.len() > AMENDMENTS_MAX || !sheet.has_room(holder, party);
-            let is_swept = claims.len() == own.count() && (is_flooded || view.page() > now.page());
+            let is_swept = claims.len() == own.count()
+                && view.can_be_swept()
+                && (is_flooded || view.page() > now.page());
             let (room, rows) = (sheet.room(holder, party).saturating_sub(1), sheet.counted().len());
             pages.insert(view.page(), Doomed { claims, is_swept, room, rows });
         }
-        Self { resource, holder, pages }
-    }
-
-    pub fn appointments(&self) -> usize {
-        BTreeSet::from_iter(self.pages.values().flat_map(|it| &it.claims).map(|(_, tag)| tag)).len()
+        Self { resource, holder, appointments: tags.len(), pages }
     }
 
     /// The first page that a transaction which begins at `from` has no time to read.

@@ -90,6 +90,14 @@ impl Dock {
             (old, State::Evicted) if old == State::Completed || placed.span.end <= self.freight.now() => {
                 return refuse("is over, so it can no longer be evicted");
             }
+            (_, State::Evicted)
+                if placed.holder != self.freight.broker_id()
+                    && placed.claims.iter().any(|it| it.is_inherited) =>
+            {
+                return refuse(
+                    "may have been booked with an earlier owner, so only its holder can give it up",
+                );
+            }
             (_, State::Evicted) => {
                 self.check_may_evict(&tx.snapshot()).await.map(|()| Some(Edit::Release(None)))?
             }

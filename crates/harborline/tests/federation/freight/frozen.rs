@@ -248,3 +248,20 @@ fn a_feed_follows_a_deleted_facility_that_is_made_again() {
     federation.sign(0, &super::owners::publishing(proofs::claims::Kind::Facility, &json!("shut"))).unwrap();
     assert_eq!(next(), "stranded");
 }
+
+#[test]
+fn no_one_is_told_that_a_door_is_freed_which_was_booked_with_an_earlier_owner() {
+    let rows = [("b4", old_appointment("b4", '1', "A", &utc("08:00"), 4, 15))];
+    let federation = Federation::with_rows("--peers 5 --shards 2", &rows);
+    let [owner, acme, .., holder] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    holder.appoint(request("A", "10:00", 15));
+    owner.refuses(409, &super::ruling_on(&"1".repeat(20)), json!({"state": "evicted"}), "an earlier owner");
+    has(
+        &owner.post("/v1/facilities/F/evictions", json!({"broker": "b4"})),
+        json!({"evicted": 1, "remaining": 1}),
+    );
+    acme.appoint(request("A", "10:00", 15));
+    federation.resolve("--remove b4");
+    has(&acme.post("/v1/appointments", request("A", "08:00", 15)), json!({"result": "taken"}));
+}

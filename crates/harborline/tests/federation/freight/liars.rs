@@ -479,12 +479,45 @@ fn a_holder_its_receipt_and_a_restore_agree_on_an_eviction_by_a_rival_that_took_
 }
 
 #[test]
-#[should_panic(expected = "the rival has evicted it")]
 fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
     let old = evicted_by_a_usurper();
     let shown = old.federation.peers[1].get(&format!("/v1/appointments/{}", "1".repeat(20)));
     assert_ne!(shown["state"], "evicted", "the rival has evicted it");
     has(&shown, json!({"state": "booked", "sequence": 0}));
+}
+
+#[test]
+fn a_bulk_eviction_by_a_rival_that_took_the_name_neither_ends_an_old_booking_nor_revives_one() {
+    let (old, [kept, cancelled]) = (Version1::open(), ["1", "2"].map(|digit| digit.repeat(20)));
+    let [maker, acme, rival, _] = &old.federation.peers[..] else { panic!() };
+    put_rows(maker, &old_facility(plan(&["A"])));
+    put_rows(acme, &old_appointment("b1", '1', "A", &at("08:00"), 2, 15));
+    put_rows(acme, &old_appointment("b1", '2', "A", &at("09:00"), 2, 15));
+    maker.put(json!({"facility/f/plan": null, "facility/f/plan/deed": null}));
+    rival.put(json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": "{}"}));
+    let imported = super::old_names::importing(&old);
+    old.federation.switch();
+    let check = |log: &Federation| {
+        log.settle();
+        for (id, state) in [(&kept, "booked"), (&cancelled, "cancelled")] {
+            has(
+                &log.peers[1].get(&format!("/v1/appointments/{id}")),
+                json!({"state": state, "stranded": null}),
+            );
+        }
+        let day = log.peers[3].get(&format!("/v1/facilities/F/day?day={DAY}"));
+        assert_eq!(columns(&day["holdings"], &["id"]), json!([[kept]]));
+        log.out(&format!("appointment receipt {kept} receipt --broker b1"));
+        log.run("verify receipt --genesis genesis").says(0, "b1 held door");
+    };
+    for log in [&imported, &old.federation] {
+        log.peers[1].expect(200, &format!("DELETE /v1/appointments/{cancelled}"), Value::Null);
+        let release = evicting(2, page(), 0x11).amendments[0].clone();
+        let sweep = Amendment { change: proofs::claims::Change::Evict, ..release.clone() };
+        log.sign(2, &amending([release, sweep])).unwrap();
+        check(log);
+    }
+    check(&old.federation.restored());
 }
 
 #[test]

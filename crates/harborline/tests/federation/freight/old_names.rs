@@ -139,7 +139,7 @@ fn book_everywhere(
 }
 
 /// A federation that imports an export of `old`, which has not switched.
-fn importing(old: &Version1) -> Federation {
+pub(super) fn importing(old: &Version1) -> Federation {
     old.federation.settle();
     old.federation.out("export snapshot");
     let export = old.federation.path("snapshot");

@@ -83,7 +83,12 @@ impl World {
     pub fn book_old_cells(&mut self) {
         for lane in 0..3 {
             let (holder, tag, minute) = (self.dice.pick(&HONEST), self.tag(), self.minute());
-            self.old.push(Old { holder: BrokerId(holder), tag, area: area(minute..minute + 1, [lane]) });
+            self.old.push(Old {
+                holder: BrokerId(holder),
+                tag,
+                area: area(minute..minute + 1, [lane]),
+                is_inherited: false,
+            });
             self.now
                 .told
                 .insert(tag, Told { holder, hold: None, cells: [((minute, lane), Target::Old(tag))].into() });
