@@ -230,6 +230,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 
 **Freight and the console**
 
+- [An owner's eviction or bar that is overtaken](bugs/freight/overtaken-owner.md)
 - [Leaks and wrong answers that version 1 left](bugs/freight/what-version-1-left.md)
 - [An edit that undid a colleague's](bugs/freight/edit-over-a-colleagues.md)
 - [A second tab booked a load again](bugs/gateway/second-tab.md)

@@ -26,6 +26,8 @@ But keepers skip the rows before a bulk eviction, and it would evict this mornin
 Readers give a page's one ruling to every claim that its transaction ended. The pages are read before the transaction, and only the first five attempts are guarded, so a hoarder can neither outgrow the window nor make it conflict.
 A single eviction is guarded. Unguarded, a move that raced it would keep its new door while the owner was told "done".
 
+[Every attempt has since been guarded](../bugs/freight/overtaken-owner.md).
+
 Later transactions use keys derived from the request's, and each marker stores where the next begins. A repeat walks that chain, and evicts nothing that was booked after it had finished.
 
 ## A bar under a request key
@@ -33,7 +35,7 @@ Later transactions use keys derived from the request's, and each marker stores w
 A transaction with an action can name no key, so a bar cannot commit with its marker. Ignoring the key would let a late retry undo the lifting of the bar. Storing the marker first would answer "done" for a bar that a crash had cut off.
 At first the request looked for its marker, acted, and then stored it. When a gateway died between the last two, the repeat lifted a later bar.
 Now every request first writes its intent in a row, with the marker, and a repeat acts only if the registry lacks an intent that still stands. A second marker gives all answers one height.
-An action is not conditional, so one that is still on its way can land after a later request's. Only a rule for seats would close that.
+An action is not conditional, so one that is still on its way can land after a later request's. Only a rule for seats would close that, and [one now does](../bugs/freight/overtaken-owner.md).
 
 ## Finding by load
 

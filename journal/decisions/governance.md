@@ -47,6 +47,9 @@ and a laptop could be given a vote only by a new card. So a laptop has a voting 
 - **Saving up approvals.** A new root key rewrites each proposal that the old one approved. By arithmetic, 300 liars could have one block rewrite 720,000 rows.
   A block now takes one key that voids over 32, and any number that void fewer. Voiding lazily would have left wrong counts in proofs.
 - **A replaced root key** could still resign or withdraw in the block that replaced it, since only approving checked for that.
-- **Left:** the two floors multiply. After a third of the stake has resigned, the draw need span only two-thirds of the rest. A firm's leaving sends no notice to those who have booked at its facilities, whose bookings stand.
+- **The two floors multiplied.** After a third of the stake had resigned, the draw needed only two-thirds of the rest. Resigned stake now counts as absent for the draw's floor, until the next resolution.
+  The price is that each resignation keeps as much absent stake in its seats. To refuse resignations sooner would only have changed the product.
+- **No one was told that a facility's owner had gone**, by leaving or by expulsion. That now strands its appointments, as an edit that the owner did not note does: views show it, and the holder's program writes the note.
+  Notes by the leaver would have missed expulsions and modified clients. The check costs no read while the broker table is unchanged, unless the owner has no stake. Pallets have no feed, and their holders are still not told.
 - **Held, by reading:** two resolutions in a block, the rollback of a failed one, a closed log, recovery and restore, pages that leave a proposal out, standby voters at a switch and as the last voter,
   an invitation's count, forcing and postponing a switch, and version 1's rules.

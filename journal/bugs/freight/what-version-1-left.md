@@ -18,9 +18,14 @@ or had been deleted, or that a rival had also offered once.
 The import keeps such a name for that broker, and closes any other whose deed is not untouched. That also closes an honest plan with no deed and three writes, whose export is the same as a stolen one's. Only a plain write makes a plan with no deed.
 First writers in the export would spare it, for an old block and its proof for each such key, and would do nothing for the files of 882db9df.
 
-**A rival evicted old bookings** under a name that the present rows gave it. That is still a known issue. For a while readers dropped the evictions of an owner that the histories showed not to be the maker (61cbb0dd has that), which was worse.
+**A rival evicted old bookings** under a name that the present rows gave it. For a while readers dropped the evictions of an owner that the histories showed not to be the maker (61cbb0dd has that), which was worse.
 A receipt has no histories, so the holder was shown "booked" and was refused a receipt, since "its rows do not show that the appointment held a door". By reading, the rival could claim that door and prove it; an import turned the booking
-into an eviction that no feed had told of; and a read of several pages dropped evictions that a read of one page counted. Now every reader counts the same rows, and the holder is told.
+into an eviction that no feed had told of; and a read of several pages dropped evictions that a read of one page counted. So the rule may use only present rows.
+
+A frozen row has its height, which receipts prove and restores keep. A cell that is older than the owner's earliest row was not booked with that owner, and `Sheet` drops the owner's releases of it.
+To spare such a cell from a bulk eviction is not enough: keepers skip the rows before an eviction, so a cell that its holder had cancelled would come back. No bulk eviction counts in that page, which is read again with nothing skipped.
+The price falls on a maker that wrote its deed anew, or made a deleted facility again: it cannot evict the earlier bookings, and an expelled holder keeps its doors on their days.
+A rule for seats was rejected, since they can see neither a page's cells nor a key's history, and every eviction in every federation would have carried proofs.
 
 A resolution that points a name at another folder was considered, and not built. It comes after the loads have been read, so it cures no leak. And titles are cached for good: each booking would have to depend on its deed.
 
@@ -38,6 +43,7 @@ We first took that for a proof that nothing could be done. But the days in use a
 
 A process then reads two keys for each such day and the history of each run, once for each trailer. Neither search has been timed on a large store. The second is tested only in the client, on 3,000 folders.
 By that arithmetic a search fetches up to 2 GB, so a large federation's first pallet bookings will outlast their callers. At first a caller that gave up took the unfinished shards' work with it, so a shard that took longer than a request was never finished. The search is now a task of its own.
+A request waits 8 s for it, and is then told how many shards are done. The search itself is no shorter. To start it in every gateway at the switch would fetch 6 TB among 3,000 brokers, most of it for nothing, and another broker's result cannot be trusted to be whole.
 
 ## Wrong answers
 
@@ -73,6 +79,5 @@ By reading only:
 
 ## What is left
 
-- **A rival can still spoil a name**, though it reads no load. Seats see no histories, so they give a modified client a trailer's deed, and deny a facility's maker one. Receipts and restores go by the present rows, so readers cannot move the name by themselves. A resolution could.
-- **Such a rival's evictions count.** After an import the maker is unknown, and to drop them there would revive cells that an honest owner had evicted and sold again.
+- **A rival can still spoil a name**, though it reads no load. Seats see no histories, so they give a modified client a trailer's deed, and deny a facility's maker one. Receipts and restores go by the present rows, so readers cannot move the name by themselves. A resolution could, but holders' cancellations of old cells lie in the rival's folder, and would be undone by pointing the name at another.
 - **A key needs the padding that it was first sent with**, as under 882db9df, if its request left no booking standing at the switch. Two equal writes of plain keys are ordinary, so nothing marks one as a repeat.
