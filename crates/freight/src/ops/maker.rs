@@ -2,30 +2,23 @@
 //!
 //! Version 1 let a stolen key delete a plan and its deed, and a rival then write either or both again. The present rows
 //! name that rival as the owner, and only their histories show the maker. No load is sealed to such a rival. A receipt
-//! and an import have no histories, so which old bookings it cannot evict follows from the present rows: see [`Title::has_inherited`].
+//! and an import have no histories, so which old bookings it cannot evict follows from the present rows.
 
 use client::Snapshot;
 use proofs::claims::Page;
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Value};
+use proofs::{Height, Key, Value};
 
 use crate::model::name::Name;
-use crate::ops::frozen::{DOUBTED, Era};
-use crate::ops::owner::Title;
+use crate::model::title::{DOUBTED, Title};
+use crate::ops::frozen::Era;
+use crate::state::known::Maker;
 use crate::{Error, Freight};
 
 /// Any broker could delete a free key. Version 1 made nothing under a name that had been deleted in this many blocks.
 const BLOCKS_SEARCHED_MAX: usize = 32;
-
-#[derive(Clone, Copy)]
-pub enum Maker {
-    /// Version 1 never had the name, or a test federation's steward could hand it on.
-    NoOne,
-    Broker(BrokerId),
-    Unknown,
-}
 
 /// `deed` as an import keeps it, if a rival may have written both it and its plan anew.
 pub fn doubted(deed: Row) -> Row {

@@ -19,9 +19,8 @@ use crate::model::remark::Remark;
 use crate::model::time::DAY_MINUTES;
 use crate::ops::load::Load;
 use crate::ops::lookup::unsieved;
-use crate::ops::repeat::BY_CLAIMS;
 use crate::ops::survey::{Doors, Survey};
-use crate::ops::write::{Ask, Decision, Written, key_of_part};
+use crate::ops::write::{Ask, BY_CLAIMS, Decision, Written, key_of_part};
 use crate::{Error, Saved, State};
 
 /// So many attempts at each transaction conflict with the holder's changes, and so follow an appointment that moves.

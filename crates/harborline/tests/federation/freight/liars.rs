@@ -487,6 +487,16 @@ fn a_rival_that_has_taken_a_facilitys_name_evicts_none_of_its_old_bookings() {
 }
 
 #[test]
+fn a_restore_undoes_no_cancellation_at_a_facility_whose_name_a_rival_took() {
+    let (old, path) = (evicted_by_a_usurper(), format!("/v1/appointments/{}", "1".repeat(20)));
+    has(
+        &old.federation.peers[1].expect(200, &format!("DELETE {path}"), Value::Null),
+        json!({"result": "done"}),
+    );
+    has(&old.federation.restored().peers[1].get(&path), json!({"state": "cancelled"}));
+}
+
+#[test]
 fn a_bulk_eviction_by_a_rival_that_took_the_name_neither_ends_an_old_booking_nor_revives_one() {
     let (old, [kept, cancelled]) = (Version1::open(), ["1", "2"].map(|digit| digit.repeat(20)));
     let [maker, acme, rival, _] = &old.federation.peers[..] else { panic!() };

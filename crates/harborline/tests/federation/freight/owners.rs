@@ -170,11 +170,15 @@ fn an_expelled_brokers_doors_and_pallets_are_free_and_nothing_is_booked_with_it(
 fn an_appointment_is_stranded_in_its_holders_lists_feed_and_calendar_when_the_owner_goes() {
     let federation = Federation::start("--peers 6 --shards 2");
     let [acme, barred, .., outcast, leaver] = &federation.peers[..] else { panic!() };
+    let day = &super::in_days(2, "")[..10];
+    let soon = |facility, clock| {
+        with(wish(facility, clock, 60, "L"), json!({"start": format!("{day}T{clock}:00Z")}))
+    };
     for (owner, facility) in [(leaver, "Left"), (outcast, "Out")] {
-        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), plan(&["A"]));
-        acme.appoint(wish(facility, "08:00", 60, "L"));
+        owner.expect(200, &format!("PUT /v1/facilities/{facility}"), super::always_open("UTC", 30));
+        acme.appoint(soon(facility, "08:00"));
     }
-    barred.appoint(wish("Left", "10:00", 60, "L"));
+    barred.appoint(soon("Left", "10:00"));
     let before = &leaver.expect(200, "PUT /v1/barred/b1", Value::Null)["height"];
     federation.out("leave b5 --broker b5");
     federation.resolve("--remove b4");
@@ -185,11 +189,11 @@ fn an_appointment_is_stranded_in_its_holders_lists_feed_and_calendar_when_the_ow
     told.as_array_mut().unwrap().sort_by_key(Value::to_string);
     assert_eq!(told, json!([["stranded", 1, why("Left")], ["stranded", 1, why("Out")]]));
     assert_eq!(barred.feeds(&feed, 1, &["stranded"]), json!([[why("Left")]]));
-    for list in [format!("/v1/appointments?day={DAY}").as_str(), "/v1/stranded-appointments"] {
+    for list in [format!("/v1/appointments?day={day}").as_str(), "/v1/stranded-appointments"] {
         assert_eq!(acme.lists(list, &["stranded"]), json!([[why("Left")], [why("Out")]]));
         assert_eq!(barred.lists(list, &["stranded"]), json!([[why("Left")]]));
     }
     assert!(barred.download("/v1/calendar.ics").replace("\r\n ", "").contains(&why("Left")));
-    let day = acme.get(&format!("/v1/facilities/Left/day?day={DAY}"));
+    let day = acme.get(&format!("/v1/facilities/Left/day?day={day}"));
     assert_eq!(columns(&day["holdings"], &["stranded"]), json!([[why("Left")], [why("Left")]]));
 }
