@@ -23,7 +23,7 @@ pub struct Title {
     /// the loads, so nothing is booked there until the owner has shown that it is the maker, by saving again.
     pub contested_by: Option<BrokerId>,
     /// Where this owner's earliest row of version 1 was written, and whether an import has doubted the deed.
-    since: Option<(Position, bool)>,
+    pub since: Option<(Position, bool)>,
 }
 
 impl Title {

@@ -137,21 +137,24 @@ impl Listed {
         // The import that founded a log of version 2 has settled its trailers.
         let header = &old.leaf.header;
         let ran_version_1 = header.protocol == Protocol::V1 || header.protocol_since > Height(0);
-        let history = |row: &Row, writes, last| {
-            let [replaced, deeded] = Entry::of_history(row, writes, last);
+        let history = |row: &Row, writes: Writes, last: Position| {
+            // A deed that is made up for a plan is no older than that plan, or its holder could evict earlier bookings.
+            let ordered = (header.protocol > Protocol::V1 && writes.count > 1)
+                .then(|| keeping_order(row.clone(), last));
+            let [replaced, deeded] = Entry::of_history(ordered.as_ref().unwrap_or(row), writes, last.height);
             [replaced, deeded, Entry::of_trailer(row, Some(writes)).filter(|_| ran_version_1)]
         };
         let add = |Row { key, value, writer, position }, writes: Writes| {
             if value.is_none() {
                 let deleted = first_row(key, None, writer.broker);
-                return listed.add(history(&deleted, writes, position.height), shards);
+                return listed.add(history(&deleted, writes, position), shards);
             }
             let was =
                 old.brokers.get(writer.broker.0 as usize).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             if owners.keeps(&key, broker)? {
                 let row = first_row(key, value, broker);
-                listed.add(history(&row, writes, position.height), shards)?;
+                listed.add(history(&row, writes, position), shards)?;
                 let entries = match old.leaf.header.protocol {
                     Protocol::V1 => Entry::with_deed(row, Some((writes.first, position.height))),
                     _ => [None, Some(Entry::Row(keeping_order(row, position), None))],

@@ -498,13 +498,23 @@ fn a_restore_undoes_no_cancellation_at_a_facility_whose_name_a_rival_took() {
 
 #[test]
 fn a_bulk_eviction_by_a_rival_that_took_the_name_neither_ends_an_old_booking_nor_revives_one() {
+    usurper_sweeps_in_vain(json!("{}"));
+}
+
+#[test]
+fn a_restore_gives_no_effect_to_the_evictions_of_a_rival_that_took_only_the_plan() {
+    usurper_sweeps_in_vain(Value::Null);
+}
+
+/// A thief deletes the plan and the deed of F. A rival writes a plan and this `deed`, and later evicts b1.
+fn usurper_sweeps_in_vain(deed: Value) {
     let (old, [kept, cancelled]) = (Version1::open(), ["1", "2"].map(|digit| digit.repeat(20)));
     let [maker, acme, rival, _] = &old.federation.peers[..] else { panic!() };
     put_rows(maker, &old_facility(plan(&["A"])));
     put_rows(acme, &old_appointment("b1", '1', "A", &at("08:00"), 2, 15));
     put_rows(acme, &old_appointment("b1", '2', "A", &at("09:00"), 2, 15));
     maker.put(json!({"facility/f/plan": null, "facility/f/plan/deed": null}));
-    rival.put(json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": "{}"}));
+    rival.put(json!({"facility/f/plan": old_plan("F"), "facility/f/plan/deed": deed}));
     let imported = super::old_names::importing(&old);
     old.federation.switch();
     let check = |log: &Federation| {
