@@ -11,4 +11,6 @@ pub struct Cells {
     pub tag: Tag,
     pub door: Label,
     pub span: Span,
+    /// See [`proofs::claims::Old::is_inherited`].
+    pub is_inherited: bool,
 }

@@ -2,10 +2,13 @@
 
 use proofs::claims::{Deed, Kind, Page, Resource};
 use proofs::row::Row;
-use proofs::{BrokerId, Key};
+use proofs::{BrokerId, Height, Key, Position};
 
 use crate::model::name::Name;
 use crate::model::old_keys;
+
+/// The value of an imported deed whose export could not show who first wrote it.
+pub const DOUBTED: &[u8] = br#"{"doubted":true}"#;
 
 /// Whose resource a name stands for.
 #[derive(Clone)]
@@ -19,6 +22,8 @@ pub struct Title {
     /// The writer of version 1's deed, if that is later than this owner's plan or run. Either may be a rival that would read
     /// the loads, so nothing is booked there until the owner has shown that it is the maker, by saving again.
     pub contested_by: Option<BrokerId>,
+    /// Where this owner's earliest row of version 1 was written, and whether an import has doubted the deed.
+    pub since: Option<(Position, bool)>,
 }
 
 impl Title {
@@ -30,7 +35,7 @@ impl Title {
 
     /// Stands in where no one owns the name yet.
     pub fn unrecorded(id: Name, resource: Resource) -> Self {
-        Self { id, resource, is_old: false, old_plan: None, contested_by: None }
+        Self { id, resource, is_old: false, old_plan: None, contested_by: None, since: None }
     }
 
     /// `rows` are those of [`Self::keys`], or only the first in a log that has no rows of version 1.
@@ -43,14 +48,31 @@ impl Title {
         let is_old = old_owner == Some(owner);
         let old_plan = row(1).filter(|plan| is_old && plan.writer.broker == owner).cloned();
         let contested_by = row(2).map(|deed| deed.writer.broker).filter(|writer| is_old && *writer != owner);
+        let is_doubted =
+            row(2).and_then(|deed| deed.value.as_ref()).is_some_and(|it| it.as_bytes() == DOUBTED);
         Some(Self {
             id: id.clone(),
             resource: Resource { name: name_of(id, run), owner },
             is_old,
             old_plan,
             contested_by,
+            since: earlier.filter(|_| is_old).map(|row| (row.position, is_doubted)),
         })
     }
+
+    /// Whether a cell or a pallet that was `written` then may be older than this owner's hold on the name. An import from
+    /// version 1 keeps no order, and doubts the deed instead.
+    pub fn has_inherited(&self, written: Position) -> bool {
+        self.since.is_none_or(|(since, is_doubted)| {
+            let order = block(written).cmp(&block(since));
+            order.is_lt() || order.is_eq() && is_doubted
+        })
+    }
+}
+
+/// Orders frozen rows. A restore keeps such a row's height as its index, and nothing of its order within a block.
+pub fn block(at: Position) -> (Height, u32) {
+    (at.height, if at.height == Height(0) { at.index } else { 0 })
 }
 
 pub fn name_of(id: &Name, run: Option<Page>) -> proofs::claims::Name {

@@ -90,12 +90,18 @@ impl Filed {
         Some(Self { facility, pages: pages.into_iter().chain(added).collect(), booked, old })
     }
 
-    /// The claim that version 1's record stands for, whether or not its cells bear that out.
+    /// The claim that version 1's record stands for, whether or not its cells bear that out. The survey has
+    /// already left out the rows that are void against inherited cells.
     fn old_claim(&self, holder: BrokerId, survey: &Survey) -> Option<Old> {
         let old = self.old.as_ref().filter(|old| old.record.state == State::Booked)?;
         let lane =
             survey.lane(&old.door).or_else(|| Lane::all().rfind(|lane| survey.door(*lane).is_none()))?;
-        Some(Old { holder, tag: old.id.tag(), area: Area { span: old.span.in_claim()?, lanes: lane.into() } })
+        Some(Old {
+            holder,
+            tag: old.id.tag(),
+            area: Area { span: old.span.in_claim()?, lanes: lane.into() },
+            is_inherited: false,
+        })
     }
 }
 
@@ -303,6 +309,11 @@ impl Freight {
                 let story = Story::new(id, survey.clone(), (booked, old), claimed, generation);
                 stories.extend(story.map(|story| (id, story)));
             }
+        }
+        if let Some(header) = snapshot.header() {
+            let owner = |story: &Story| story.survey.site.resource().owner;
+            let gone = self.expelled(&header, stories.values().map(owner).collect()).await?;
+            stories.values_mut().for_each(|story| story.is_owner_gone = gone.contains(&owner(story)));
         }
         Ok(stories)
     }

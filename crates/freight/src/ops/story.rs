@@ -48,6 +48,8 @@ pub struct Story {
     steps: Vec<Step>,
     /// The log's present generation.
     generation: u32,
+    /// Whether the facility's owner has left the federation, or been expelled.
+    pub is_owner_gone: bool,
 }
 
 /// Every claim that an appointment has had.
@@ -154,6 +156,8 @@ pub struct Placed {
     pub holder: BrokerId,
     pub id: Id,
     pub site: Arc<Site>,
+    /// See [`Story::is_owner_gone`].
+    pub is_owner_gone: bool,
     /// Where it is, or where it last was if it has ended.
     pub door: Name,
     pub span: Span,
@@ -260,6 +264,7 @@ impl Story {
             releases,
             steps: Vec::new(),
             generation,
+            is_owner_gone: false,
         };
         let says_stranded = |step: &Step| matches!(step.notice, Some(Notice::Stranded(_)));
         for (moment, mut step) in steps {
@@ -404,6 +409,7 @@ impl Story {
             let view = self.survey.page(page_of(claim)).map(|(_, view)| view);
             let cells = Vec::from_iter(view.into_iter().flat_map(|view| view.live()).filter(is_it));
             is_disputed |= cells.iter().any(|cells| cells.state == claims::State::Disputed);
+            claim.is_inherited = cells.iter().any(|cells| cells.is_inherited);
             claim.live = cells.iter().flat_map(|cells| cells.live.iter().cloned()).collect();
         }
         if first_stretch(live.iter().flat_map(|claim| claim.live.iter().cloned()).collect()) != stretch {
@@ -473,6 +479,7 @@ impl Story {
             reason: None,
             id: self.id,
             site: self.survey.site.clone(),
+            is_owner_gone: self.is_owner_gone,
             loss: self.old_loss(&door, stretch, &mut claims).or(cut),
             door,
             span,

@@ -139,10 +139,10 @@ fn book_everywhere(
 }
 
 /// A federation that imports an export of `old`, which has not switched.
-fn importing(old: &Version1) -> Federation {
+pub(super) fn importing(old: &Version1) -> Federation {
     old.federation.settle();
-    old.federation.out("export snapshot");
-    let export = old.federation.path("snapshot");
+    old.federation.out("export version-1");
+    let export = old.federation.path("version-1");
     Federation::start(&format!("--peers 4 --shards 2 --accept-loss unclosed --import {}", export.display()))
 }
 
