@@ -16,6 +16,15 @@ fn every_promise_holds_under_every_kind_of_fault() {
 }
 
 #[test]
+fn no_appointment_is_lost_or_doubled_while_gateways_die_and_lose_their_disks() {
+    let flags =
+        "--appointments 20 --only kill,kill-all,split,roll-back,wipe --longest 2 --rate 20 --burst 100";
+    let summary = run(&mut harborline(&format!("torture {flags}"))).json(0);
+    has(&summary, json!({"ok": true}));
+    assert!(summary["appointments"]["booked"].is_u64(), "{summary}");
+}
+
+#[test]
 fn every_promise_holds_while_stakes_change() {
     let flags = "--stakes --only kill,split,kill-all --longest 2 --rate 50 --burst 300 --epoch-blocks 10";
     let summary = run(&mut harborline(&format!("torture {flags}"))).json(0);

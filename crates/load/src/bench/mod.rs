@@ -73,6 +73,9 @@ pub struct Args {
     /// How long an operation goes on trying
     #[arg(long, default_value_t = PATIENCE_SECONDS)]
     pub patience_seconds: u64,
+    /// For freight, put off reading the bookings back until standard input ends, so that a script can restart peers first
+    #[arg(long)]
+    pub read_back_on_eof: bool,
     /// A file for each second's figures, as JSON Lines
     #[arg(long)]
     pub timeline: Option<PathBuf>,
@@ -90,6 +93,7 @@ impl Args {
             clients: None,
             plain_retries: false,
             patience_seconds: PATIENCE_SECONDS,
+            read_back_on_eof: false,
             timeline: None,
         }
     }

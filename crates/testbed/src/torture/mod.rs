@@ -3,6 +3,7 @@
 //! It uses only what any operator or broker has: `peers.json`, signals, files, sockets, HTTP and the client library.
 //! A run passes only if nothing that a client was told is wrong, and everything works again once the faults end.
 
+mod appointments;
 mod blows;
 mod churn;
 mod delays;
@@ -39,6 +40,7 @@ use proofs::{Epoch, Shard};
 use serde_json::json;
 use tokio::time::Instant;
 
+use self::appointments::Appointments;
 use self::faults::{Faults, Struck};
 use self::gateways::{CALLING_BROKERS, Callers};
 use self::plan::{Fault, Plan};
@@ -58,7 +60,7 @@ const LEAD: Duration = Duration::from_secs(3);
 #[command(after_help = "\
 Examples:
   harborline torture
-  harborline torture --peers 16 --liars 10 --seed 7
+  harborline torture --peers 16 --liars 10 --appointments 50 --seed 7
   harborline torture --peers 16 --liars 7 --gateways 3 --epoch-blocks 30
   harborline torture --peers 16 --churn --epoch-blocks 30
   harborline torture --peers 20 --liars 10 --destroy 3 --epoch-blocks 20
@@ -85,6 +87,9 @@ pub struct Args {
     /// Plain bookings a second. The other workloads add about a third
     #[arg(long, default_value_t = 200.0)]
     rate: f64,
+    /// Also make this many appointments, moves, cancellations and bookings of pallets a second, through every honest gateway
+    #[arg(long, value_name = "RATE", conflicts_with_all = ["timings", "churn", "destroy"])]
+    appointments: Option<f64>,
     /// Bookings a second in a burst of three seconds, halfway through
     #[arg(long, default_value_t = 20_000.0)]
     burst: f64,
@@ -187,6 +192,10 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let broker = |number| writer(&federation, number).map(|secret| client.broker(secret));
     let mut neighbours = Neighbours::new(broker(0)?, broker(1)?, args.seed);
     let mut callers = (!gateways.is_empty()).then(|| Callers::start(&gateways, args.seed, first));
+    let mut appointments = match args.appointments {
+        Some(rate) => Some(Appointments::start(args, rate, LEAD + length, dir, &federation).await?),
+        None => None,
+    };
 
     say!("Load and faults for {} s, from height {first}.", length.as_secs());
     let (start, start_us) = (Instant::now() + LEAD, now_us() + LEAD.as_micros() as u64);
@@ -220,6 +229,9 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     write_lines(&dir.join("faults"), &struck)?;
     let (spares_struck, struck): (Vec<_>, Vec<_>) =
         struck.into_iter().partition(|each| each.is_of_spares(args.peers as usize));
+    if let Some(appointments) = &mut appointments {
+        appointments.await_answers().await?;
+    }
     if let Some(faults) = &mut faults {
         say!("Restarting every peer.");
         faults.restart_all().await?;
@@ -228,6 +240,16 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     say!("Asking again, looking up what was undecided, and reading everything back.");
     let mut violations = caller.violations().await?;
     write_lines(&dir.join("requests"), &caller.requests)?;
+    let mut freight_answers = BTreeMap::new();
+    if let Some(appointments) = appointments {
+        let verdict = appointments.read_back().await?;
+        say!("Appointments: {verdict}");
+        violations.extend((!verdict.passed()).then(|| "an appointment's promise was broken".to_owned()));
+        violations.extend(
+            (!verdict.results.contains_key(&Ending::Booked)).then(|| "no appointment was saved".to_owned()),
+        );
+        freight_answers = verdict.results;
+    }
     let mut answers = BTreeMap::new();
     if let Some(callers) = callers {
         violations.extend(callers.violations(&client, dir, &mut answers).await?);
@@ -295,7 +317,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
         "receipts": receipts, "revoked": revoked, "restaked": restaked,
         "requests": caller.requests.len(), "caller_crashes": caller.crashes, "displaced": neighbours.heard,
-        "gateway_answers": answers, "gateway_faults": spares_struck.len(),
+        "gateway_answers": answers, "gateway_faults": spares_struck.len(), "appointments": freight_answers,
     });
     say!("{summary}");
     ensure!(verdict.committed > 0, "nothing was ever saved");

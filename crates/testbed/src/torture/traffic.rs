@@ -59,8 +59,13 @@ pub fn all(args: &Args, dir: &Path, seconds: f64) -> Result<Vec<Traffic>> {
 }
 
 impl Traffic {
+    /// Its trace is yet to be written.
+    pub fn named(name: &'static str, dir: &Path, patience_seconds: u64) -> Self {
+        Self { name, stem: dir.join(name), patience_seconds }
+    }
+
     fn new(name: &'static str, dir: &Path, ops: impl Iterator<Item = Op>, patience: u64) -> Result<Self> {
-        let traffic = Self { name, stem: dir.join(name), patience_seconds: patience };
+        let traffic = Self::named(name, dir, patience);
         write_lines(&traffic.trace(), ops)?;
         Ok(traffic)
     }
@@ -77,7 +82,7 @@ impl Traffic {
         Self::new("read-back", dir, ops.into_iter(), super::PATIENCE.as_secs())
     }
 
-    fn trace(&self) -> PathBuf {
+    pub fn trace(&self) -> PathBuf {
         self.stem.with_extension("trace")
     }
 
@@ -89,15 +94,24 @@ impl Traffic {
         read_lines(&self.history())
     }
 
-    pub async fn run(&self, federation: &Path, start_us: Option<u64>) -> Result<()> {
-        let log = self.stem.with_extension("log");
-        let output = File::create(&log)?;
+    pub fn log(&self) -> PathBuf {
+        self.stem.with_extension("log")
+    }
+
+    pub fn bench(&self, federation: &Path) -> Result<Command> {
+        let output = File::create(self.log())?;
         let mut bench = Command::new(std::env::current_exe()?);
         bench.arg("bench").arg("--dir").arg(federation).arg("--trace").arg(self.trace());
         bench.arg("--history").arg(self.history());
         bench.arg(format!("--patience-seconds={}", self.patience_seconds));
+        bench.stderr(output.try_clone()?).stdout(output).kill_on_drop(true);
+        Ok(bench)
+    }
+
+    pub async fn run(&self, federation: &Path, start_us: Option<u64>) -> Result<()> {
+        let (mut bench, log) = (self.bench(federation)?, self.log());
         bench.args(start_us.map(|start_us| format!("--start-at={}", start_us as f64 / 1e6)));
-        let ended = bench.stderr(output.try_clone()?).stdout(output).kill_on_drop(true).status().await?;
+        let ended = bench.status().await?;
         ensure!(ended.success(), "the load {:?} could not be run: {}", self.name, fs::read_to_string(log)?);
         Ok(())
     }

@@ -80,6 +80,9 @@ pub fn run(args: &Args, mut plan: Plan, history: File) -> Result<Tally> {
     dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
     books[0].add_to(&mut tally);
     eprintln!("The load has ended. Reading it back.");
+    if args.read_back_on_eof {
+        std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
+    }
 
     // The figures are still worth having, and `check` fails a history that lacks any of its read-back.
     if let Err(why) = runtime.block_on(footprint.read_back(&caller, &brokers, &mut history)) {
