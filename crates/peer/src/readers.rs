@@ -44,6 +44,8 @@ struct State {
     /// Those that a proof which has not expired may be of.
     headers: BTreeMap<Height, CertifiedHeader>,
     pool: Arc<Pool>,
+    /// Whether this peer is known to be outside `pool`.
+    is_outsider: bool,
     registry: Option<Arc<Registry>>,
     /// The root keys in `registry`, which has no index of them.
     roots: HashMap<PeerKey, BrokerId>,
@@ -103,9 +105,11 @@ impl State {
 impl Readers {
     /// It knows no registry until the first [`Self::follow`].
     pub fn new(stored: Stored, tip: CertifiedHeader, pool: Arc<Pool>, answers_strangers: bool) -> Self {
-        let ((registry, roots, shown), height) = (Default::default(), watch::Sender::new(tip.height));
+        let ((is_outsider, registry, roots, shown), height) =
+            (Default::default(), watch::Sender::new(tip.height));
         let headers = BTreeMap::from([(tip.height, tip.clone())]);
-        let state = State { tip, headers, pool, registry, roots, shown, shown_max: LINKS_KEPT_MIN };
+        let state =
+            State { tip, headers, pool, is_outsider, registry, roots, shown, shown_max: LINKS_KEPT_MIN };
         Self { stored, answers_strangers, state: Mutex::new(state), height }
     }
 
@@ -135,6 +139,7 @@ impl Readers {
             |tip: &CertifiedHeader, pool: &Pool| (tip.height.0 / EnrolmentClaim::LIFE_BLOCKS, pool.epoch());
         let is_due = old != new || period(&state.tip, &state.pool) != period(tip, pool);
         (state.tip, state.pool, state.registry) = (tip.clone(), pool.clone(), registry.clone());
+        state.is_outsider = pool.find(&links.key()).is_none();
         state.remember(tip);
         if is_due {
             state.shown.keys().for_each(|link| links.vouch(link, state.caller(*link).payer()));
@@ -200,8 +205,9 @@ impl Readers {
             Some(height) if height.since(state.tip.height) <= EnrolmentClaim::LAG_BLOCKS_MAX => {
                 Access::Pending(height)
             }
-            Some(_) => Access::Refused(Cannot::Behind(state.tip.height)),
-            None => Access::Refused(Cannot::NotEnrolled),
+            None if state.is_outsider || state.registry.is_some() => Access::Refused(Cannot::NotEnrolled),
+            // Clients believe a member's "not enrolled", and a member that has just started has no registry yet.
+            _ => Access::Refused(Cannot::Behind(state.tip.height)),
         };
         (caller, access)
     }
@@ -241,6 +247,25 @@ mod tests {
     use proofs::registry::GovernanceOp;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_member_calls_no_key_unenrolled_until_it_has_the_registry() {
+        let (log, stranger) = (Log::default(), secret("a stranger").peer_key());
+        let store = store::Store::open(Arc::new(store::Simulated::default()), log.genesis.id()).unwrap().0;
+        let (tip, pool) = (CertifiedHeader::genesis(&log.genesis), log.genesis.pool().clone());
+        let readers =
+            Readers::new(Stored::new(&log.genesis, store.block_store()), tip.clone(), pool.clone(), false);
+        let [behind, unenrolled] = [Cannot::Behind(Height(0)), Cannot::NotEnrolled].map(Access::Refused);
+        assert_eq!(readers.access(stranger).1, behind);
+        let access_at = |name, registry| {
+            let config = links::Config::new(secret(name), log.genesis.id());
+            readers.follow(&Links::start(config, |_| std::future::ready(())), &tip, &pool, &registry);
+            readers.access(stranger).1
+        };
+        assert_eq!(access_at("b0.0", None), behind);
+        assert_eq!(access_at("b0.0", Some(log.tip.registry.clone())), unenrolled);
+        assert_eq!(access_at("an outsider", None), unenrolled);
+    }
 
     #[test]
     fn the_root_key_of_a_broker_that_was_removed_has_no_turns() {

@@ -54,7 +54,12 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, query: Qu
                 genesis: cx.me.genesis.clone(),
                 state: seat
                     .fresh_state(tip.minus(STALE_BLOCKS))
-                    .map(|state| (state.id.height, state.registry.clone())),
+                    .map(|state| (state.id.height, state.registry.clone()))
+                    .ok_or(if pool.find(&cx.me.key).is_some() {
+                        Cannot::Behind(tip)
+                    } else {
+                        Cannot::NotHeld
+                    }),
                 members: List::first_of(std::iter::from_fn(|| {
                     Some(cx.pick(&pool.roster().members)?.contact.clone())
                 })),
@@ -131,8 +136,8 @@ struct Log {
     recent: Recent,
     stored: Stored,
     genesis: Arc<Genesis>,
-    /// A member's registry, and its height.
-    state: Option<(Height, Arc<Registry>)>,
+    /// A member's registry, and its height. Clients take the members' "not held" to mean that a key is not enrolled.
+    state: Result<(Height, Arc<Registry>), Cannot>,
     /// A few of the pool.
     members: List<Contact, 3>,
 }
@@ -168,14 +173,14 @@ impl Log {
                 (!headers.is_empty()).then_some(Answer::Headers(headers))
             }
             Query::Registry(topic) => {
-                let (height, registry) = self.state.as_ref().ok_or(Cannot::NotHeld)?;
+                let (height, registry) = self.state.as_ref().map_err(|why| *why)?;
                 return Ok((
                     with_header(*height)?.0,
                     Answer::Registry(*height, Box::new(registry.registry_proof(topic))),
                 ));
             }
             Query::Checkpoint { from } => {
-                let route = self.state.as_ref().and_then(|(_, registry)| registry.route(from));
+                let route = self.state.as_ref().ok().and_then(|(_, registry)| registry.route(from));
                 let route = route.and_then(|route| {
                     let leaf = self.header(route.end()?.height)?.leaf().clone();
                     Some(Box::new((route, leaf)))

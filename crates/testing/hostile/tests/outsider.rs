@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings};
 use proofs::body::Runs;
+use proofs::registry::Topic;
 use proofs::settings::Settings;
 use proofs::{Height, SealedHeader};
 use protocol::node::{Config, Effect, Input};
 use protocol::runtime::{Now, Origin, Tick, ms};
 use protocol::wire::keeper::Feed;
-use protocol::wire::{Answer, AskId, Message, Query};
+use protocol::wire::{Answer, AskId, Cannot, Message, Query};
 use protocol::{Effects, Node};
 use store::{Simulated, Store};
 
@@ -19,18 +20,23 @@ struct Outsider {
     store: Store,
     /// What it has answered.
     shown: Vec<SealedHeader>,
+    refusal: Option<Cannot>,
 }
 
 impl Outsider {
     fn start() -> Self {
+        Self::start_as("b1.0", 5)
+    }
+
+    fn start_as(name: &str, blocks: u64) -> Self {
         let mut log = Log::new(found(&[(1, 1), (0, 1)], Settings { epoch_blocks: 100, ..settings() }));
-        log.idle(5);
+        log.idle(blocks);
         let (store, wal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
-        let (genesis, secret, options) = (log.genesis.clone(), secret("b1.0"), Default::default());
+        let (genesis, secret, options) = (log.genesis.clone(), secret(name), Default::default());
         let config = Config { genesis, secret, voting: None, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
         let node = Node::start(now, config, wal, store.block_store(), &mut Effects::default());
-        Self { node, log, store, shown: Vec::new() }
+        Self { node, log, store, shown: Vec::new(), refusal: None }
     }
 
     /// Returns its height afterwards.
@@ -46,8 +52,10 @@ impl Outsider {
                 Effect::Work(job) => _ = self.take(at_ms, Input::Done(job.run())),
                 Effect::Send(_, Message::Answer { advance, answer, .. }) => {
                     self.shown.extend(advance.map(|advance| advance.header));
-                    if let Answer::Headers(headers) = answer {
-                        self.shown.extend(headers);
+                    match answer {
+                        Answer::Headers(headers) => self.shown.extend(headers),
+                        Answer::Cannot(why) => self.refusal = Some(why),
+                        _ => {}
                     }
                 }
                 _ => {}
@@ -130,5 +138,16 @@ fn an_older_header_is_shown_with_its_votes_only_if_they_are_true() {
         assert_eq!(peer.ask(Query::Header(Height(4))), std::slice::from_ref(&fourth));
         assert_eq!(peer.ask(Query::Headers { from: Height(4) }), [fourth.clone(), fifth.clone()]);
         assert!([2, 3, 4].iter().all(|height| !is_unchecked(&peer, *height)));
+    }
+}
+
+#[test]
+fn a_member_that_lacks_the_registry_says_that_it_is_behind_and_only_an_outsider_that_it_holds_none() {
+    for (name, refusal) in [("b0.0", Cannot::Behind(Height(12))), ("b1.0", Cannot::NotHeld)] {
+        let mut peer = Outsider::start_as(name, 12);
+        (1..=12).for_each(|height| _ = peer.feed(peer.log.sealed(height)));
+        assert_eq!(peer.take(0, Input::Open), 12);
+        peer.ask(Query::Registry(Topic::Peer(secret("b1.0").peer_key())));
+        assert_eq!(peer.refusal, Some(refusal));
     }
 }
