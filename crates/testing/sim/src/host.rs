@@ -268,6 +268,11 @@ impl Host {
         self.host_task(outside, 0, HostTask::Ready);
     }
 
+    /// Tells its node that someone waits for the newest block, as its keeper does for a reader.
+    pub fn rouse(&self, outside: &mut Outside) {
+        self.host_task(outside, 0, HostTask::Open);
+    }
+
     /// Tells its node that it is about to stop.
     pub fn leave(&mut self, outside: &mut Outside) {
         self.host_task(outside, 0, HostTask::Leave);

@@ -264,24 +264,24 @@ impl World {
         machines.for_each(|host| host.reform(outside));
     }
 
-    /// An honest peer that is not back at work. Each must come within 8 blocks of the log, and is then in `caught_up`.
-    /// Peers outside a large pool rest for 16 blocks at a time, so in a busy log those are never all so near at once.
+    /// An honest peer that is not back at work.
+    ///
+    /// Outside a large pool, a peer that no one reads from fetches its blocks only every 3 s. So each such peer must first
+    /// come within 8 blocks unaided. It is then `caught_up`, and is read from, and all must be that near at once.
     fn lagging(&mut self, caught_up: &mut BTreeSet<Place>) -> Option<String> {
         self.pardon_the_mended();
+        for host in &self.hosts {
+            let Some((status, _)) = host.status() else { continue };
+            caught_up.extend((status.tip.height >= self.outside.oracle.saved.minus(8)).then_some(host.place));
+            if status.pool.is_large() && status.seat.round.is_none() && caught_up.contains(&host.place) {
+                host.rouse(&mut self.outside);
+            }
+        }
         let oracle = &self.outside.oracle;
-        let lags = self
-            .hosts
-            .iter()
-            .filter_map(|host| Some((host.place, oracle.saved.since(host.status()?.0.tip.height))));
-        caught_up.extend(lags.filter(|(_, lag)| *lag <= 8).map(|(place, _)| place));
         self.hosts.iter().filter(|host| host.is_wanted && !host.is_faulty).find_map(|host| {
-            let rest = |status: &protocol::node::Status| {
-                let may_rest = status.pool.is_large() && status.seat.round.is_none();
-                if may_rest && caught_up.contains(&host.place) { 16 } else { 0 }
-            };
             let lack = match host.status() {
                 None => "is down".into(),
-                Some((status, _)) if status.tip.height < oracle.saved.minus(8 + rest(&status)) => {
+                Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {
                     format!("is at height {}", status.tip.height)
                 }
                 // Outside the pool, a WAL is enough: its peer can vote by that even if the log is stuck.
