@@ -21,6 +21,7 @@ from model import MARKS, NEVER, Model, Plan, Stamp, at, fold, instant
 SLACK = 0.25  # seconds by which a block's date may be ahead of its making
 EARLY = 2  # and by which it may be behind
 POSTDATING = 10  # and by which seats let a lying leader put it ahead
+BLOCK_GAP_MS = 200  # the least by which a block's date follows its parent's
 TELLING = 15  # seconds of its gateways' service in which a holder must note an edit that no one saw confirmed
 WRITES = ("book", "move", "cancel", "edit", "resize", "space", "release", "trip", "confirm", "amend", "rule", "evict", "bar")
 UNTRACED = ("cancel", "resize", "release", "confirm", "rule", "evict", "bar")  # Their `effects_of` check that they are in the log.
@@ -88,6 +89,15 @@ def fits(spaces, size):
     return len(held(bool)) <= size.pallets and held(bool) <= earlier.union(lowest) and (size.positions is None or old <= size.positions)
 
 
+def postdated(dates):
+    """The heights whose dates may be ahead: a liar adds 10 s to its block's, and honest leaders then add the least that they may. Every other date must be true."""
+    heights = set()
+    for height, (parent, date) in enumerate(itertools.pairwise(dates), 2):
+        if date - parent >= 1000 * POSTDATING + BLOCK_GAP_MS or date - parent == BLOCK_GAP_MS and height - 1 in heights:
+            heights.add(height)
+    return heights
+
+
 class Checker:
     def __init__(self, events):
         is_old = events[0].get("protocol", 1) == 1
@@ -104,8 +114,9 @@ class Checker:
         for call in self.calls:
             if call["kind"] in WRITES:
                 self.requests[call["request"]].append(call)
-        # With no liars, every date must be true. A refusal's height is no evidence, since no rule holds it against the log.
-        witnesses = [call for call in self.calls if events[0].get("liars") and isinstance(call["answer"], dict) and verdict(call) == SAVED]
+        self.postdated = postdated([time for event in self.all("dates") for time in event["times"]]) if events[0].get("liars") else set()
+        # A refusal's height is no evidence, since no rule holds it against the log.
+        witnesses = [call for call in self.calls if isinstance(call["answer"], dict) and verdict(call) == SAVED]
         told = sorted((call["ended"], call["answer"].get("height") or 0) for call in witnesses)
         self.told = list(itertools.accumulate(told, lambda last, each: (each[0], max(last[1], each[1]))))  # a time, and the highest height told by then
         self.model.correct_times(self.made)
@@ -113,7 +124,7 @@ class Checker:
     def made(self, height, date):
         """A lying leader may date a block ahead. That shows when a caller is told of its height before its date."""
         nth = bisect.bisect_left(self.told, height, key=lambda each: each[1])
-        return self.told[nth][0] if nth < len(self.told) and SLACK < date - self.told[nth][0] <= POSTDATING else date
+        return self.told[nth][0] if height in self.postdated and nth < len(self.told) and SLACK < date - self.told[nth][0] <= POSTDATING else date
 
     def all(self, what):
         return [event for event in self.events if event["what"] == what]

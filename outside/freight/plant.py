@@ -490,6 +490,11 @@ def save_what_was_refused_before_the_switch(events):
     events.append(first | {"began": first["began"] - 2, "ended": first["began"] - 1, "status": 409, "answer": {"error": "Run `harborline upgrade ready`."}})
 
 
+def add_liars(events, gap_ms):
+    events[0]["liars"] = 1
+    events.append({"what": "dates", "times": [gap_ms * height for height in range(10000)]})
+
+
 def confirm_early(events, seconds):
     history(events, saved(events, "cancel")["about"]["id"])["revisions"][-1]["time"] += 1000 * seconds
 
@@ -500,8 +505,14 @@ def confirm_a_cancellation_before_its_block_with_no_liars(events):
 
 
 @catches("a confirmed write is not in the log")
+def confirm_a_cancellation_early_among_liars_that_postdated_nothing(events):
+    add_liars(events, gap_ms=200)
+    confirm_early(events, 5)
+
+
+@catches("a confirmed write is not in the log")
 def confirm_a_cancellation_earlier_than_a_liar_can_explain(events):
-    events[0]["liars"] = 1
+    add_liars(events, gap_ms=10200)
     confirm_early(events, 15)
 
 

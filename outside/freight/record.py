@@ -197,7 +197,7 @@ def read_back(office, followers):
 
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(last_reads, federation.peers))
-        if isinstance(office, DockOffice):  # A lapse is no transaction, so only the blocks' dates show its height.
+        if isinstance(office, DockOffice) or federation.liars:  # Only the blocks' dates show the height of a lapse, or of a liar's leap in time.
             heights = range(1, get(federation.peers[0], "/v1/facilities")["height"] + 1)
             record.write("dates", times=list(pool.map(lambda height: get(federation.peers[0], f"/v1/blocks/{height}")["time"], heights)))
     record.write("end")
