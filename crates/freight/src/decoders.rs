@@ -8,17 +8,28 @@ use crate::model::pair::PairKeys;
 use crate::model::plan::Schedule;
 use crate::model::sealing;
 use crate::model::time::{Minute, Span, parse_day};
+use crate::ops::batch::{WEEKS_MAX, weeks_later};
 use crate::ops::booked::{Booked, MovedTo};
+use crate::ops::booking::Order;
 use crate::ops::frozen::{self, Recorded};
 use crate::ops::keyring;
 use crate::ops::keys;
 use crate::ops::load::Load;
+use crate::ops::outdated::Parsing;
 use crate::ops::run::Run;
 use crate::ops::site::Published;
-use crate::{AppointmentRequest, Capacity, MoveRequest, Replaces, SealingKey, SpaceRequest};
+use crate::typed::read_sheet;
+use crate::{
+    AppointmentRequest, BatchRequest, Capacity, EvictionRequest, LoadChanges, MoveRequest, Replaces, Ruling,
+    SealingKey, SpaceRequest, TripRequest, WholePlan,
+};
 
 fn facility() -> Name {
     Name::new("facility", "ord").expect("it is a name")
+}
+
+fn schedule_of(plan: &[u8]) -> Option<Schedule> {
+    Schedule::new(facility(), from_slice::<crate::Plan>(plan).ok()?.tidied(&[]).ok()?).ok()
 }
 
 /// Does with a plan what a booking does.
@@ -63,8 +74,7 @@ pub fn row(row: &Row, start: &str) -> bool {
 
 /// The body of any request, or a day or a version from its URL. An appointment is tried at a facility with `plan`.
 pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
-    let plan = from_slice(plan).ok().and_then(|plan: crate::Plan| plan.tidied(&[]).ok());
-    let schedule = plan.and_then(|plan| Schedule::new(facility(), plan).ok());
+    let schedule = schedule_of(plan);
     let book = |start: &str, minutes| schedule.as_ref().is_some_and(|it| try_to_book(it, start, minutes));
     let (place, own) = (frozen::plan_key(&facility()), SealingKey::from_seed([1; 32]));
     let seal = |load: &str, details| {
@@ -74,13 +84,6 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     };
     let (appointment, space) = (from_slice::<AppointmentRequest>(bytes), from_slice::<SpaceRequest>(bytes));
     let text = String::from_utf8_lossy(bytes);
-    _ = (
-        from_slice::<crate::TripRequest>(bytes),
-        from_slice::<crate::BatchRequest>(bytes),
-        crate::typed::read_sheet(&text),
-    );
-    _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
-    _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
     appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))
         | space.as_ref().is_ok_and(|it| seal(&it.load, it.details.as_ref()))
         | from_slice(bytes).is_ok_and(|to: MoveRequest| book(&to.start, to.minutes.unwrap_or(60)))
@@ -91,4 +94,26 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
         | crate::Hours::default().add(&text).is_ok()
         | client::RequestKey::parse(&text).is_ok_and(|key| key.as_str() != text.trim())
         | text.parse::<Replaces>().is_ok()
+}
+
+/// The body of an owner's or a dispatcher's request, or a spreadsheet. Its times are read by the clocks of `plan`.
+pub fn dock_request(bytes: &[u8], plan: &[u8]) -> bool {
+    let Some(schedule) = schedule_of(plan) else { return false };
+    let batch = from_slice::<BatchRequest>(bytes).unwrap_or_default();
+    let rows = read_sheet(&String::from_utf8_lossy(bytes)).into_iter().flatten().flat_map(|row| row.request);
+    let stops = from_slice::<TripRequest>(bytes).into_iter().flat_map(|trip| trip.appointments);
+    let is_order = |mut request: AppointmentRequest| {
+        for time in [&mut request.start].into_iter().chain(&mut request.latest_start) {
+            let weeks = batch.weeks.unwrap_or(0).min(WEEKS_MAX);
+            *time = weeks_later(time, weeks, &schedule.zone).unwrap_or_else(|_| time.clone());
+        }
+        let parse = |may_be_repeat| Order::parse(&request, &mut Parsing { may_be_repeat, refusal: None });
+        [false, true].map(|may_be_repeat| parse(may_be_repeat).map(|order| order.canonical()))[0].is_ok()
+    };
+    let requests = batch.appointments.iter().cloned().chain(rows).chain(stops).chain(from_slice(bytes));
+    requests.fold(false, |found, request| found | is_order(request))
+        | from_slice::<LoadChanges>(bytes).is_ok()
+        | from_slice::<EvictionRequest>(bytes).is_ok()
+        | from_slice(bytes).is_ok_and(|ruling: Ruling| Load::of_reason(ruling.reason.as_deref()).is_ok())
+        | from_slice(bytes).is_ok_and(|it: WholePlan| it.over(Some(&schedule.plan)).tidied(&[]).is_ok())
 }

@@ -66,7 +66,7 @@ impl Message {
 }
 
 /// `Retry-After` is a number of seconds, or a date.
-fn wait_in(text: &str, now: Timestamp) -> Option<Duration> {
+pub fn wait_in(text: &str, now: Timestamp) -> Option<Duration> {
     let until_date = || now.duration_until(DateTimeParser::new().parse_timestamp(text).ok()?).try_into().ok();
     Some(text.parse().map(Duration::from_secs).ok().or_else(until_date)?.min(WAIT_MAX))
 }

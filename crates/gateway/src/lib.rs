@@ -10,6 +10,7 @@ pub mod calendar;
 mod console;
 pub mod cursor;
 pub mod dates;
+pub mod decoders;
 mod delivery;
 mod door;
 pub mod drain;

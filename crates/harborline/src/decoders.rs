@@ -1,6 +1,7 @@
 //! The program's own decoders, as the fuzzer calls them. Each takes any bytes, and says whether it accepted them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use gateway::decoders::head;
 use gateway::json::parse as from_slice;
 use gateway::shapes::{self, Booking, Held, Move, Transaction};
 use gateway::tokens::NewToken;
@@ -9,6 +10,7 @@ use operator::import::lines;
 use operator::import::owners::{LostRoots, Owners};
 use operator::members::code::{self, Code};
 use proofs::codec::{decode, encode};
+use proofs::identity::Signature;
 use proofs::registry::{Applicant, Card};
 
 /// The body of any request but freight's, or a line of an import.
@@ -41,7 +43,7 @@ pub fn sheet(bytes: &[u8]) -> bool {
     crate::cli::kv::sheet::table::read(bytes, encoding_rs::UTF_8).is_ok()
 }
 
-/// An invitation or a card: as text, or as the bytes inside, which are given a right checksum. Also a backup's contents.
+/// An invitation, a card or a resolution: as text, or as the bytes inside, which are given a right checksum. Also a backup's contents.
 pub fn code(bytes: &[u8]) -> bool {
     fn is<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> bool {
         let inside = decode::<T>(bytes).inspect(|value| {
@@ -53,5 +55,7 @@ pub fn code(bytes: &[u8]) -> bool {
     is::<Code>(bytes)
         | is::<Card>(bytes)
         | is::<Applicant>(bytes)
+        | is::<(Signature, crate::cli::found::card::Card)>(bytes)
+        | is::<crate::cli::members::resolve::Paper>(bytes)
         | crate::cli::admin::backup::unpack(bytes).is_ok()
 }

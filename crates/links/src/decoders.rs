@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use proofs::FederationId;
+use proofs::{FederationId, PeerKey};
 
 use crate::greeting::Greeting;
 use crate::packets::{Backlog, receiver_of};
@@ -19,6 +19,11 @@ pub fn greeting(mut bytes: &[u8], federation: &FederationId) -> bool {
 pub fn packet(frame: &[u8]) -> bool {
     let Ok(Some(receiver)) = receiver_of(frame) else { return false };
     Arc::<Backlog>::default().hold(frame, receiver, false).is_some_and(|held| held == frame)
+}
+
+/// What a caller shows a relay to prove that `key` waits there.
+pub fn claim(claim: &str, key: &PeerKey, federation: &FederationId) -> bool {
+    url_of("a.example:7400", federation).is_ok_and(|relay| crate::relay::is_claim(claim, key, &relay))
 }
 
 /// A rival's address, which must not get to choose more of a URL than its host and its port.

@@ -72,6 +72,11 @@ fn claimed(relay: &RelayUrl) -> Hash {
     Hash::of("relay", relay.as_str().as_bytes())
 }
 
+pub(crate) fn is_claim(claim: &str, key: &PeerKey, relay: &RelayUrl) -> bool {
+    let signature = hex::decode(claim).ok().and_then(|bytes| codec::decode(&bytes).ok());
+    signature.is_some_and(|signature| key.signed(&claimed(relay), &signature))
+}
+
 pub(crate) struct Relay {
     service: RelayService,
     door: Arc<dyn DynAccessControl>,
@@ -188,10 +193,7 @@ impl Door {
     fn admit(&self, request: &ClientRequest) -> Option<()> {
         let (relay, id) = (self.relay.upgrade()?, request.endpoint_id());
         let (key, claim) = (PeerKey(*id.as_bytes()), request.auth_token());
-        let is_signed = |claim: &String| {
-            let signature = hex::decode(claim).ok().and_then(|bytes| codec::decode(&bytes).ok());
-            signature.is_some_and(|signature| key.signed(&claimed(&self.url), &signature))
-        };
+        let is_signed = |claim: &String| is_claim(claim, &key, &self.url);
         if request.uri().query() != self.url.query() || !claim.iter().all(is_signed) {
             return None;
         }

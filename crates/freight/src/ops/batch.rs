@@ -25,7 +25,7 @@ use crate::typed::{SheetRow, TypedTime, read_sheet};
 use crate::{Appointment, AppointmentRequest, Error, Freight, Saved};
 
 const BOOKINGS_MAX: usize = 10_000;
-const WEEKS_MAX: u32 = 260;
+pub(crate) const WEEKS_MAX: u32 = 260;
 
 /// What is to be booked. It has `appointments` or `csv`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -120,7 +120,7 @@ impl BatchRow {
 }
 
 /// `typed`, so many `weeks` later by the clocks of `zone`.
-fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error> {
+pub(crate) fn weeks_later(typed: &str, weeks: u32, zone: &TimeZone) -> Result<String, Error> {
     let first = TypedTime::parse(typed)?.in_zone(zone)?;
     if weeks == 0 {
         return Ok(first);

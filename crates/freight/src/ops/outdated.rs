@@ -6,7 +6,7 @@ use crate::{Details, Error, Freight};
 
 /// Parses the fields of one request.
 pub struct Parsing {
-    may_be_repeat: bool,
+    pub may_be_repeat: bool,
     /// Why a new request with these fields is refused.
     pub refusal: Option<Error>,
 }

@@ -37,11 +37,12 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     vec![b"\x02\x01\x04\0bulk\x02\x04\0vote\0\0\0\x03\x03\0end".to_vec()]
 }
 
-/// A greeting, a relay's packet, or the address of a peer behind relays.
+/// A greeting, a relay's packet or claim, or the address of a peer behind relays.
 pub fn packets(bytes: &[u8]) {
     let federation = HISTORY.log.genesis.id();
     assert!(!links::decoders::greeting(bytes, &federation) || bytes[2..].starts_with(&encode(&federation)));
     links::decoders::packet(bytes);
+    assert!(!links::decoders::claim(&String::from_utf8_lossy(bytes), &HISTORY.peers[1], &federation));
     links::decoders::address(&String::from_utf8_lossy(bytes), &federation);
 }
 
@@ -49,7 +50,7 @@ pub fn packet_seeds() -> Vec<Vec<u8>> {
     let address = links::via(&["a.example:7400", "[::1]:1"]).unwrap();
     let packet = [&[4][..], &HISTORY.peers[1].0, b"\0packet"].concat();
     assert!(links::decoders::packet(&packet));
-    vec![encode(&(7_u16, HISTORY.log.genesis.id())), packet, address.as_bytes().to_vec()]
+    vec![encode(&(7_u16, HISTORY.log.genesis.id())), packet, address.as_bytes().to_vec(), vec![b'0'; 128]]
 }
 
 /// Any shreds that are enough rebuild a payload. A leader may sign false ones, which rebuild something else or nothing.

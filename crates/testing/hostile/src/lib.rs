@@ -3,6 +3,7 @@
 //! A target takes any bytes, and panics only if Harborline is at fault: if it panics itself, accepts something
 //! that is not true of one known history, or answers with more than a link can carry.
 
+mod actions;
 mod bytes;
 mod claims;
 mod documents;
@@ -21,7 +22,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 24] = [
+pub const TARGETS: [Target; 27] = [
     Target { name: "frames", run: bytes::frames, seeds: bytes::frame_seeds },
     Target { name: "messages", run: bytes::messages, seeds: bytes::message_seeds },
     Target { name: "files", run: bytes::files, seeds: bytes::file_seeds },
@@ -31,6 +32,7 @@ pub const TARGETS: [Target; 24] = [
     Target { name: "copies", run: claims::check, seeds: claims::copy_seeds },
     Target { name: "states", run: claims::check, seeds: claims::state_seeds },
     Target { name: "pages", run: pages::run, seeds: pages::seeds },
+    Target { name: "actions", run: actions::run, seeds: actions::seeds },
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "keeper", run: keeper::run, seeds: keeper::seeds },
     Target { name: "packets", run: bytes::packets, seeds: bytes::packet_seeds },
@@ -42,8 +44,10 @@ pub const TARGETS: [Target; 24] = [
     Target { name: "tickets", run: words::tickets, seeds: words::ticket_seeds },
     Target { name: "invitations", run: words::invitations, seeds: words::invitation_seeds },
     Target { name: "cursors", run: words::cursors, seeds: words::cursor_seeds },
+    Target { name: "heads", run: words::heads, seeds: words::head_seeds },
     Target { name: "bodies", run: words::bodies, seeds: words::body_seeds },
     Target { name: "sheets", run: words::sheets, seeds: words::sheet_seeds },
     Target { name: "freight_rows", run: words::freight_rows, seeds: words::freight_row_seeds },
     Target { name: "freight_requests", run: words::freight_requests, seeds: words::freight_request_seeds },
+    Target { name: "dock_requests", run: words::dock_requests, seeds: words::dock_request_seeds },
 ];

@@ -4,7 +4,7 @@ use client::Ticket;
 use fixtures::secret;
 use harborline::decoders;
 use proofs::codec::{List, encode};
-use proofs::registry::Terms;
+use proofs::registry::{BROKERS_MAX, GovernanceOp, Resolution, Terms};
 use proofs::row::Row;
 use proofs::{BrokerId, Contact, Height, Key, Time, Value};
 
@@ -30,7 +30,7 @@ fn parts<const N: usize>(bytes: &[u8]) -> [&[u8]; N] {
 /// A ticket has one spelling, but for case.
 pub fn tickets(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
-    _ = text.parse::<Contact>();
+    _ = (text.parse::<Contact>(), text.parse::<client::Place>());
     if let Ok(ticket) = text.parse::<Ticket>() {
         assert_eq!(ticket.to_string(), text.to_lowercase());
         _ = (ticket.is_of(&HISTORY.log.genesis), ticket.last_height());
@@ -40,7 +40,8 @@ pub fn tickets(bytes: &[u8]) {
 pub fn ticket_seeds() -> Vec<Vec<u8>> {
     let (log, id) = (&HISTORY.log, HISTORY.log.block(TIP).step.changes.outcomes.all()[0].id);
     let ticket = |height| Ticket::new(log.genesis.id(), id, Height(height)).to_string().into();
-    vec![ticket(5), ticket(u64::MAX), format!("{}@a.example:7400", HISTORY.peers[0]).into()]
+    let place = format!("5@0123456789abcdef@{TIP}@{}", log.tip.id.root).into();
+    vec![place, ticket(5), ticket(u64::MAX), format!("{}@a.example:7400", HISTORY.peers[0]).into()]
 }
 
 pub fn invitations(bytes: &[u8]) {
@@ -54,7 +55,12 @@ pub fn invitation_seeds() -> Vec<Vec<u8>> {
     let id = log.genesis.id();
     let code = encode(&(id, terms.sign(id, &secret("b1")), [1_u8; 32], log.tip.id, contacts, true));
     let cards = [encode(&fixtures::card(&log.genesis, 1, "ann")), encode(&fixtures::applicant(5, 1))];
-    let mut seeds = seeds(decoders::code, cards.into_iter().chain([code]));
+    let founder = encode(&([0_u8; 64], fixtures::broker(1, 1), fixtures::peer(1, 0), true));
+    let admission = List::first_of([GovernanceOp::Admit(fixtures::applicant(5, 1))]);
+    let resolution = Resolution { sequence: 0, governance_ops: admission };
+    let approvals = List::<_, BROKERS_MAX>::first_of([resolution.approve(id, BrokerId(1), &secret("b1"))]);
+    let paper = encode(&(resolution, approvals));
+    let mut seeds = seeds(decoders::code, cards.into_iter().chain([code, founder, paper]));
     seeds.push("> hl1AAAA_-AAAA=\n> AAAA".into());
     seeds
 }
@@ -65,6 +71,15 @@ pub fn cursors(bytes: &[u8]) {
 
 pub fn cursor_seeds() -> Vec<Vec<u8>> {
     seeds(decoders::cursor, ["0", "999999999999999999@0123456789abcdef"])
+}
+
+pub fn heads(bytes: &[u8]) {
+    decoders::head(bytes);
+}
+
+pub fn head_seeds() -> Vec<Vec<u8>> {
+    let url = "/v1/appointments?day=2027-01-04&load=L%201&state=held&cancelled=true&min_height=7&token=a";
+    seeds(decoders::head, [url, "Bearer 0123", "120", "Fri, 08 Jan 2027 08:00:00 GMT"])
 }
 
 pub fn bodies(bytes: &[u8]) {
@@ -157,4 +172,29 @@ pub fn freight_request_seeds() -> Vec<Vec<u8>> {
         "none",
     ];
     seeds(is_freight_request, bodies.map(|body| format!("{body}|{PLAN}")))
+}
+
+fn is_dock_request(bytes: &[u8]) -> bool {
+    let [body, plan] = parts(bytes);
+    freight::decoders::dock_request(body, plan)
+}
+
+pub fn dock_requests(bytes: &[u8]) {
+    is_dock_request(bytes);
+}
+
+pub fn dock_request_seeds() -> Vec<Vec<u8>> {
+    let stop = r#"{"facility":"ORD","start":"1/20/2027 2:00 PM","latest_start":"2027-01-20T16:00-06:00[America/Chicago]",
+        "minutes":60,"load":"L1","load_type":"reefer","hold_seconds":60}"#;
+    let bodies = [
+        stop,
+        &format!(r#"{{"appointments":[{stop}],"space":{{"trailer":"T1","day":"2027-01-20","pallets":4}}}}"#),
+        &format!(r#"{{"appointments":[{stop}],"weeks":9,"dry_run":true,"limit":5,"offset":0}}"#),
+        "Monday\r\nfacility;day;start;minutes;door;load;PO\r\nORD;1/20/2027;8:00;90;1;L1;\"a\nb\"",
+        r#"{"load":"L2","details":{"a":null}}"#,
+        r#"{"state":"evicted","reason":"late"}"#,
+        r#"{"broker":"b1","reason":"late"}"#,
+        PLAN,
+    ];
+    seeds(is_dock_request, bodies.map(|body| format!("{body}|{PLAN}")))
 }

@@ -74,7 +74,7 @@ pub struct Found {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Card {
+pub struct Card {
     broker: Broker,
     peer: Peer,
     relay: bool,

@@ -3,7 +3,7 @@
 //! The same cards always make the same genesis. So each broker builds its own copy and signs only that, and the
 //! copies' signatures add up only if no one was shown anything different.
 
-mod card;
+pub mod card;
 mod describe;
 mod import;
 

@@ -7,7 +7,7 @@ mod feasible;
 mod peers;
 mod pending;
 mod proposals;
-mod resolve;
+pub mod resolve;
 
 use std::num::NonZero;
 use std::path::PathBuf;

@@ -23,7 +23,7 @@ const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
 const NO_STEERING_UNDER_V1: &str = "nothing was proposed: protocol version 1 has no such resolution. To switch without a \
     broker, pass `--stake BROKER=0`, and give its stake back after the switch. To wait, do not run `harborline upgrade ready`";
 
-type Paper = (Resolution, List<Approval, BROKERS_MAX>);
+pub type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
