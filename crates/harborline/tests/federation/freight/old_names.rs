@@ -44,6 +44,10 @@ impl History {
         !self.began_with_deed && self.writes.len() >= 2
     }
 
+    fn is_untouched(&self) -> bool {
+        self.writes.iter().all(|write| write.broker == MAKER && write.key == 0)
+    }
+
     /// Anyone may take a free key, and its holder may write or delete it.
     fn longer(&self) -> impl Iterator<Item = Self> {
         let writes = (0..KEYS.len()).flat_map(|key| {
@@ -118,7 +122,7 @@ fn book_everywhere(
     log: &Federation,
     all: &BTreeMap<String, History>,
     clock: &str,
-    is_imported: bool,
+    closes_twins: bool,
 ) -> BTreeMap<String, Vec<Value>> {
     let mut days = Vec::new();
     for some in Vec::from_iter(all.keys()).chunks(32) {
@@ -130,9 +134,11 @@ fn book_everywhere(
     let has_load = |holdings: &[Value]| holdings.iter().any(|holding| !holding["load"].is_null());
     let check = |((id, history), [makers, rivals]): ((&String, &History), [Vec<Value>; 2])| {
         assert!(!has_load(&rivals), "a load is sealed to the rival: {history:?}");
-        let is_untouched = history.writes.iter().all(|write| write.broker == MAKER && write.key == 0);
-        let must_be_open = is_untouched && !(is_imported && history.has_a_twin_with_another_maker());
-        assert!(has_load(&makers) || !must_be_open, "a name that no rival touched is closed: {history:?}");
+        if history.is_untouched() && closes_twins && history.has_a_twin_with_another_maker() {
+            assert!(!has_load(&makers), "its twin's load would be sealed to a rival: {history:?}");
+        } else if history.is_untouched() {
+            assert!(has_load(&makers), "a name that no rival touched is closed: {history:?}");
+        }
         (id.clone(), makers.iter().map(|holding| holding["id"].clone()).collect())
     };
     all.iter().zip(days).map(check).collect()
@@ -166,6 +172,13 @@ fn no_history_that_an_export_of_version_1_shows_seals_a_load_to_a_rival() {
 fn an_import_keeps_a_deleted_name_that_has_no_deed_from_a_rival() {
     let (old, all) = with_histories(History::is_hidden_by_an_export);
     book_everywhere(&importing(&old), &all, "08:00", true);
+}
+
+#[test]
+#[should_panic(expected = "a name that no rival touched is closed")]
+fn an_import_keeps_open_a_plan_with_no_deed_that_only_its_maker_wrote() {
+    let (old, all) = with_histories(History::is_untouched);
+    book_everywhere(&importing(&old), &all, "08:00", false);
 }
 
 #[test]
