@@ -176,8 +176,11 @@ def phase_lines(phase):
     cores = ((f"{phase['processes'][role]} {role}", f"{cores:.1f}") for role, cores in phase["cores"].items())
     yield (
         f"cores     {listing(cores)}. Members' threads were busy for: "
-        f"{listing((name, f'{count / seconds:.1f}') for name, count in threads.items() if name != 'cpu')}"
+        f"{listing((name, f'{count / seconds:.1f}') for name, count in threads.items() if not name.startswith(('cpu', 'duty')))}"
     )
+    if rounds := totals["members"]["duty_rounds_total"]:
+        stages = ((name.removeprefix("duty_"), ms(1000 * count / rounds)) for name, count in threads.items() if name.startswith("duty"))
+        yield f"seats     mean ms: {listing(stages)}; {totals['members']['duty_foreseen_total'] / rounds:.0%} of blocks begun before their proposals"
     busiest = ((host, f"{busy:.0%}") for host, busy in list(phase["busy"].items())[:4])
     yield f"machines  median {statistics.median(phase['busy'].values()):.0%} busy, busiest {listing(busiest)}"
     yield (
