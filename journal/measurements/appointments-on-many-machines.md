@@ -74,6 +74,22 @@ Some minutes after all load had ended, the median machine was 92% busy, and one 
 Rounds lengthened while the median machine was 60% busy, and each member had one worker. Do four threads a voter raise the rate, and where does each role's time go at that rate?
 And does that federation survive an epoch's edge, churn, a newcomer and a tenth of its machines losing power? Neither a pool of 400 busy members nor 500 million keys fit one machine, so we use the same 100 machines.
 
+Ten machines offered no load and replaced half of their peers an hour, which is 5% of all. Oldest go first, so each was a voter. The first machine only gathered results, and the other 89 offered the load.
+
+| 7e3f1793, with churn | offered | seconds | booked | p50 | unknown | KB each | cores: members, others | median machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| | 12,000 | 30 | 8,455 | 3.2 | 6% | 262 | 152, 163 | 61% |
+| | 15,000 | 20 | 9,899 | 3.0 | 9% | 256 | 159, 169 | 65% |
+| | 10,000 | 150 | 9,886 | 2.0 | 3% | 291 | 165, 167 | 66% |
+
+**We had guessed wrongly: threads gained nothing.** Rounds took 450 ms for 4,900 transactions, and a seat's jobs 370 ms by the clock for about 210 ms of CPU. A quarter of the machines were profiled for 5 s of the last row.
+Churn showed a fault that no earlier run had: gateways asked members eight questions about the registry for each appointment. A newcomer served after 23 s.
+The power loss came only after the load, by our slip, and no edge was crossed. **The check failed**, since lists again timed out in the read-back.
+
+## The fifth question
+
+Seats now decide a block before its proposal, which the simulation says needs spare cores. Does that hold where each machine's seats share cores with 200 gateways? Would it if seats went first, or with crews of one? We use the same machines.
+
 ## The next bottlenecks
 
 1. **A round lengthens before the machines fill.** Near 12,000 a second the busiest machines are at 85 to 95% and the median at 60%. A member's one worker checks, decides and codes in turn. Give voters more threads, and spread them evenly.
