@@ -18,7 +18,7 @@ use crate::ops::load::Load;
 use crate::ops::outdated::Parsing;
 use crate::ops::owner;
 use crate::ops::run::Run;
-use crate::read_sheet;
+use crate::ops::sheet::read_sheet;
 use crate::state::keyring;
 use crate::{
     AppointmentRequest, BatchRequest, Capacity, EvictionRequest, LoadChanges, MoveRequest, Replaces, Ruling,
@@ -88,7 +88,7 @@ pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
     _ = (
         from_slice::<crate::TripRequest>(bytes),
         from_slice::<crate::BatchRequest>(bytes),
-        crate::ops::sheet::read_sheet(&text),
+        read_sheet(&text),
     );
     _ = (from_slice::<crate::LoadChanges>(bytes), from_slice::<crate::EvictionRequest>(bytes));
     _ = from_slice(bytes).map(|ruling: crate::Ruling| Load::of_reason(ruling.reason.as_deref()));
