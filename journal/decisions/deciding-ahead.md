@@ -27,7 +27,7 @@ Its prices were raised for these runs, to 30 µs for deciding and 8 for applying
 | before | 7: 1,199, 1,569 | 12: 757, 1,034 | 5: 2,780, 5,218 |
 | forecasts alone | 8: 1,017, 1,302 | 15: 617, 892 | 4: 3,304, 5,945 |
 | **with early deltas** | 15: 603, 804 | 16: 575, 763 | 4: 2,824, 4,397 |
-| and with fewer spare shreds | 15: 652, 864 | 16: 640, 939 | 5: 2,740, 4,873 |
+| and with fewer spare shreds, which was not kept | 15: 652, 864 | 16: 640, 939 | 5: 2,740, 4,873 |
 
 **Where cores are the limit it gains nothing**: every row of the last column booked about 20,500 a second. Early deltas alone gained nothing either. With a pool of 300, prices of 18 and 4 µs and 30,000 a second,
 the p50 was 647 ms before, 712 with early deltas alone, 568 with forecasts alone and 566 with both.

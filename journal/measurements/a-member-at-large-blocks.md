@@ -17,11 +17,12 @@ A bucket now has a small table of recent events, which every eighth block merges
 
 Every member advances the index, and only seats look up.
 
-## Spare shreds
+## Fewer spare shreds lost (f7525c90)
 
-[Fewer spares were once turned down](../decisions/relay-groups.md#what-was-left-alone), since a further tenth of relays might lose power. A leader already notices that ten members have asked for shreds, so it now sends the fewer spares only until then.
-By arithmetic, a payload of 1 MB reaches a seat 1.33 times and not 1.47, and one of 3 MB 1.22 times and not 1.42. With a tenth of the relays silent, about one round in a thousand waits for a repair. With a fifth, up to one in thirteen does.
-In the simulation, payloads of about 1.1 MB brought the median member 2,605 KB/s of shreds and not 2,802. **The p50 was 5 ms longer in one comparison, and up to 65 ms in two others**, because a seat waits for a slower relay.
+A leader sent spares for a sixth and seven more, until ten members asked it for shreds, and then every spare for 108 rounds. By arithmetic a payload of 1 MB then reaches a seat 1.33 times and not 1.47, and one of 3 MB 1.22 times and not 1.42.
+In [the simulation](../decisions/deciding-ahead.md#the-choice), payloads of about 1.1 MB brought the median member 2,605 KB/s of shreds and not 2,802. But the p50 was 10 to 65 ms longer in three comparisons, probably because a seat waits for a slower relay.
+With a fifth of the relays silent, the p99 in each 3 s was 998, 2,184, 1,354 and 768 ms, against 724, 1,069, 722 and 692 with every spare. Each leader pays that again whenever its 108 rounds end.
+That is too much of the tail for 4 to 7% of all bytes, so we took it out.
 
 ## Smaller changes, not timed
 

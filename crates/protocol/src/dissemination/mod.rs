@@ -36,8 +36,8 @@ use crate::wire::{Forecast, PayloadId, Shred};
 /// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
 const ROUNDS_BEHIND: u32 = 2;
 /// Where many relays fail, some group is short in nearly every round, and the quorum needs them all. So a leader whose
-/// relays have failed gives all seats the same ones, and every spare shred, for this long, which is its next twelve payloads.
-const WARY_ROUNDS: u32 = 108;
+/// relays have failed gives all seats the same ones for this long, which is its next twelve payloads.
+const UNGROUPED_ROUNDS: u32 = 108;
 
 /// A host that takes the results of dissemination's jobs.
 pub(crate) trait Host: RoleHost<Done: From<Rebuilt> + From<CheckedFold>> {}
@@ -88,10 +88,9 @@ impl Payloads {
             if let Some(assembly) = self.assembly(schedule, round) {
                 assembly.take_own(cx, &sealed);
             }
-            let are_relays_sound =
-                self.relays_failed_in.is_none_or(|failed| failed.plus(WARY_ROUNDS) < round);
+            let is_grouped = self.relays_failed_in.is_none_or(|failed| failed.plus(UNGROUPED_ROUNDS) < round);
             self.spreads
-                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, are_relays_sound));
+                .insert(round, Spread::start(cx, schedule.pool().committee(round), sealed, is_grouped));
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofs::committee::Committee;
 use proofs::erasure::Code;
 use proofs::pool::MemberId;
-use proofs::seats::{ONE_HONEST, SEATS, Seats};
+use proofs::seats::{ONE_HONEST, Seats};
 
 use super::Host;
 use super::shred::{self, Routes, Sealed, WAVES};
@@ -23,22 +23,12 @@ const GROUPS_TO_SPARE_ONE: usize = 4;
 /// If so many members ask for shreds, which is half of the smallest group, relays have failed.
 const FAILURE_ASKERS: usize = shred::GROUP_MEMBERS_MIN / 2;
 
-/// With fewer members, each relays several shreds, and failures come in lumps.
-const LEAN_MEMBERS_MIN: usize = SEATS * 3 / 4;
-
-/// With a tenth of the relays silent, more than this many fail at most about once in 700 rounds.
-fn lean_spare(needed: usize) -> usize {
-    7 + needed / 6
-}
-
 pub struct Spread {
     committee: Committee,
     pub sealed: Sealed,
     routes: Routes,
     /// How many shreds rebuild the payload.
     needed: usize,
-    /// How many the first wave sends. The rest go only to seats that ask.
-    first_wave: usize,
     /// How often the payload has been proposed, resends included.
     pub proposals: usize,
     waves: usize,
@@ -54,23 +44,18 @@ impl Spread {
         cx: &mut Context<impl Host>,
         committee: Committee,
         sealed: Sealed,
-        are_relays_sound: bool,
+        is_grouped: bool,
     ) -> Self {
         let Code { needed, count } = shred::code(&committee, sealed.id().len as usize);
-        let routes = Routes::new(&committee, count, are_relays_sound);
+        let routes = Routes::new(&committee, count, is_grouped);
         // Groups that are short may have too few seats to call for a wave, so there is a shred more for each member.
         let direct_max =
             DIRECT_PAYLOADS * needed + if routes.groups() > 1 { committee.members().len() } else { 0 };
-        let mut first_wave = count - usize::from(routes.groups() >= GROUPS_TO_SPARE_ONE);
-        if are_relays_sound && committee.members().len() >= LEAN_MEMBERS_MIN {
-            first_wave = first_wave.min(needed + lean_spare(needed));
-        }
         let mut spread = Self {
             committee,
             sealed,
             routes,
             needed,
-            first_wave,
             proposals: 0,
             waves: 0,
             direct: 0,
@@ -112,7 +97,7 @@ impl Spread {
         }
         let (routes, me) = (&self.routes, self.committee.pool().find(&cx.me.key));
         let wave = self.waves % WAVES;
-        let sent = if self.waves == 0 { self.first_wave } else { count };
+        let sent = count - usize::from(self.waves == 0 && routes.groups() >= GROUPS_TO_SPARE_ONE);
         for index in (0..sent).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
             let relays = BTreeSet::from_iter(routes.relays(index, wave));
             self.send(cx, relays.iter().copied(), index, true);
