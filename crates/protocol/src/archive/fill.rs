@@ -20,12 +20,11 @@ use proofs::{Hash, Key, PeerId};
 
 use super::disk::check_room;
 use super::job::{Step, UNSYNCED_BYTES_MAX, Work};
-use super::pace::Inspection;
 use super::parcels::Packed;
 use super::read::table_at;
 use super::snapshot::{inspect, recode};
 use super::view::View;
-use super::{BYTES_A_SECOND, Host, Tools, fetch, time_for};
+use super::{BYTES_A_SECOND, Host, Tools, fetch, pace, time_for};
 use crate::consensus::BLOCK_GAP;
 use crate::runtime::{Context, Tick, ms};
 use crate::storage::archive::{Disk, Page, Pieces, Volume};
@@ -53,8 +52,8 @@ pub struct Filling {
     /// The first item of each stripe that one of them lacks, and that assignment's volume.
     lacking: BTreeSet<(u32, Volume)>,
     stage: Stage,
-    /// When the next stripe of a new snapshot may be inspected.
-    inspect_at: Tick,
+    /// When the vault's shared pace allows another stripe.
+    shared_turn_at: Tick,
 }
 
 enum Stage {
@@ -112,7 +111,7 @@ impl Filling {
             own,
             lacking: BTreeSet::new(),
             stage: Stage::Surveying(0),
-            inspect_at: Tick::default(),
+            shared_turn_at: Tick::default(),
         }
     }
 
@@ -135,6 +134,31 @@ impl Filling {
             Bundle::Epoch(_) if !self.is_safe() => BLOCK_GAP.mul_f64(settings.epoch_blocks as f64 / 4.0),
             _ => Duration::ZERO,
         }
+    }
+
+    /// Whether to fetch `items` now, which every other archivist may be fetching too. Nothing is spread out for a safe
+    /// bundle, which may be scarce.
+    fn take_shared_turn(
+        &mut self,
+        cx: &mut Context<impl Host>,
+        tools: &mut Tools,
+        items: &Range<u32>,
+    ) -> bool {
+        let (bytes, settings) = (stripe_bytes(&self.catalog, items), cx.federation().settings);
+        if !cx.is_time(self.shared_turn_at) || !tools.take_turn(cx, self.is_safe(), bytes) {
+            return false;
+        }
+        let (uninspected, time_left) = match self.bundle() {
+            Bundle::Snapshot(_, since) if !self.is_safe() => {
+                let inspected = if let Stage::Inspecting { stripe, .. } = self.stage { stripe } else { 0 };
+                let age = cx.chain.tip().height.since(since);
+                (self.catalog.stripes().len() - inspected, pace::snapshot_time_left(settings, age))
+            }
+            _ => (0, self.leisure(settings)),
+        };
+        let gap = pace::gap(self.view.contacts.len(), bytes, self.lacking.len() + uninspected, time_left);
+        self.shared_turn_at = cx.now.tick + gap;
+        true
     }
 
     fn volume(&self, assignment: &Assignment) -> Volume {
@@ -163,23 +187,13 @@ impl Filling {
                 (is_awaited || tools.may_go(cx, is_safe)).then(|| Box::new(survey) as Work)
             }
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
-            Stage::Inspecting { stripe, after, is_begun } => {
-                let items = catalog.stripes()[*stripe].clone();
+            &mut Stage::Inspecting { stripe, ref after, is_begun } => {
+                let (items, after) = (catalog.stripes()[stripe].clone(), after.clone());
                 let table = table_at(cx, &mut tools.fetcher, None, catalog.entry()?.height)?;
-                let bytes = stripe_bytes(&catalog, &items);
-                if !*is_begun && cx.is_time(self.inspect_at) && tools.take_turn(cx, is_safe, bytes) {
-                    let inspection = Inspection {
-                        archivists: self.view.contacts.len(),
-                        age: cx.chain.tip().height.since(self.view.vault.renewal?.since),
-                        stripes_left: catalog.stripes().len() - *stripe,
-                    };
-                    self.inspect_at = cx.now.tick + inspection.gap(cx.federation().settings, bytes);
-                    *is_begun = true;
-                }
-                let gathered =
-                    is_begun.then(|| tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true))??;
+                (is_begun || self.take_shared_turn(cx, tools, &items)).then_some(())?;
+                self.stage = Stage::Inspecting { stripe, after: after.clone(), is_begun: true };
+                let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true)?;
                 tools.fetcher.forget_stripe(catalog.bundle(), &items);
-                let after = after.clone();
                 Some(Box::new(move |_| {
                     inspect(&catalog, table, &items, &gathered, after).map(Step::Inspected)
                 }))
@@ -312,16 +326,14 @@ impl Filling {
                 (turn, quiet_since) = (turn + 1, cx.now.tick);
                 continue;
             };
-            let sent = if turn < REPAIRER_TURNS {
-                self.others().map(|assignment| assignment.places.count()).sum()
+            let has_turn = if turn < REPAIRER_TURNS {
+                let sent: usize = self.others().map(|assignment| assignment.places.count()).sum();
+                let bytes = stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED;
+                tools.take_turn(cx, self.is_safe(), bytes)
             } else {
-                0
+                self.take_shared_turn(cx, tools, &items)
             };
-            if !tools.take_turn(
-                cx,
-                self.is_safe(),
-                stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED,
-            ) {
+            if !has_turn {
                 break;
             }
             rebuilding = Some(items);

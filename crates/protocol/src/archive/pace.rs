@@ -1,35 +1,31 @@
-//! How fast a new snapshot is inspected.
+//! How fast an archivist does the work that all of its vault's archivists may be doing at once.
 //!
-//! Every archivist of the vault fetches and checks the whole snapshot, so a federation pays for each byte up to 200 times.
-//! The archivists therefore share one pace. See journal/bugs/archive/snapshots-at-full-pace.md.
+//! Each one fetches and checks the whole of a new snapshot, and rebuilds every stripe that no repairer has delivered. A
+//! federation pays for those bytes up to 200 times, so the archivists share one pace.
 
 use std::time::Duration;
 
 use proofs::settings::Settings;
 
 use crate::consensus::BLOCK_GAP;
+use crate::runtime::ms;
 
-/// What all of a vault's archivists inspect together. With 12 or fewer, each peer's own pace is the lower limit.
+/// What all of a vault's archivists rebuild together. With 12 or fewer, each peer's own pace is the lower limit.
 const VAULT_BYTES_A_SECOND: f64 = (96 << 20) as f64;
+/// A longer pause could be taken for a lack of progress.
+const GAP_MAX: Duration = ms(3000);
 /// The registry asks for more snapshots after about this many blocks, finished or not, so slower ones would pile up.
-const INSPECTION_BLOCKS_MAX: u64 = 512;
+const SNAPSHOT_BLOCKS_MAX: u64 = 512;
 
-/// One archivist's inspection, as it is about to fetch a stripe.
-pub struct Inspection {
-    pub archivists: usize,
-    /// The blocks since the registry asked for the snapshot.
-    pub age: u64,
-    /// Counting this one.
-    pub stripes_left: usize,
+/// The time from the start of a stripe of `bytes` to the start of the next. All `stripes_left` must fit in `time_left`.
+pub fn gap(archivists: usize, bytes: usize, stripes_left: usize, time_left: Duration) -> Duration {
+    let shared = Duration::from_secs_f64(bytes as f64 * archivists as f64 / VAULT_BYTES_A_SECOND);
+    shared.min(time_left / stripes_left.max(1) as u32).min(GAP_MAX)
 }
 
-impl Inspection {
-    /// The time from the start of this stripe, which has `bytes`, to the start of the next.
-    pub fn gap(&self, settings: Settings, bytes: usize) -> Duration {
-        let shared = Duration::from_secs_f64((bytes * self.archivists) as f64 / VAULT_BYTES_A_SECOND);
-        let blocks_left = INSPECTION_BLOCKS_MAX.min(settings.archive_patience() / 2).saturating_sub(self.age);
-        shared.min(BLOCK_GAP * blocks_left as u32 / self.stripes_left as u32)
-    }
+/// How much longer a snapshot may take, if the registry asked for it `age` blocks ago.
+pub fn snapshot_time_left(settings: Settings, age: u64) -> Duration {
+    BLOCK_GAP * SNAPSHOT_BLOCKS_MAX.min(settings.archive_patience() / 2).saturating_sub(age) as u32
 }
 
 #[cfg(test)]
@@ -39,8 +35,8 @@ mod tests {
     /// The seconds that a snapshot of `megabytes` takes, in a log that makes blocks at full pace.
     fn seconds(archivists: usize, megabytes: usize) -> u64 {
         let after = |spent: Duration, stripes_left| {
-            let age = spent.div_duration_f64(BLOCK_GAP) as u64;
-            spent + Inspection { archivists, age, stripes_left }.gap(Settings::default(), 256 << 10)
+            let time_left = snapshot_time_left(Settings::default(), spent.div_duration_f64(BLOCK_GAP) as u64);
+            spent + gap(archivists, 256 << 10, stripes_left, time_left)
         };
         (1..=4 * megabytes).rev().fold(Duration::ZERO, after).as_secs()
     }

@@ -14,6 +14,7 @@ mod reads;
 mod repairers;
 mod restarts;
 mod sleepers;
+mod snapshots;
 mod uncertified;
 
 use std::sync::Arc;
